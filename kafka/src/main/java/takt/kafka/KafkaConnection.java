@@ -69,6 +69,10 @@ public record KafkaConnection(String bootstrap, Map<String, String> settings) {
           "metadata.max.age.ms", 1_000,
           "reconnect.backoff.ms", 250);
 
+  static {
+    AnswerLimit.apply();
+  }
+
   /** A thread, not yet started, to work with a client. */
   public static Thread daemon(String name, Runnable task) {
     Thread thread = new Thread(task, name);

@@ -54,34 +54,47 @@ public final class Topics implements Closeable {
 
   private final KafkaConnection connection;
   private final Admin admin;
+  private final int mostTries;
 
   public Topics(KafkaConnection connection) throws IOException {
     this(connection, connection.admin());
   }
 
   Topics(KafkaConnection connection, Admin admin) {
+    this(connection, admin, TRIES);
+  }
+
+  private Topics(KafkaConnection connection, Admin admin, int mostTries) {
     this.connection = connection;
     this.admin = admin;
+    this.mostTries = mostTries;
   }
 
   public KafkaConnection connection() {
     return connection;
   }
 
+  /** For a call that has a deadline of its own. Any other goes through {@link #askAnyBroker}. */
   public Admin admin() {
     return admin;
   }
 
+  /** The same client with one try for each call, for work that is done again soon in any case. */
+  public Topics tryingOnce() {
+    return new Topics(connection, admin, 1);
+  }
+
   /**
-   * Makes a call that any broker can answer, and that is safe to repeat. Kafka's client draws the
-   * broker by lot. So a call that times out is made again, unless no broker answers at all.
+   * Makes a call that is safe to repeat. Kafka's client may stay with a broker that has just
+   * failed, or wait in vain for a lead to move. So a call that times out is made again, with
+   * whichever broker is then drawn or leads, unless no broker answers at all.
    */
   public <T> T askAnyBroker(String doing, Function<Admin, Future<T>> call) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
         return connection.await(doing, call.apply(admin));
       } catch (KafkaFailure e) {
-        if (!e.is(TimeoutException.class) || tries == TRIES || !answersAtAll()) {
+        if (!e.is(TimeoutException.class) || tries == mostTries || !answersAtAll()) {
           throw e;
         }
       }
@@ -158,7 +171,7 @@ public final class Topics implements Closeable {
             .orElseThrow(() -> new IOException(missing(topic))));
   }
 
-  /** Empty for a login without DescribeConfigs on the cluster. */
+  /** Empty for a login without DescribeConfigs on the cluster. No other broker can answer. */
   public Map<String, String> brokerSettings(int broker) throws IOException {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.BROKER, "" + broker);
     try {
@@ -283,8 +296,8 @@ public final class Topics implements Closeable {
     var asked = partitions.stream().collect(Collectors.toMap(Function.identity(), each -> which));
     return onceKnown(
         () ->
-            connection.await(
-                "list the offsets of topic '" + topic + "'", admin.listOffsets(asked).all()));
+            askAnyBroker(
+                "list the offsets of topic '" + topic + "'", any -> any.listOffsets(asked).all()));
   }
 
   /** Both are -1 where there is none. */

@@ -4,46 +4,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.acl.AclOperation;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import takt.testports.ReservedPorts;
 
-/** A call that draws only a silent broker is played by a client that reaches none. */
+/** An admin call that times out is made again. */
 @Timeout(180)
 class AskAnyBrokerTest {
-  private final List<String> calls = new ArrayList<>();
-  private Admin unlucky;
+  private UnluckyClient client;
 
   @BeforeEach
-  void connectToNobody() throws IOException {
-    var brief = Map.of("request.timeout.ms", "20", "default.api.timeout.ms", "20");
-    unlucky = new KafkaConnection("127.0.0.1:" + ReservedPorts.take(), brief).admin();
+  void connect() throws IOException {
+    client = new UnluckyClient();
   }
 
   @AfterEach
   void close() {
-    unlucky.close(Duration.ZERO);
+    client.close();
   }
 
   @Test
   void everyCallOfASubmitIsMadeAgainAfterATimeout() {
     // On a crowded machine the broker may really be silent for a while.
     for (int tries = 1; ; tries++) {
-      calls.clear();
-      Topics topics = timingOut(() -> calls.size() % 2 == 1, SharedBroker.ADMIN);
+      Topics topics = client.everyOtherCall();
       String topic = SharedBroker.newName();
       try {
         assertThat(topics.createIfMissing(topic, 2, Map.of()).partitions()).hasSize(2);
@@ -51,6 +40,7 @@ class AskAnyBrokerTest {
         assertThat(topics.lacking(topic, Set.of(AclOperation.READ))).isEmpty();
         assertThat(topics.brokers()).hasSize(1);
         assertThat(topics.groups()).doesNotHaveDuplicates();
+        assertThat(topics.offsets(topic, 2, OffsetSpec.latest())).hasSize(2);
         return;
       } catch (IOException e) {
         assertThat(tries).as(e.toString()).isLessThan(5);
@@ -61,31 +51,22 @@ class AskAnyBrokerTest {
   @Test
   void butNotIfNoBrokerAnswers() {
     assertThatIOException()
-        .isThrownBy(() -> timingOut(() -> true, unlucky).exists("a"))
+        .isThrownBy(() -> client.withoutAnyBroker().exists("a"))
         .withMessageContaining("cannot list the topics");
-    assertThat(calls).containsExactly("listTopics");
+    assertThat(client.calls).containsExactly("listTopics");
   }
 
   @Test
   void norForEver() {
     assertThatIOException()
-        .isThrownBy(() -> timingOut(() -> true, SharedBroker.ADMIN).exists("a"))
+        .isThrownBy(() -> client.everyCall().exists("a"))
         .withMessageContaining("TimeoutException");
-    assertThat(calls).hasSizeLessThanOrEqualTo(4);
+    assertThat(client.calls).hasSizeLessThanOrEqualTo(4);
   }
 
-  /** The other client gets the other calls, and each question whether any broker answers. */
-  private Topics timingOut(BooleanSupplier timesOut, Admin other) {
-    InvocationHandler handler =
-        (proxy, method, arguments) -> {
-          if (arguments != null && arguments[0] instanceof DescribeClusterOptions) {
-            return method.invoke(other, arguments);
-          }
-          calls.add(method.getName());
-          return method.invoke(timesOut.getAsBoolean() ? unlucky : other, arguments);
-        };
-    Class<?>[] types = {Admin.class};
-    var admin = (Admin) Proxy.newProxyInstance(Admin.class.getClassLoader(), types, handler);
-    return new Topics(SharedBroker.TOPICS.connection(), admin);
+  @Test
+  void norForWorkThatIsDoneAgainAnyway() {
+    assertThatIOException().isThrownBy(() -> client.everyCall().tryingOnce().exists("a"));
+    assertThat(client.calls).containsExactly("listTopics");
   }
 }

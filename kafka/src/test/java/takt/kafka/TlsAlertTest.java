@@ -1,55 +1,91 @@
 package takt.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
-import java.time.Duration;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.Admin;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import takt.knownbugs.KnownBug;
 
-/** A client without TLS meets a broker that has it. */
+/** A client without TLS meets a broker that has it, or a server that is no broker. */
 @Timeout(120)
 class TlsAlertTest {
   private static final byte[] ALERT = {0x15, 3, 3, 0, 2, 2, 0x50};
-  private static final String CLIENT = "meets-tls";
-  private static final long MOST_BYTES = 100 << 20;
+  private static final byte[] HTTP = "HTTP/1.1 400 Bad Request\r\n\r\n".getBytes(UTF_8);
+  private static final Map<String, String> LOGIN =
+      Map.of(
+          "security.protocol",
+          "SASL_PLAINTEXT",
+          "sasl.mechanism",
+          "PLAIN",
+          "sasl.jaas.config",
+          "org.apache.kafka.common.security.plain.PlainLoginModule required username=a password=b;");
 
+  private interface Client {
+    Object use(KafkaConnection connection) throws IOException;
+  }
+
+  /** In a process of their own, since a broker in this one may have loaded Kafka's classes. */
   @Test
-  @KnownBug(id = "N243", failsWith = "bytes that the client has taken")
-  void itDoesNotTakeTheAlertForTheSizeOfAnAnswer() throws Exception {
-    try (ServerSocket broker = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-      String address = "127.0.0.1:" + broker.getLocalPort();
-      Admin admin = new KafkaConnection(address, Map.of("client.id", CLIENT)).admin();
-      try {
-        for (int tries = 0; tries < 10 && allocatedBytes() < MOST_BYTES; tries++) {
-          try (Socket connection = broker.accept()) {
-            connection.getOutputStream().write(ALERT);
-            connection.shutdownOutput();
-            connection.getInputStream().readAllBytes();
-          } catch (SocketException reset) {
-            // The client has closed with bytes unread.
-          }
-        }
-        assertThat(allocatedBytes()).as("bytes that the client has taken").isLessThan(MOST_BYTES);
-      } finally {
-        admin.close(Duration.ZERO);
-      }
+  void noClientTakesThatForTheSizeOfAnAnswer() throws Exception {
+    Process clients =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx100m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                TlsAlertTest.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    try {
+      String said = new String(clients.getInputStream().readAllBytes(), UTF_8);
+      assertThat(clients.waitFor()).as(said).isZero();
+      assertThat(said).contains("asks for TLS");
+    } finally {
+      clients.destroyForcibly();
     }
   }
 
-  private static long allocatedBytes() {
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().endsWith(CLIENT))
-        .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.getId()))
-        .sum();
+  public static void main(String[] arguments) throws IOException {
+    List<Client> kinds =
+        List.of(
+            connection -> connection.admin().describeCluster(),
+            connection -> connection.consumer().listTopics(),
+            connection -> connection.producer(Map.of(), Map.of()).partitionsFor("a"),
+            connection -> TopicEnds.ofAnyCopy(new BrokerRequests(connection, "a"), 1));
+    for (Client kind : kinds) {
+      meet(kind, Map.of());
+      meet(kind, LOGIN);
+    }
+    System.exit(0);
+  }
+
+  /** Returns once the client has read each answer and has ended its connection. */
+  private static void meet(Client client, Map<String, String> settings) throws IOException {
+    try (ServerSocket broker = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      broker.setSoTimeout(30_000);
+      var connection = new KafkaConnection("127.0.0.1:" + broker.getLocalPort(), settings);
+      Callable<Object> use = () -> client.use(connection);
+      KafkaConnection.daemon("client", new FutureTask<>(use)).start();
+      for (byte[] answer : List.of(ALERT, HTTP)) {
+        try (Socket socket = broker.accept()) {
+          socket.getOutputStream().write(answer);
+          socket.getInputStream().readAllBytes();
+        } catch (SocketException reset) {
+          // The client has closed with bytes unread.
+        }
+      }
+    }
   }
 }

@@ -30,6 +30,12 @@ final class ConsumerGroupList {
 
   static final String OFFSETS = "__consumer_offsets";
 
+  /**
+   * One list may lack the dummies, the next what a broker kept as it failed, and then as it came
+   * back.
+   */
+  private static final int TRIES = 4;
+
   private final Topics topics;
   private final int partitions;
 
@@ -49,16 +55,17 @@ final class ConsumerGroupList {
 
   Set<String> complete(Listing listing) throws IOException {
     Set<String> groups = listing.take();
-    if (unheardOf(groups).isEmpty()) {
-      return groups;
-    }
-    for (int partition : unheardOf(groups)) {
-      Groups.commit(
-          topics, groupIn(partition), Map.of(new TopicPartition(OFFSETS, 0), Groups.noted(0)));
-    }
-    groups = listing.take();
-    if (!unheardOf(groups).isEmpty()) {
-      throw new IOException("some consumer groups at " + topics.connection() + " are out of reach");
+    for (int tries = 1; !unheardOf(groups).isEmpty(); tries++) {
+      if (tries == TRIES) {
+        throw new IOException(
+            "some consumer groups at " + topics.connection() + " are out of reach");
+      }
+      // A commit also waits until the partition has a broker again.
+      for (int partition : unheardOf(groups)) {
+        Groups.commit(
+            topics, groupIn(partition), Map.of(new TopicPartition(OFFSETS, 0), Groups.noted(0)));
+      }
+      groups = listing.take();
     }
     return groups;
   }

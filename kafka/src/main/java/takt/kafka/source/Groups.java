@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -89,7 +93,10 @@ final class Groups {
 
   static Map<TopicPartition, OffsetAndMetadata> offsets(Topics topics, String group)
       throws IOException {
-    return await(topics, group, topics.admin().listConsumerGroupOffsets(group));
+    return present(
+        topics.askAnyBroker(
+            "read group '" + group + "'",
+            any -> any.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata(group)));
   }
 
   /** The offsets of every group that Takt may read, by the group's name. */
@@ -103,23 +110,41 @@ final class Groups {
 
   private static Map<String, Map<TopicPartition, OffsetAndMetadata>> offsets(
       Topics topics, Set<String> groups) throws IOException {
-    Map<String, Map<TopicPartition, OffsetAndMetadata>> all = new TreeMap<>();
-    var answers =
-        topics
-            .admin()
-            .listConsumerGroupOffsets(
-                groups.stream()
-                    .collect(toMap(name -> name, name -> new ListConsumerGroupOffsetsSpec())));
+    var asked =
+        groups.stream().collect(toMap(name -> name, name -> new ListConsumerGroupOffsetsSpec()));
+    return topics.askAnyBroker(
+        "read the groups", any -> allowed(groups, any.listConsumerGroupOffsets(asked)));
+  }
+
+  /** Leaves out the groups that the login may not read, and those that have gone. */
+  private static CompletableFuture<Map<String, Map<TopicPartition, OffsetAndMetadata>>> allowed(
+      Set<String> groups, ListConsumerGroupOffsetsResult answers) {
+    Map<String, Map<TopicPartition, OffsetAndMetadata>> all = new ConcurrentSkipListMap<>();
+    List<CompletableFuture<?>> reads = new ArrayList<>();
     for (String group : groups) {
-      try {
-        all.put(group, await(topics, group, answers));
-      } catch (KafkaFailure e) {
-        if (!e.is(AuthorizationException.class) && !e.is(GroupIdNotFoundException.class)) {
-          throw e;
-        }
-      }
+      reads.add(
+          answers
+              .partitionsToOffsetAndMetadata(group)
+              .toCompletionStage()
+              .toCompletableFuture()
+              .handle(
+                  (offsets, error) -> {
+                    if (error == null) {
+                      all.put(group, present(offsets));
+                    } else if (!isUnreadable(error)) {
+                      throw new CompletionException(error);
+                    }
+                    return group;
+                  }));
     }
-    return all;
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> all);
+  }
+
+  private static boolean isUnreadable(Throwable error) {
+    return error instanceof AuthorizationException
+        || error instanceof GroupIdNotFoundException
+        || (error.getCause() != null && isUnreadable(error.getCause()));
   }
 
   /**
@@ -162,12 +187,12 @@ final class Groups {
 
   private static Map<TopicPartition, OffsetAndMetadata> shareStarts(Topics topics, String group)
       throws IOException {
-    var answer =
-        topics.admin().listShareGroupOffsets(Map.of(group, new ListShareGroupOffsetsSpec()));
+    var asked = Map.of(group, new ListShareGroupOffsetsSpec());
     Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
     topics
-        .connection()
-        .await("read group '" + group + "'", answer.partitionsToOffsetInfo(group))
+        .askAnyBroker(
+            "read group '" + group + "'",
+            any -> any.listShareGroupOffsets(asked).partitionsToOffsetInfo(group))
         .forEach(
             (partition, info) ->
                 starts.put(
@@ -176,21 +201,18 @@ final class Groups {
     return starts;
   }
 
-  private static Map<TopicPartition, OffsetAndMetadata> await(
-      Topics topics, String group, ListConsumerGroupOffsetsResult answers) throws IOException {
-    var answer = answers.partitionsToOffsetAndMetadata(group);
-    var offsets = new HashMap<>(topics.connection().await("read group '" + group + "'", answer));
+  private static Map<TopicPartition, OffsetAndMetadata> present(
+      Map<TopicPartition, OffsetAndMetadata> answer) {
+    var offsets = new HashMap<>(answer);
     offsets.values().removeIf(Objects::isNull);
     return offsets;
   }
 
   static void commit(Topics topics, String group, Map<TopicPartition, OffsetAndMetadata> offsets)
       throws IOException {
-    topics
-        .connection()
-        .await(
-            "commit to group '" + group + "'",
-            topics.admin().alterConsumerGroupOffsets(group, offsets).all());
+    topics.askAnyBroker(
+        "commit to group '" + group + "'",
+        any -> any.alterConsumerGroupOffsets(group, offsets).all());
   }
 
   /** For Takt's own groups, which a login may lack the ACL for. */
@@ -227,11 +249,9 @@ final class Groups {
       return;
     }
     try {
-      topics
-          .connection()
-          .await(
-              "remove offsets from group '" + group + "'",
-              topics.admin().deleteConsumerGroupOffsets(group, partitions).all());
+      topics.askAnyBroker(
+          "remove offsets from group '" + group + "'",
+          any -> any.deleteConsumerGroupOffsets(group, partitions).all());
       if (offsets(topics, group).isEmpty()) {
         delete(topics, group);
       }
@@ -247,11 +267,8 @@ final class Groups {
 
   static void delete(Topics topics, String group) throws IOException {
     try {
-      topics
-          .connection()
-          .await(
-              "delete group '" + group + "'",
-              topics.admin().deleteConsumerGroups(List.of(group)).all());
+      topics.askAnyBroker(
+          "delete group '" + group + "'", any -> any.deleteConsumerGroups(List.of(group)).all());
     } catch (KafkaFailure e) {
       if (!e.is(GroupIdNotFoundException.class)) {
         throw e;

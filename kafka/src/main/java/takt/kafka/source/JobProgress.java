@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.Position;
+import takt.kafka.Topics;
 
 /**
  * Tells the brokers how far a job has read. Its {@link #lagGroup} is for people, and other jobs may
@@ -104,8 +105,8 @@ final class JobProgress {
 
   /** Lets the jobs that share its cuts know of this one, once it has been admitted. */
   void announce() throws IOException {
-    if (cuts != null && read(ownGroup + ALIVE).isEmpty()) {
-      giveSign(cuts);
+    if (cuts != null && Groups.offsetsIfAllowed(topic.topics(), ownGroup + ALIVE).isEmpty()) {
+      Groups.commitIfAllowed(topic.topics(), ownGroup + ALIVE, sign(cuts));
     }
   }
 
@@ -116,14 +117,14 @@ final class JobProgress {
     if (cuts != null && System.nanoTime() - aliveAtNanos >= ALIVE_EVERY.toNanos()) {
       aliveAtNanos = System.nanoTime();
       if (!read(ownGroup + ALIVE).isEmpty()) {
-        giveSign(cuts);
+        write(ownGroup + ALIVE, sign(cuts));
       }
     }
   }
 
-  private void giveSign(CutTopic.Pin pin) throws IOException {
+  private Map<TopicPartition, OffsetAndMetadata> sign(CutTopic.Pin pin) {
     OffsetAndMetadata note = Groups.noted(0, jobId, pin.home(), System.currentTimeMillis());
-    write(ownGroup + ALIVE, Map.of(new TopicPartition(pinned.topic(), 0), note));
+    return Map.of(new TopicPartition(pinned.topic(), 0), note);
   }
 
   /**
@@ -156,9 +157,9 @@ final class JobProgress {
 
   /** An application may have a name with Takt's prefix too, and then keeps its group. */
   private void show(Map<TopicPartition, OffsetAndMetadata> offsets) throws IOException {
-    boolean isTaken = Groups.haveStranger(Groups.offsets(topic.topics(), lagGroup));
+    boolean isTaken = Groups.haveStranger(Groups.offsets(once(), lagGroup));
     if (!isTaken) {
-      Groups.commit(topic.topics(), lagGroup, offsets);
+      Groups.commit(once(), lagGroup, offsets);
     } else if (!metStranger) {
       LOG.warn(
           "Group '{}' has offsets that are not Takt's, so only '{}' shows the job's progress",
@@ -177,7 +178,7 @@ final class JobProgress {
   /** The job's offsets in the group that its address names, which is all that 0dc1a56 wrote. */
   private Map<TopicPartition, OffsetAndMetadata> shown() throws IOException {
     Map<TopicPartition, OffsetAndMetadata> ours = new HashMap<>();
-    for (var each : Groups.offsets(topic.topics(), pinned.group()).entrySet()) {
+    for (var each : Groups.offsets(once(), pinned.group()).entrySet()) {
       if (each.getKey().topic().equals(pinned.topic())
           && Groups.number(each.getValue(), 0).orElse(~jobId) == jobId) {
         ours.put(each.getKey(), each.getValue());
@@ -191,11 +192,16 @@ final class JobProgress {
   }
 
   private Map<TopicPartition, OffsetAndMetadata> read(String group) throws IOException {
-    return Groups.offsetsIfAllowed(topic.topics(), group);
+    return Groups.offsetsIfAllowed(once(), group);
   }
 
   private void write(String group, Map<TopicPartition, OffsetAndMetadata> offsets)
       throws IOException {
-    Groups.commitIfAllowed(topic.topics(), group, offsets);
+    Groups.commitIfAllowed(once(), group, offsets);
+  }
+
+  /** A running job does not wait long for a group, since it comes back to it in any case. */
+  private Topics once() throws IOException {
+    return topic.topics().tryingOnce();
   }
 }
