@@ -26,7 +26,7 @@ public final class FieldNames {
   private static final Pattern SIGNS =
       Pattern.compile("\\([^()]*+\\)|\\[[^\\[\\]]*+]|[^\\p{L}\\p{M}\\p{N}_]");
 
-  private static final int MAX_COLUMNS_SHOWN = 12;
+  static final int MAX_COLUMNS_SHOWN = 12;
 
   /** Names beyond these bounds are folded anew each time. */
   private static final int MAX_REMEMBERED = 1024;
@@ -176,7 +176,7 @@ public final class FieldNames {
     return width;
   }
 
-  private static String shown(List<String> names) {
+  static String shown(List<String> names) {
     List<String> first =
         names.stream().limit(MAX_COLUMNS_SHOWN).map(DecodeException::quoted).toList();
     return String.join(", ", first) + (names.size() > first.size() ? ", ..." : "");

@@ -8,7 +8,7 @@ import java.nio.CharBuffer;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Decoder;
 
-/** Decodes one JSON object. Keys that the record class lacks are ignored. */
+/** Decodes one JSON object. Keys that the record class lacks are ignored, unless all are. */
 final class JsonDecoder<T> implements Decoder<T> {
   private static final int NOT_PLAIN = -2;
 
@@ -53,7 +53,7 @@ final class JsonDecoder<T> implements Decoder<T> {
     return type.cast(JsonValues.parse(shape, text.array(), 0, text.limit()));
   }
 
-  /** Says whether the record is a flat object of {@link PlainText}. */
+  /** Says whether the record is a flat object of {@link PlainText} that has some field. */
   private boolean readPlain(@Nullable Object[] values) {
     if (!plain.skip('{')) {
       return false;
@@ -72,7 +72,7 @@ final class JsonDecoder<T> implements Decoder<T> {
       likely = field < 0 ? likely : field + 1;
       plain.skipSpaces();
     } while (plain.skip(','));
-    return plain.skip('}') && plain.isAtEnd();
+    return likely > 0 && plain.skip('}') && plain.isAtEnd();
   }
 
   /** Moves past a key, and gives its field, {@link FieldNames#NONE} or {@link #NOT_PLAIN}. */

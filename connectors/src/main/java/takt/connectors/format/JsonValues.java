@@ -93,12 +93,16 @@ final class JsonValues {
     @Nullable Object[] values = new Object[shape.size()];
     boolean[] seen = new boolean[shape.size()];
     Map<Integer, String> misspelled = null;
+    List<String> strangers = null;
     int likely = 0;
     while (true) {
       // Matching the expected key is much cheaper than looking one up.
       boolean inOrder = parser.nextFieldName(shape.jsonKey(likely));
       if (parser.hasToken(JsonToken.END_OBJECT)) {
         requireSeen(misspelled, seen, shape);
+        if (likely == 0 && strangers != null) {
+          refuseStrangers(strangers, shape);
+        }
         return shape.make(values);
       }
       String key = parser.currentName();
@@ -110,6 +114,13 @@ final class JsonValues {
         index = FieldNames.NONE;
       }
       if (index == FieldNames.NONE) {
+        if (likely == 0) {
+          strangers = strangers != null ? strangers : new ArrayList<>();
+          // One more than a message shows lets it say that there are more.
+          if (strangers.size() <= FieldNames.MAX_COLUMNS_SHOWN) {
+            strangers.add(key);
+          }
+        }
         parser.skipChildren();
         continue;
       }
@@ -129,6 +140,29 @@ final class JsonValues {
         skipBackTo(object, parser);
       }
     }
+  }
+
+  /**
+   * An object with keys, of which none is a field, is of another kind. It would read as a record
+   * without any value. An empty object is what a writer that leaves out nulls makes of such a
+   * record.
+   */
+  private static void refuseStrangers(List<String> keys, RecordShape shape) throws DecodeException {
+    List<InputField> fields = shape.names().fields();
+    boolean isEnvelope = keys.contains("schema") && keys.contains("payload");
+    boolean failsAnyway = fields.stream().anyMatch(InputField::mustBePresent);
+    if (!shape.semantics().atLeastV4() || fields.isEmpty() || (failsAnyway && !isEnvelope)) {
+      return;
+    }
+    throw new DecodeException(
+        "none of the keys %s is a field: the job reads %s%s"
+            .formatted(
+                FieldNames.shown(keys),
+                FieldNames.shown(fields.stream().map(InputField::name).toList()),
+                isEnvelope
+                    ? ". This is Kafka Connect's envelope; set schemas.enable=false for its"
+                        + " converter, or read a record with the component 'payload'"
+                    : ""));
   }
 
   /** A key that only resembles a field's name is ignored if the field has its own key too. */

@@ -337,6 +337,39 @@ class FramedFormatsTest {
         .hasMessageContaining("no column named n");
   }
 
+  record Strange(@Nullable Long left, @Nullable Long right) {}
+
+  record StrangeInside(@Nullable Strange place) {}
+
+  @Test
+  void aSchemaWithoutAnyOfTheFieldsIsRefusedThoughAllAreOptional() {
+    addAvro();
+    assertThatThrownBy(() -> decoders(Format.AVRO, Strange.class).checkLatest("t-value"))
+        .hasMessageContaining("no column named left, right among 'unused'");
+    assertThatThrownBy(() -> decoders(Format.AVRO, StrangeInside.class).checkLatest("t-value"))
+        .hasMessageContaining("place: no column named left, right among 'country'");
+  }
+
+  @Test
+  void norIsAMessageWithoutAnyOfThemRead() throws IOException {
+    int id = addProtobuf();
+    byte[] record = protobuf(id, PROTO_VALUES);
+    assertThatThrownBy(
+            () ->
+                decode(
+                    decoders(Format.PROTOBUF, Strange.class)
+                        .decoder(Strange.class, 0, AS_IT_IS_NOW),
+                    record))
+        .hasMessageContaining("no column named left, right among 'card_id'");
+    assertThatThrownBy(
+            () ->
+                decode(
+                    decoders(Format.PROTOBUF, StrangeInside.class)
+                        .decoder(StrangeInside.class, 0, AS_IT_IS_NOW),
+                    record))
+        .hasMessageContaining("place: no column named left, right among 'country'");
+  }
+
   @Test
   void rowsKeepTheirBytesAndReadBackByTheirRegisteredSchema() throws IOException {
     var output =

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
@@ -108,6 +110,11 @@ record CsvBody(Format topic, List<InputField> fields) {
         IntStream.of(others)
             .mapToObj(column -> names.resembledBy(header.get(column)))
             .collect(Collectors.toSet());
+    int firstRead =
+        IntStream.range(0, columns.length)
+            .filter(i -> columns[i] != FieldNames.NONE)
+            .findFirst()
+            .orElseThrow();
     long sizeBytes = 0;
     while (records.size() < limit) {
       List<Cell> row = text.next();
@@ -116,8 +123,14 @@ record CsvBody(Format topic, List<InputField> fields) {
       }
       requireWhole(row, header, text);
       List<@Nullable String> values = values(row, columns);
+      // An object with only the other columns' keys would be rejected as one of another kind.
+      Set<Integer> kept = resembled;
+      if (others.length > 0 && values.stream().allMatch(Objects::isNull)) {
+        kept = new HashSet<>(resembled);
+        kept.add(firstRead);
+      }
       byte[] record =
-          (topic == Format.CSV ? asCsv(values) : asJson(values, resembled, row, header, others))
+          (topic == Format.CSV ? asCsv(values) : asJson(values, kept, row, header, others))
               .getBytes(UTF_8);
       sizeBytes += record.length;
       if (sizeBytes > Bodies.MAX_RECORDS_BYTES) {
@@ -199,12 +212,12 @@ record CsvBody(Format topic, List<InputField> fields) {
   /**
    * A column that stands twice gives two keys, so a revision that reads it rejects the record.
    *
-   * @param resembled fields that keep their key when empty, or another column would be taken for a
-   *     misspelling of it
+   * @param kept fields that keep their key when empty, as one must if another column would be taken
+   *     for a misspelling of it
    */
   private String asJson(
       List<@Nullable String> values,
-      Set<Integer> resembled,
+      Set<Integer> kept,
       List<Cell> row,
       List<String> header,
       int[] others) {
@@ -214,7 +227,7 @@ record CsvBody(Format topic, List<InputField> fields) {
       String value = values.get(i);
       if (value != null) {
         json.add(Json.text(field.name()) + ":" + (field.text() ? Json.text(value) : jsonOf(value)));
-      } else if (resembled.contains(i)) {
+      } else if (kept.contains(i)) {
         json.add(Json.text(field.name()) + ":null");
       }
     }

@@ -52,6 +52,18 @@ class BodiesTest {
     return all;
   }
 
+  record Remark(@Nullable Long id, @Nullable String text) {}
+
+  @Test
+  void jsonWithoutAnyFieldIsRejectedButNotACsvRowWhoseFieldsAreEmpty() {
+    List<InputField> fields = fields(Remark.class);
+
+    assertThat(read(false, Format.JSON, "{\"other\":1}", fields, Remark.class))
+        .containsExactly("none of the keys 'other' is a field");
+    assertThat(read(true, Format.JSON, "other,text\n1,\n", fields, Remark.class))
+        .containsExactly(new Remark(null, null));
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"CSV", "JSON"})
   void csvIsReadAsAFileWouldBe(Format topic) {
