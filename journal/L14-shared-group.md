@@ -9,4 +9,4 @@ each took their whole history for backlog.
 
 **Cost.** One more offset commit, twice a second. Not timed.
 
-**Test.** `HoldsAndGroupsTest.deletingAJobKeepsWhatOthersHaveInItsGroup` and `aJobThatHasReadAllHasNoBacklogThoughAnotherHasItsGroup`.
+**Test.** `HoldsAndGroupsTest.anApplicationsGroupIsNeitherMovedNorDeleted`, since [K4](K4-application-group-moved.md), and `aJobThatHasReadAllHasNoBacklogThoughAnotherHasItsGroup`.

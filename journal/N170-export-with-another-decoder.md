@@ -5,12 +5,24 @@ other records of the same input, without a word. A `cap_bytes` that was left out
 
 **Cause.** A topic's identity is its id and its format. `takt reconnect` compared the decoder's options, but an export had nothing to compare with.
 
-**Fix.** An export's facts have a `TopicReading`: the decoder's class, `cap_bytes`, and a checksum of the settings that `reconnect` compares. Logins are left out, so that a
-password can change and no checksum of one is stored. The new job inherits the cap, and any difference is refused. An export is the only way to change these on purpose, so
-`accept=other_reading` allows it. They are not part of the source's identity, which is fixed at submit and has no such way round.
+**The first fix.** An export's facts got a `TopicReading`: the decoder's class, `cap_bytes`, and a checksum of the settings that `reconnect` compares. The new job inherits the cap, and any difference is refused.
+An export is the only way to change these on purpose, so `accept=other_reading` allows it. They are not part of the source's identity, which is fixed at submit and has no such way round.
 
-**What cannot be fixed.** An export of an earlier release has no trace of them. An option whose name looks like a login's, such as `decoder.key_column`, is not compared, as in `reconnect`.
+**What that missed (K10).** It left out options whose names look like a login's, so that a password could change. `decoder.key_column` and `decoder.user_field` then changed unchecked, in a `reconnect` too.
+A password called `decoder.pin` could not change, and its CRC was in the export.
 
-**Cost.** The facts, which are unreleased, grow by one object. A renamed decoder class needs `accept=other_reading`.
+**The second fix.** Names mean nothing. An option is secret if it is written `secret.decoder.NAME`, and the decoder asks for it as before. A secret may change, and an export has neither its name nor a digest.
+Every other option is compared, and a refusal names it. The mark counts if the new address has it, so a password that nobody marked can still be changed.
 
-**Tests.** `TopicReadingTest`. `soDoesOneFromAnExportOfAnEarlierRelease` is expected to fail.
+| where the mark goes | why not |
+| --- | --- |
+| in the decoder, as `options.secret(...)` | A running job's password could then change only after an upgrade of its code. |
+| `decoder.secret.NAME` | A stored job may have an option `secret.NAME`. |
+| a list, `secrets=a,b` | It is a second place to keep right, and would need a place in the pin. |
+
+Somebody will forget the mark. So each option's digest is PBKDF2 with 100,000 rounds, salted with the topic's id and the option's name, where a CRC gave a short password away at once. A weak one can still be guessed.
+A job of an earlier release has marked nothing, and was promised that its logins stay out of exports. Its export has only the names of options that look like logins, and they [cannot be checked](K11-unchecked-exports.md).
+
+**Cost.** The facts have version 2, and the pin version 4. Each open option costs an export, and a submit from it, one such digest. A renamed decoder class needs `accept=other_reading`.
+
+**Tests.** `TopicReadingTest`.
