@@ -35,7 +35,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | W12 | a lagging registry, and keys aged by wrong clocks | [registry and key clocks](W12-registry-and-key-clocks.md) | `MisfitsTest`, `AppenderTest`, `ClaimsTest` | fixed |
 | W13 | input was changed in silence | [input changed in silence](W13-input-changed-in-silence.md) | `MisfitsTest`, `FilesTest`, `ChangedFilesTest`, `TimeUnitsTest` | fixed; nothing can vouch for a large file that was copied before an earlier release's job began |
 | W14 | joins, sums, maps and the test kit | [joins sums maps and the test kit](W14-joins-sums-maps-and-the-test-kit.md) | `OneEntryForManyTest`, `LargeSumsTest`, `SmallPromisesTest` | fixed |
-| W15 | a repeat without a key is scored twice | [resend without key](W15-resend-without-key.md) | `AppenderTest` | impossible |
+| W15 | a repeat without a key is scored twice | [resend without key](W15-resend-without-key.md) | `KafkaJobsTest` | fixed, the request is refused (K7) |
 | W16 | a fault moves records to other batches | [faults move records](W16-faults-move-records.md) | `FormerLeadersTest`, `PausedLeaderTest`, `AgreementTest` | narrowed; two cases are impossible; a late record while the job is down is open, since notes of arrival moved other records instead |
 | C1 | an expiring list ended every worker | [expiring list](C1-expiring-list.md) | `ExpiringListTest` | fixed |
 | C2 | an oversized record ended every coordinator | [oversized record](C2-oversized-record.md) | `ContainmentTest` | fixed |
@@ -169,7 +169,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N125 | output that a twin committed just after its promotion could not be made again | [owners after a promotion](N125-owners-after-a-promotion.md) | `TwinsTest`, `FirstReleaseOutputTest` | fixed; where ef2796fd's last note has expired, it is E9's case of 0dc1a56 |
 | N126 | a quiet job took an upgrade that could not open its file | [quiet upgrade](N126-quiet-upgrade.md) | `ModelTest` | fixed |
 | N127 | input was trimmed under a group that had not committed yet | [group without a commit](N127-group-without-a-commit.md) | `HoldsAndGroupsTest` | fixed |
-| N128 | an upgrade could swap the fields of a binary topic | [binary fields moved](N128-binary-fields-moved.md) | `IngestUpgradesTest`, `InputFieldsTest` | fixed; impossible for an option's value in an earlier release's export |
+| N128 | an upgrade could swap the fields of a binary topic | [binary fields moved](N128-binary-fields-moved.md) | `IngestUpgradesTest`, `InputFieldsTest` | fixed; an export that cannot be checked is refused (K11) |
 | N129 | in one column of CSV a null looked like an empty text | [null in one column](N129-null-in-one-column.md) | `ModelTest`, `KafkaJobsTest` | fixed in sinks, refused in reads |
 | N130 | a list's iterator missed elements added after the list was empty | [iterator of an emptied list](N130-iterator-of-an-emptied-list.md) | `StepsTest` | fixed |
 | N131 | a stored map kept the old order of its enum keys | [map of reordered constants](N131-map-of-reordered-constants.md) | `UpgradeTest` | fixed |
@@ -190,7 +190,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N154 | a job from an export could fill an output's topic a second time | [another address](N154-topic-under-another-address.md) | `SinkSuccessionTest` | fixed |
 | N155 | a healthy job failed for a page about other topics | [page of other topics](N155-page-of-other-topics.md) | `EarlierJobsTest` | fixed |
 | N160 | a new reader did not wait for a frozen former leader that was still listed as in sync | [frozen but in sync](N160-frozen-but-in-sync.md) | `FormerLeadersTest` | fixed |
-| N170 | a job from an export could decode its topic differently | [export with another decoder](N170-export-with-another-decoder.md) | `TopicReadingTest` | fixed; impossible for an earlier release's export |
+| N170 | a job from an export could decode its topic differently | [export with another decoder](N170-export-with-another-decoder.md) | `TopicReadingTest` | fixed (K10); an export that cannot be checked is refused (K11) |
 | N171 | a refused submit from an export left the job importing | [refused import stayed](N171-refused-import-stayed.md) | `ModelTest` | fixed |
 | N172 | a live upgrade that moved a list gave wrong rows | [list moved](N172-list-moved-in-a-live-upgrade.md) | `UpgradeTest`, `LiveUpgradeTest` | fixed |
 | N173 | empty batches were skipped across a live upgrade | [leap across an upgrade](N173-leap-across-an-upgrade.md) | `LiveUpgradeTest` | fixed |
@@ -202,7 +202,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed |
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
 | N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
-| N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `SegmentRepairTest`, `DurabilityTest` (slow) | narrowed: only the first start dies |
+| N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `StartReadsTest`, `DurabilityTest` (slow) | fixed |
 | N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | fixed |
 | N188 | a look-up by time believed a damaged batch | [look-up by time](N188-look-up-by-time.md) | `GuardsTest` | fixed |
 | N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapsTest` | fixed |
@@ -220,7 +220,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N201 | a damaged time index can name a later batch of the same time | [time index names a later batch](N201-time-index-names-a-later-batch.md) | `GuardsTest` | fixed |
 | N202 | a fetch during a compaction made a sound broker restart Kafka | [fetch races a compaction](N202-fetch-races-a-compaction.md) | `GuardsTest` | fixed |
 | N203 | a poison record that a join has kept gets its partners rejected | [poison kept by a join](N203-poison-kept-by-a-join.md) | `OverlapAndJoinTest` | open; an attempt failed other jobs, and was taken back |
-| N210 | a submit timed out while one of three brokers was frozen | [submit beside a silent broker](N210-submit-beside-a-silent-broker.md) | `AskAnyBrokerTest`, `SilentBrokerTest` | fixed for calls that any broker can answer; the listing of offsets is not repeated |
+| N210 | a submit timed out while one of three brokers was frozen | [submit beside a silent broker](N210-submit-beside-a-silent-broker.md) | `AskAnyBrokerTest`, `GroupsTest`, `SilentBrokerTest` | fixed |
 | N211 | HTTP ingest into a compacted topic got 503 for ever | [ingest into a compacted topic](N211-ingest-into-a-compacted-topic.md) | `RefusalsTest` | fixed |
 | N212 | a job from an export of an export repeated rows in the first job's sink | [sink of a grandparent](N212-sink-of-a-grandparent.md) | `SinkAcrossRevisionsTest` | fixed |
 | N213 | after a restore, a `Sink` lost rows if its floor was stored late | [floor stored late](N213-floor-stored-late.md) | `SinkAcrossRevisionsTest` | fixed |
@@ -242,7 +242,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N240 | a range closed its windows in other batches than the live job | [range held the watermark](N240-range-held-the-watermark.md) | `KafkaJobsTest`, `SealedRangeTest` | fixed |
 | N241 | a deposed leader acknowledged HTTP input that was then lost or cut short | [deposed leader took input](N241-deposed-leader-took-input.md) | `GuardsTest`, `MetastorePulseTest` | fixed |
 | N242 | a timestamp in the future is believed if the job is down meanwhile | [future time while down](N242-future-time-while-down.md) | `AgreementTest` | open; impossible from what Kafka stores |
-| N243 | Kafka clients without TLS fill the heap when their brokers get it | [plain clients meet tls](N243-plain-clients-meet-tls.md) | `TlsAlertTest` | open |
+| N243 | Kafka clients without TLS fill the heap when their brokers get it | [plain clients meet tls](N243-plain-clients-meet-tls.md) | `TlsAlertTest` | fixed |
 | N244 | a deposed leader slowed every Kafka producer for good | [deposed leader slowed producers](N244-deposed-leader-slowed-producers.md) | `KafkaJobsTest` | fixed |
 | N245 | a deposed leader called itself the leader in its metrics | [deposed leader in metrics](N245-deposed-leader-in-metrics.md) | `GuardsTest` | fixed |
 | N246 | `rollback` skipped a revision that had not run | [rollback skipped a revision](N246-rollback-skipped-a-revision.md) | `RollbackChoiceTest` | refused while the later upgrade waits |
@@ -255,3 +255,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | id | bug | file | tests | state |
 | --- | --- | --- | --- | --- |
 | K12 | a refused edit of the head was reported as applied | [refused edit](K12-refused-edit.md) | `HeadTest` | lost nothing; the rule is now whole |
+| K4 | `start=group` moved an application's offsets | [application's group moved](K4-application-group-moved.md) | `HoldsAndGroupsTest` | fixed |
+| K7 | a repeat without a key was scored twice | [resend without key](W15-resend-without-key.md) | `KafkaJobsTest` | fixed, the request is refused |
+| K10 | a decoder's options that look like logins changed unchecked (N170) | [export with another decoder](N170-export-with-another-decoder.md) | `TopicReadingTest` | fixed |
+| K11 | old exports lack what the source's checks need (N128, N170) | [unchecked exports](K11-unchecked-exports.md) | `TopicReadingTest`, `IngestUpgradesTest` | refused until it is accepted |
