@@ -72,7 +72,12 @@ public final class TopicRisks {
     String danger = "a broker that has forgotten the job takes a stalled worker's rows again; ";
     if (expiry == null) {
       settings.put(name, "unknown");
-      risks.put(name, danger + "allow DescribeConfigs on the cluster, so that Takt can check it");
+      risks.put(
+          name,
+          danger
+              + (broker.isEmpty()
+                  ? "allow DescribeConfigs on the cluster, so that Takt can check it"
+                  : "these brokers do not say when they forget, and Redpanda does at any time beyond its max_concurrent_producer_ids"));
       return;
     }
     long idleMs = Long.parseLong(broker.getOrDefault("connections.max.idle.ms", "-1"));

@@ -348,7 +348,7 @@ public final class Publisher {
     if (standsBy(at)) {
       return;
     }
-    Succession succession = new Succession(turn, job, at, stored, this::refused);
+    Succession succession = new Succession(turn, job, at, stored, this::refused, reach::recovered);
     CommittedBatches outputs = openLog(at, stored);
     LongConsumer passed =
         listedBefore -> {

@@ -31,6 +31,8 @@ final class Succession {
   private final long batch;
 
   private final Consumer<Throwable> failed;
+  private final Runnable recovered;
+  private boolean hasFailed;
   private State state = State.UNKNOWN;
   private Runnable waiting = () -> {};
 
@@ -39,11 +41,13 @@ final class Succession {
       JobRecord job,
       OpenLogs openLogs,
       AppendProgress from,
-      Consumer<Throwable> failed) {
+      Consumer<Throwable> failed,
+      Runnable recovered) {
     this.scope = scope;
     this.openLogs = openLogs;
     batch = from.mark().nextBatch();
     this.failed = failed;
+    this.recovered = recovered;
     if (batch == from.firstBatch()) {
       state = State.CONTESTED;
       return;
@@ -68,8 +72,14 @@ final class Succession {
       openLogs.ask(
           scope,
           () -> openLogs.logs.claimFrom(batch).thenApply(won -> State.OURS),
-          this::enter,
+          won -> {
+            if (hasFailed) {
+              recovered.run();
+            }
+            enter(won);
+          },
           cause -> {
+            hasFailed = true;
             failed.accept(cause);
             scope.after(PublishTuning.RESTART_MS, () -> enter(State.CONTESTED));
           });

@@ -24,9 +24,12 @@ final class ProducerIds {
    */
   private final Map<Integer, Deque<Turn>> free = new ConcurrentHashMap<>();
 
-  /** Brokers hand out producer ids from 0 up, and so never one from 2^62. */
+  /**
+   * Brokers hand out producer ids from 0 up, and so never one from 2^62. A partition that ends at 0
+   * gets a new one, since from Kafka 4.5 on it takes only sequence 0.
+   */
   Piece newPiece(int partition, int records, long floor) {
-    Turn turn = turnsOf(partition).poll();
+    Turn turn = floor == 0 ? null : turnsOf(partition).poll();
     return turn != null
         ? new Piece(partition, records, turn.producerId, turn.sequence, floor)
         : new Piece(partition, records, 1L << 62 | random.nextLong() >>> 2, 0, floor);

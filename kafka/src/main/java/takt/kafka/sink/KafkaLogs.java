@@ -171,11 +171,10 @@ final class KafkaLogs implements Logs {
   @Override
   public CompletableFuture<Void> claimFrom(long batch) {
     CompletableFuture<Void> won = new CompletableFuture<>();
-    boolean isFirst = batch <= (oldShards.isEmpty() ? 0 : oldShards.get(0));
     Runnable claim =
         () -> {
           try {
-            claims.claim(batch, new SinkClaims.Claim(jobName, producerIds.get(0)), isFirst);
+            claims.claim(batch, new SinkClaims.Claim(jobName, producerIds.get(0)));
             won.complete(null);
           } catch (IOException | RuntimeException e) {
             won.completeExceptionally(e);

@@ -56,6 +56,7 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier) imp
               || old.stream().anyMatch(shard -> shard.nextBatch() > 0)
               || endsBefore(firstBatch);
       long nextWhole = old.isEmpty() ? 0 : old.get(0).nextWhole();
+      UnclaimedRows unclaimed = new UnclaimedRows(pinned, Math.max(firstBatch, nextWhole));
       List<SinkPlan.Topic> planned = new ArrayList<>();
       List<Logs.Tip> tips = new ArrayList<>();
       List<TopicDescription> described = new ArrayList<>();
@@ -68,6 +69,9 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier) imp
         int partitions = name.equals(pinned.markers()) ? 1 : topic.partitions().size();
         long identity = SinkPartition.identity(topic.topicId());
         List<Long> ends = TopicEnds.of(pinned.connection(), name, partitions);
+        if (!name.equals(pinned.markers())) {
+          unclaimed.refuseIn(name, ends);
+        }
         for (long end : ends) {
           boolean looksBack = name.equals(pinned.markers()) && end > 0;
           long from =

@@ -23,6 +23,7 @@ import takt.connectors.registry.FramedRows;
 import takt.connectors.registry.Registry;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
+import takt.kafka.KafkaFailure;
 import takt.kafka.RegistrySettings;
 import takt.kafka.TopicEnds;
 import takt.kafka.TopicRisks;
@@ -37,6 +38,13 @@ public final class KafkaSinkProvider implements SinkProvider {
   private static final List<String> OPTIONS_LATER =
       Stream.concat(OPTIONS.stream(), Stream.of(Accepted.LOSS, Accepted.REPEATS, Accepted.GAPS))
           .toList();
+
+  /**
+   * Lets a job go on in a sink of which its export has no account. There is no figure, since the
+   * submit is otherwise refused. It is off because most losses of the exported job's rows then go
+   * unnoticed. Give it if the job cannot be exported again. See journal/K11-unchecked-sinks.md.
+   */
+  private static final String UNCHECKED = "unchecked_export";
 
   /**
    * Each takes up to 36 bytes of one entry in the metastore, and up to 8 more if it is inherited.
@@ -91,11 +99,17 @@ public final class KafkaSinkProvider implements SinkProvider {
             ? pin(address, exported.names(), job)
                 .after(exported.earlierJobs(), exported.earlierPage())
             : pin(address, namesWithoutFacts(address, job), job);
+    boolean isFilled = isFilled(pinned, job);
+    if (isFilled && pinned.earlierJobs() == null && !address.accepted().contains(UNCHECKED)) {
+      throw new IllegalArgumentException(
+          ("the export does not say what the job wrote to topic '%s', so Takt cannot check that those rows are still there."
+                  + " Export the job again with this release, once it has run on it, or add accept=%s to the sink's address")
+              .formatted(address.topic(), UNCHECKED));
+    }
     try (Topics topics = new Topics(pinned.connection())) {
-      SinkClaims.prepare(topics, pinned.claims());
       pinned = withRoom(topics, pinned);
     }
-    return (isFilled(pinned, job) ? pinned.inheriting() : pinned).write();
+    return (isFilled ? pinned.inheriting() : pinned).write();
   }
 
   /** Moves the earlier jobs to a page if they take too much of the job's record. */
@@ -135,10 +149,12 @@ public final class KafkaSinkProvider implements SinkProvider {
     KafkaConnection connection = connectionOf(address);
     List<Integer> schemaIds = register(format, connection, names.topicsOf(job), job);
     PinnedSink pinned = PinnedSink.of(address, connection, names, job, schemaIds);
+    boolean isOurs;
     try (Topics topics = new Topics(connection)) {
+      isOurs = topics.copiesIfOurs().isPresent();
       Map<String, String> settings = new TreeMap<>();
       settings.put("message.timestamp.before.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
-      if (topics.copiesIfOurs().isPresent()) {
+      if (isOurs) {
         settings.put("retention.ms", String.valueOf(KEPT.toMillis()));
       } else {
         // Brokers before 3.6 know the bound by this name, and the name that is refused is left out.
@@ -153,13 +169,27 @@ public final class KafkaSinkProvider implements SinkProvider {
         topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
         checkRisks(topics, brokers, address, topic);
       }
-      // The job's first row waits for a claim, and should not wait for its topic too.
-      boolean unused = SinkClaims.prepareUnlessRefused(topics, pinned.claims());
+      prepareClaims(topics, pinned);
     }
     KafkaSink sink = new KafkaSink(pinned, job);
     sink.reach();
-    long unused = sink.newProducerId();
+    if (isOurs) {
+      long unused = sink.newProducerId();
+    } else {
+      new SequenceTrial(sink).run();
+    }
     return pinned.submittedAt(TopicEnds.of(connection, pinned.markers(), 1).get(0));
+  }
+
+  private static void prepareClaims(Topics topics, PinnedSink pinned) throws IOException {
+    try {
+      SinkClaims.prepare(topics, pinned.claims());
+    } catch (KafkaFailure e) {
+      throw new IOException(
+          "a sink needs the topic '%s' (%s). %s"
+              .formatted(pinned.claims(), e.getMessage(), SinkClaims.MAKE_IT),
+          e);
+    }
   }
 
   /** Counts before any topic is made, since making so many partitions takes long. */

@@ -18,6 +18,8 @@ import takt.kafka.KafkaConnection;
  * @param markers the topic that lists whole batches
  * @param markersEnd where the topic of markers ended at the submit, so that none of this job's lies
  *     before it; null in a pin of an earlier release
+ * @param claimed true since every release that reads this pin claims before it writes; null in a
+ *     pin of an earlier release
  * @param key the column whose text is a record's key
  * @param schemaIds each topic's in the registry, if the format has one
  * @param earlierSchemas those that upgrades have replaced, oldest first
@@ -32,6 +34,7 @@ record PinnedSink(
     List<String> topics,
     String markers,
     @Nullable Long markersEnd,
+    @Nullable Boolean claimed,
     String format,
     @Nullable String key,
     @Nullable List<Integer> schemaIds,
@@ -43,7 +46,7 @@ record PinnedSink(
     @Nullable Boolean inherits,
     @Nullable List<EarlierJob> earlierJobs,
     @Nullable EarlierPage earlierPage) {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /** The schema that an output had while it had this many columns. */
   record EarlierSchema(String output, int columns, int id) {}
@@ -59,6 +62,7 @@ record PinnedSink(
         names.topicsOf(job),
         names.base() + "._batches",
         null,
+        true,
         address.format().toString(),
         address.option("key").orElse(null),
         schemaIds,
@@ -118,6 +122,7 @@ record PinnedSink(
         topics,
         markers,
         markersEnd,
+        claimed,
         format,
         key,
         schemaIds,
@@ -133,6 +138,13 @@ record PinnedSink(
 
   Accepted acceptedOrNothing() {
     return accepted == null ? Accepted.NOTHING : accepted;
+  }
+
+  /**
+   * Whether every opening of the job has made a claim. 721f7938 did so for a job from an export.
+   */
+  boolean claimsBeforeRows() {
+    return claimed != null || inherits != null;
   }
 
   /** The job's, by era. */
@@ -169,11 +181,13 @@ record PinnedSink(
     return Pins.read(pinned, VERSION, PinnedSink.class);
   }
 
-  /** Version 3 only adds what is accepted or inherited, and {@link #markersEnd}. */
+  /**
+   * Version 3 adds what is accepted or inherited, and {@link #markersEnd}; 4 adds {@link #claimed}.
+   */
   String write() throws IOException {
     boolean isPlain =
         accepted == null && inherits == null && earlierJobs == null && markersEnd == null;
-    return Pins.write(isPlain ? VERSION - 1 : VERSION, this);
+    return Pins.write(claimed != null ? VERSION : isPlain ? 2 : 3, this);
   }
 
   List<String> allTopics() {

@@ -22,8 +22,11 @@ import takt.kafka.sink.TopicLink.Call;
  * offsets, and questions about the topic, whose answer may be large. For one thread.
  */
 final class SharedRequest {
-  /** The first version that explains an error, and one that all brokers since 2.4 take. */
-  private static final short PRODUCE_VERSION = 8;
+  /** The first version that takes every compression. Errors are explained only from the next on. */
+  static final short OLDEST_PRODUCE = 7;
+
+  /** Later versions name a topic by its id, and a sink goes on in a topic that was made anew. */
+  private static final short NEWEST_PRODUCE = 12;
 
   private static final short OFFSETS_VERSION = 5;
   private static final short ALL_COPIES = -1;
@@ -102,6 +105,6 @@ final class SharedRequest {
             .setPartitionData(calls.stream().map(call -> call.write).toList());
     var data = new ProduceRequestData().setAcks(ALL_COPIES).setTimeoutMs(timeoutMs - timeoutMs / 4);
     data.topicData().add(writes);
-    return new ProduceRequest.Builder(PRODUCE_VERSION, PRODUCE_VERSION, data);
+    return new ProduceRequest.Builder(OLDEST_PRODUCE, NEWEST_PRODUCE, data);
   }
 }

@@ -13,12 +13,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import takt.api.connector.LogException;
 import takt.connectors.Pins;
 import takt.kafka.KafkaConnection;
@@ -33,7 +29,6 @@ import takt.kafka.Topics;
  * the first claim holds. Blocks.
  */
 record SinkClaims(PinnedSink pinned, long jobId) {
-  private static final Logger LOG = LoggerFactory.getLogger(SinkClaims.class);
   private static final int VERSION = 1;
 
   /**
@@ -49,6 +44,9 @@ record SinkClaims(PinnedSink pinned, long jobId) {
 
   private static final Set<AclOperation> NEEDED = Set.of(AclOperation.READ, AclOperation.WRITE);
 
+  static final String MAKE_IT =
+      "If Takt may not create it, do so with one partition, and keep its records for good.";
+
   /** A record's value. */
   record Claim(String job, long producerId) {}
 
@@ -58,61 +56,29 @@ record SinkClaims(PinnedSink pinned, long jobId) {
     topics.requireAllowed(topic, NEEDED);
   }
 
-  /**
-   * Creates the topic for a new sink, unless the brokers refuse. Under ZooKeeper they do while one
-   * of three is down. A topic that is missing has no claim that could stand in a job's way.
-   *
-   * @return whether the topic is there
-   */
-  static boolean prepareUnlessRefused(Topics topics, String topic) throws IOException {
-    try {
-      topics.createIfMissing(topic, 1, SETTINGS);
-      return true;
-    } catch (KafkaFailure | IllegalArgumentException e) {
-      if (topics.exists(topic)) {
-        return true;
-      }
-      LOG.warn(
-          "Without topic '{}', a restore of this cluster can repeat a job's first rows: {}",
-          topic,
-          e.getMessage());
-      return false;
-    }
-  }
-
-  /**
-   * A login that may not create or use the topic claims nothing. No job from an export is accepted
-   * with such a login, so it has no rival.
-   *
-   * @param isFirst whether the sink has no earlier batch, or only those of version 1. Such a claim
-   *     does not wait for a topic that cannot be made.
-   */
-  void claim(long batch, Claim ours, boolean isFirst) throws IOException {
+  /** No row is written without a claim, so this fails, for now, while the topic is of no use. */
+  void claim(long batch, Claim ours) throws IOException {
+    Claim first;
     try (Topics topics = new Topics(pinned.connection())) {
-      if (!isFirst) {
-        topics.createIfMissing(pinned.claims(), 1, SETTINGS);
-      } else if (!prepareUnlessRefused(topics, pinned.claims())) {
-        return;
-      }
-      if (!topics.lacking(pinned.claims(), NEEDED).isEmpty()) {
-        return;
-      }
+      prepare(topics, pinned.claims());
       // Claims lapse with the topics that they are about.
       String markers = topics.describe(pinned.markers()).map(t -> "" + t.topicId()).orElse("");
-      Claim first = firstAfterAdding((jobId + "/" + batch + "/" + markers).getBytes(UTF_8), ours);
-      if (first.producerId() != ours.producerId()) {
-        throw new LogException(
-            LogException.Kind.LOST,
-            "another job, '%s', has taken over the sink's topic '%s' from batch %d, by the same export. Or this job has, before a restore of its cluster."
-                .formatted(first.job(), pinned.base(), batch),
-            Writers.RIVAL_REMEDY
-                + " If the first job is gone and has published nothing, delete the topic '%s' and resume this one."
-                    .formatted(pinned.claims()));
-      }
-    } catch (KafkaFailure e) {
-      if (!e.is(AuthorizationException.class) && !e.is(PolicyViolationException.class)) {
-        throw e;
-      }
+      first = firstAfterAdding((jobId + "/" + batch + "/" + markers).getBytes(UTF_8), ours);
+    } catch (KafkaFailure | IllegalArgumentException e) {
+      throw new LogException(
+          LogException.Kind.REFUSED,
+          "its claim in topic '%s', without which it writes no row (%s)"
+              .formatted(pinned.claims(), e.getMessage()),
+          "See that the brokers are up, and that Takt may read and write that topic. " + MAKE_IT);
+    }
+    if (first.producerId() != ours.producerId()) {
+      throw new LogException(
+          LogException.Kind.LOST,
+          "another job, '%s', has taken over the sink's topic '%s' from batch %d, by the same export. Or this job has, before a restore of its cluster."
+              .formatted(first.job(), pinned.base(), batch),
+          Writers.RIVAL_REMEDY
+              + " If the first job is gone and has published nothing, delete the topic '%s' and resume this one."
+                  .formatted(pinned.claims()));
     }
   }
 

@@ -133,15 +133,20 @@ record SinkPartition(TopicLink link, String topic, int index) {
     var records =
         MemoryRecords.withRecords(
             Compression.NONE, new SimpleRecord(System.currentTimeMillis(), key, value));
-    var write = new PartitionProduceData().setIndex(index).setRecords(records);
-    return end()
-        .thenCompose(end -> ask(new TopicLink.Call(write, end), ProduceResponse.class))
+    return write(records)
         .thenApply(
-            answer -> {
-              PartitionProduceResponse stored = partOf(answer);
+            stored -> {
               check(stored.errorCode(), stored.errorMessage());
               return stored.baseOffset();
             });
+  }
+
+  /** Sends one record batch, wherever the partition ends. The answer may have an error. */
+  CompletableFuture<PartitionProduceResponse> write(MemoryRecords records) {
+    var write = new PartitionProduceData().setIndex(index).setRecords(records);
+    return end()
+        .thenCompose(end -> ask(new TopicLink.Call(write, end), ProduceResponse.class))
+        .thenApply(this::partOf);
   }
 
   /** Shows the record batches that have offsets from one up to another, and perhaps later ones. */

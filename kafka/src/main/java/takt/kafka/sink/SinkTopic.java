@@ -35,6 +35,7 @@ final class SinkTopic implements AutoCloseable {
   private final Writers writers;
   private final GapWatch gaps;
   private final RecordBatchPacker packer;
+  private final UntouchedPartitions untouched;
   private final BrokerTime time = new BrokerTime();
 
   SinkTopic(
@@ -48,6 +49,7 @@ final class SinkTopic implements AutoCloseable {
     this.firstLog = firstLog;
     this.writers = writers;
     link = new TopicLink(connection, plan.name(), plan.partitions());
+    untouched = new UntouchedPartitions(connection, plan);
     packer = new RecordBatchPacker(plan, writers.marker());
   }
 
@@ -93,10 +95,27 @@ final class SinkTopic implements AutoCloseable {
                 stored -> {
                   long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
                   learnFrom(stored, partition, packed, timeMs + waitedMs);
+                  if (at.offset() == 0 && at.entries() > 0 && refusesSequence(stored)) {
+                    return afterTouch(partition);
+                  }
                   partition.check(stored.errorCode(), stored.errorMessage());
                   link.confirm(call, stored.baseOffset() + packed.count());
                   return tipAfter(partition, at, packed.count(), stored);
                 }));
+  }
+
+  private static boolean refusesSequence(PartitionProduceResponse answer) {
+    return answer.errorCode() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code();
+  }
+
+  /** Fails either way, so that the partition is looked at before the next write. */
+  private CompletableFuture<Tip> afterTouch(SinkPartition partition) {
+    return untouched
+        .touch()
+        .thenApply(
+            done -> {
+              throw partition.trouble(Kind.REFUSED, "which is new", "This ends by itself.");
+            });
   }
 
   /** What is left of the first chunk, and the loose entries that follow it. */

@@ -83,7 +83,7 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
 
   /** Begins the publishing of a job from an export that does not say what was written. */
   OpenSink heir() throws IOException {
-    return heir(new KafkaSinkProvider().facts(pinned, JOB));
+    return heir(new KafkaSinkProvider().facts(pinned, JOB), "?accept=unchecked_export");
   }
 
   /** Begins the publishing of a job from an export, for which the first log had this tip. */
@@ -95,8 +95,12 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
   }
 
   OpenSink heir(String facts) throws IOException {
+    return heir(facts, "");
+  }
+
+  private OpenSink heir(String facts, String options) throws IOException {
     KafkaSinkProvider provider = new KafkaSinkProvider();
-    String next = provider.pinFrom(address, facts, JOB);
+    String next = provider.pinFrom(address + options, facts, JOB);
     return open(address, next, patiently(provider.open(next, JOB)::begin));
   }
 

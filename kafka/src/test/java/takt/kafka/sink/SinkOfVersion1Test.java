@@ -62,6 +62,20 @@ class SinkOfVersion1Test {
     }
   }
 
+  @Test
+  void orWaitsAtItsRowsIfThatHasListedNothing() throws Exception {
+    LogSink sink = sinkOfVersion1();
+    try (var writer = oldWriter("0")) {
+      oldTransaction(writer, 0, "committed", 5, 5);
+      writer.commitTransaction();
+    }
+    try (OpenSink open = begin(sink)) {
+      open.append(open.start(0), "unclaimed");
+    }
+
+    OpenSink.assertFailsWith("before a restore", sinkOfVersion1()::begin);
+  }
+
   /** The marker at the start would fail the job, so it shows how far the opening has read. */
   @Test
   void itsOpeningDoesNotReadAllOfTheJobsOwnMarkers() throws Exception {

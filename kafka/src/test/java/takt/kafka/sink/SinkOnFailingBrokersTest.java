@@ -33,7 +33,6 @@ import takt.api.connector.Logs.Tip;
 import takt.kafka.Detours;
 import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
-import takt.knownbugs.KnownBug;
 
 /** The sink on real brokers that lose records, or that it cannot all reach. */
 @Timeout(180)
@@ -180,25 +179,6 @@ class SinkOnFailingBrokersTest {
             }
           }
         }
-      }
-    }
-  }
-
-  @Test
-  @KnownBug(id = "L12", failsWith = "the look after the reading")
-  void aLossAfterAnExportOfAnEarlierReleaseIsNamed() throws Exception {
-    try (OwnBrokers brokers = new OwnBrokers(dir, 1, -1)) {
-      brokers.start();
-      OpenSink exported = filled(brokers, "end");
-      exported.succeed().close();
-      brokers.stop();
-      loseAndAccept(brokers, Map.of("end", Set.of(3)));
-
-      try (OpenSink heir = exported.heir()) {
-        assertThat(catchThrowable(heir.findAfterReading(heir.opening().tips().get(0))::join))
-            .as("the look after the reading")
-            .isNotNull()
-            .hasMessageContaining("has lost");
       }
     }
   }

@@ -7,13 +7,22 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.SharedBroker.address;
 import static takt.kafka.SharedBroker.consume;
 import static takt.kafka.SharedBroker.createTopic;
+import static takt.kafka.SharedBroker.deleteTopic;
 import static takt.kafka.SharedBroker.newName;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +33,6 @@ import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
 import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** How a job from an export goes on in the exported job's topics. */
 @Timeout(120)
@@ -37,6 +45,8 @@ class SinkSuccessionTest {
           Stream.concat(
                   Stream.of(new SinkContext.Output("audits", List.of())), Word.OUTPUTS.stream())
               .toList());
+
+  private static final String UNCHECKED = "accept=unchecked_export";
 
   private final KafkaSinkProvider provider = new KafkaSinkProvider();
   private final String topic = newName();
@@ -67,7 +77,7 @@ class SinkSuccessionTest {
         .withMessageContaining("which output went to topic");
 
     createTopic(topic + ".audits", 1, Map.of());
-    assertThat(PinnedSink.read(provider.pinFrom(address(topic, ""), "", UPGRADED)).topics())
+    assertThat(PinnedSink.read(provider.pinFrom(address(topic, UNCHECKED), "", UPGRADED)).topics())
         .containsExactly(topic + ".audits", topic, topic + ".rejects");
   }
 
@@ -77,7 +87,8 @@ class SinkSuccessionTest {
     try (OpenSink sink = OpenSink.begin(topic, "")) {
       sink.list(sink.start(sink.listLog()), 0);
     }
-    assertThat(PinnedSink.read(provider.pinFrom(address(topic, ""), "", OpenSink.JOB)).topics())
+    assertThat(
+            PinnedSink.read(provider.pinFrom(address(topic, UNCHECKED), "", OpenSink.JOB)).topics())
         .containsExactly(topic, topic + ".rejects");
 
     createTopic(topic + ".words", 1, Map.of());
@@ -121,22 +132,77 @@ class SinkSuccessionTest {
 
   /** A name that collides with another topic's stands for brokers that make no topic for now. */
   @Test
-  void aNewSinkDoesNotWaitForATopicOfClaimsThatCannotBeMade() throws Exception {
-    createTopic(topic + "__claims", 1, Map.of());
+  void aSinkWaitsForATopicOfClaimsThatCannotBeMade() throws Exception {
     try (OpenSink sink = OpenSink.begin(topic, "")) {
-      sink.claimFrom(0);
+      deleteTopic(topic + "._claims");
+      createTopic(topic + "__claims", 1, Map.of());
+      assertWaitsForItsClaim(sink);
 
-      OpenSink.assertFailsWith("._claims", () -> sink.logs().claimFrom(5).join());
+      deleteTopic(topic + "__claims");
+      sink.claimFrom(0);
     }
   }
 
-  /** An opening of ef2796fd has made no claim, and a row does not name its job. */
   @Test
-  @KnownBug(id = "N120", failsWith = "a look after a forgotten opening")
-  void aForgottenOpeningIsNoticedThoughItHasNeitherClaimedNorListed() throws Exception {
+  void orThatItsLoginMayNotWrite() throws Exception {
+    String claims = topic + "._claims";
+    var onlyRead =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, claims, PatternType.LITERAL),
+            new AccessControlEntry("User:*", "*", AclOperation.READ, AclPermissionType.ALLOW));
     try (OpenSink sink = OpenSink.begin(topic, "")) {
+      SharedBroker.ADMIN.createAcls(List.of(onlyRead)).all().get();
+      while (SharedBroker.TOPICS.lacking(claims, Set.of(AclOperation.WRITE)).isEmpty()) {
+        Thread.sleep(10);
+      }
+      assertWaitsForItsClaim(sink);
+
+      SharedBroker.ADMIN.deleteAcls(List.of(onlyRead.toFilter())).all().get();
+      sink.claimFrom(0);
+    }
+  }
+
+  /** A new submit is refused meanwhile. */
+  private void assertWaitsForItsClaim(OpenSink sink) throws Exception {
+    assertThatThrownBy(() -> sink.logs().claimFrom(0).join())
+        .cause()
+        .hasMessageContaining(topic + "._claims")
+        .isInstanceOfSatisfying(
+            LogException.class, e -> assertThat(e.kind()).isEqualTo(LogException.Kind.REFUSED));
+    OpenSink.assertFailsWith("._claims", () -> provider.pin(address(topic, ""), OpenSink.JOB));
+  }
+
+  /** An earlier release could write without a claim, and a row does not name its job. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSinkOfAnEarlierReleaseThatHasRecordsOpensOnlyOnceRepeatsAreAccepted(boolean is721f7938)
+      throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      String old = is721f7938 ? as721f7938(sink.pinned()) : asEarlierRelease(sink.pinned());
+      assertThat(OpenSink.patiently(provider.open(old, OpenSink.JOB)::begin)).isNotNull();
       sink.append(sink.start(0), "row");
-      assertOpensInVain(sink.pinned());
+
+      assertThatThrownBy(provider.open(old, OpenSink.JOB)::begin)
+          .hasMessageContaining("before a restore")
+          .isInstanceOfSatisfying(
+              LogException.class, e -> assertThat(e.remedy()).contains("accept_repeats=1"));
+      String accepted = provider.repin(old, address(topic, "accept_repeats=1"), OpenSink.JOB);
+      assertThat(provider.open(accepted, OpenSink.JOB).begin().firstBatch()).isZero();
+    }
+  }
+
+  @Test
+  void anExportThatDoesNotSayWhatWasWrittenGoesOnInItsSinkOnlyIfThatIsAccepted() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      sink.list(sink.start(sink.listLog()), 0);
+      for (String facts : List.of("", provider.facts(sink.pinned(), OpenSink.JOB))) {
+        assertThatIllegalArgumentException()
+            .isThrownBy(() -> provider.pinFrom(address(topic, ""), facts, OpenSink.JOB))
+            .withMessageContainingAll("what the job wrote to topic '" + topic, UNCHECKED);
+        for (String allowed : List.of(address(topic, UNCHECKED), address(newName(), ""))) {
+          assertThat(provider.pinFrom(allowed, facts, OpenSink.JOB)).isNotEmpty();
+        }
+      }
     }
   }
 
@@ -167,7 +233,11 @@ class SinkSuccessionTest {
   }
 
   private static String asEarlierRelease(String pinned) {
-    return pinned.replaceFirst(",\"markers_end\":\\d+", "");
+    return as721f7938(pinned).replaceFirst(",\"markers_end\":\\d+", "");
+  }
+
+  private static String as721f7938(String pinned) {
+    return pinned.replace("\"version\":4", "\"version\":3").replace(",\"claimed\":true", "");
   }
 
   @Test

@@ -216,6 +216,17 @@ class SinkTipsTest {
   }
 
   @Test
+  void thatAJobAlwaysClaimsIsStoredInVersion4() throws Exception {
+    String pin =
+        """
+        {"version":4,"connection":{"bootstrap":"h:1","settings":{}},"topics":["t","t.rejects"],\
+        "markers":"t._batches","markers_end":0,"claimed":true,"format":"csv"}\
+        """;
+    assertThat(PinnedSink.read(pin).write()).isEqualTo(pin);
+    assertThat(PinnedSink.read(pin).claimsBeforeRows()).isTrue();
+  }
+
+  @Test
   void anExportAndThePinFromItSayWhatEarlierJobsWrote() throws Exception {
     String jobs =
         """
@@ -229,7 +240,7 @@ class SinkTipsTest {
     assertThat(SinkFacts.read(facts).write()).isEqualTo(facts);
     assertThat(earlier.get(0).tipOf("t", 1, 7)).isEqualTo(new Tip(8, 11, 7, 2, 11, 1));
     assertThat(PinnedSink.read(sink.pinned()).after(earlier, null).write())
-        .startsWith("{\"version\":3")
+        .startsWith("{\"version\":4")
         .endsWith(jobs);
   }
 
