@@ -33,7 +33,7 @@ import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.publish.AppendProgress;
 import takt.engine.publish.ShardBound;
-import takt.engine.publish.SinkUsers;
+import takt.engine.publish.SinkWon;
 
 /** Makes values of any record that has a wire form, and spells them out. */
 final class SampleRecords {
@@ -49,7 +49,7 @@ final class SampleRecords {
           Checkpoint.Index.FORMAT,
           Published.FORMAT,
           AppendProgress.FORMAT,
-          SinkUsers.FORMAT,
+          SinkWon.FORMAT,
           ShardBound.FORMAT,
           Export.FORMAT,
           StoredFile.FORMAT,

@@ -110,6 +110,7 @@ class ConnectorsTest {
       PostgresSinkProvider provider = new PostgresSinkProvider();
       Sink sink = provider.open(provider.pin("postgres:" + file, job), job);
       try (ShardWriter old = sink.claim(0)) {
+        assertThat(old.lastWriter()).hasValue(0);
         old.write(0, 0, row("first'"));
         old.commit(new ShardProgress(1, 1));
         old.write(1, 0, row("fenced"));
@@ -125,13 +126,15 @@ class ConnectorsTest {
               .isInstanceOf(IOException.class);
         }
       }
-      try (ShardWriter last = sink.claim(0);
+      var heir = new SinkContext("heir", job.jobId(), job.outputs(), 8);
+      try (ShardWriter last = provider.open(provider.pin("postgres:" + file, heir), heir).claim(0);
           Connection db = DriverManager.getConnection(url);
           ResultSet all =
               db.createStatement()
                   .executeQuery(
                       "select string_agg(\"order\", ' ' order by \"order\") from \"a-b\"")) {
         assertThat(last.claimedAt()).isEqualTo(new ShardProgress(2, 2));
+        assertThat(last.lastWriter()).hasValue(job.writer());
         assertThat(all.next()).isTrue();
         assertThat(all.getString(1)).isEqualTo("first' second");
       }

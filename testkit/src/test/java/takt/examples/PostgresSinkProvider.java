@@ -13,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Properties;
 import takt.api.connector.Rows;
 import takt.api.connector.ShardProgress;
@@ -47,7 +48,7 @@ public final class PostgresSinkProvider implements SinkProvider {
         Statement sql = db.createStatement()) {
       sql.execute("create table if not exists " + quote(output.name()) + " (" + columns + ")");
       sql.execute(
-          "create table if not exists takt_progress (job bigint primary key, writer bigint, next_batch bigint)");
+          "create table if not exists takt_progress (job bigint primary key, writer bigint, next_batch bigint, filled_by bigint default 0)");
     } catch (SQLException e) {
       throw new IOException("cannot prepare PostgreSQL: " + e.getMessage(), e);
     }
@@ -108,6 +109,7 @@ public final class PostgresSinkProvider implements SinkProvider {
     private final PreparedStatement insert;
     private final PreparedStatement advance;
     private final ShardProgress claimedAt;
+    private final long filledBy;
 
     /**
      * Raising the writer's number fences all earlier writers, and waits for one that is committing.
@@ -117,16 +119,18 @@ public final class PostgresSinkProvider implements SinkProvider {
       columns = job.outputs().get(0).columns();
       try (PreparedStatement claim =
           db.prepareStatement(
-              "insert into takt_progress values (?, 1, 0) on conflict (job) do update set writer = takt_progress.writer + 1 returning writer, next_batch")) {
+              "insert into takt_progress values (?, 1, 0) on conflict (job) do update set writer = takt_progress.writer + 1 returning writer, next_batch, filled_by")) {
         claim.setLong(1, job.jobId());
         ResultSet found = claim.executeQuery();
         found.next();
         claimedAt = new ShardProgress(found.getLong(2), found.getLong(2));
+        filledBy = found.getLong(3);
         advance =
             db.prepareStatement(
-                "update takt_progress set next_batch = ? where job = ? and writer = ?");
-        advance.setLong(2, job.jobId());
-        advance.setLong(3, found.getLong(1));
+                "update takt_progress set next_batch = ?, filled_by = ? where job = ? and writer = ?");
+        advance.setLong(2, job.writer());
+        advance.setLong(3, job.jobId());
+        advance.setLong(4, found.getLong(1));
         insert =
             db.prepareStatement(
                 "insert into %s (%s) values (%s)"
@@ -144,6 +148,11 @@ public final class PostgresSinkProvider implements SinkProvider {
     @Override
     public ShardProgress claimedAt() {
       return claimedAt;
+    }
+
+    @Override
+    public OptionalLong lastWriter() {
+      return OptionalLong.of(filledBy);
     }
 
     @Override

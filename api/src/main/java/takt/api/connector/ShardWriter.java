@@ -2,6 +2,7 @@ package takt.api.connector;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.OptionalLong;
 
 /**
  * Writes one shard in transactions, each of one or more batches. One thread calls it, and is
@@ -11,6 +12,15 @@ import java.io.IOException;
 public interface ShardWriter extends Closeable {
   /** What the shard's last commit stored, as found by {@link Sink#claim}. */
   ShardProgress claimedAt();
+
+  /**
+   * The {@link SinkContext#writer} that was stored with {@link #claimedAt}, or zero if none was.
+   * Jobs from one export share their progress, and only this tells whose it is. So {@code submit
+   * --from} refuses a sink that leaves it empty.
+   */
+  default OptionalLong lastWriter() {
+    return OptionalLong.empty();
+  }
 
   /**
    * Adds rows to the open transaction, or to a new one. Batches come in order, each in any number
@@ -27,7 +37,10 @@ public interface ShardWriter extends Closeable {
    */
   default void whole(WholeBatch batch) throws IOException {}
 
-  /** Stores all that was written since the last commit, with this progress, or none of it. */
+  /**
+   * Stores all that was written since the last commit, with this progress and the {@link
+   * SinkContext#writer}, or none of it.
+   */
   void commit(ShardProgress progress) throws IOException;
 
   /**

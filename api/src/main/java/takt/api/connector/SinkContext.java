@@ -10,8 +10,15 @@ import java.util.List;
  *     from an export has the id of the exported job, and so finds that job's progress if it fills
  *     the same sink.
  * @param outputs those that go to this sink, in the order of their definition, then {@code rejects}
+ * @param writer above zero, and unlike that of any other job, on any cluster and from any export.
+ *     See {@link ShardWriter#lastWriter}.
  */
-public record SinkContext(String jobName, long jobId, List<Output> outputs) {
+public record SinkContext(String jobName, long jobId, List<Output> outputs, long writer) {
+  /** For a job that starts from no export. */
+  public SinkContext(String jobName, long jobId, List<Output> outputs) {
+    this(jobName, jobId, outputs, jobId);
+  }
+
   /** One of the job's outputs, with the columns that {@code takt read} shows. */
   public record Output(String name, List<Column> columns) {
     /** Whether the rows start with their batch, partition and offset. */

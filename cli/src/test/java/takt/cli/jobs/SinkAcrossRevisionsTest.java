@@ -7,7 +7,7 @@ import static takt.cli.jobs.Shared.takt;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,17 +20,16 @@ import takt.api.connector.SinkProvider;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.SinkRoute;
-import takt.engine.meta.MetastorePaths;
 import takt.engine.publish.ShardBound;
-import takt.engine.publish.SinkUsers;
 
 /** A jar's own sink through upgrades and exports. */
 @ExtendWith(Shared.class)
 @Timeout(180)
 class SinkAcrossRevisionsTest {
   /**
-   * Keeps only each job's progress, in a file, and fails from the batch that the jar names. A file
-   * hold-JOB fails commits, and claims too unless it is empty.
+   * Keeps only each job's progress and writer, in files, and fails from the batch that the jar
+   * names. A file hold-JOB fails commits, and claims too unless it is empty. With a file anonymous,
+   * it stores no writer.
    */
   private static final String CLASSES =
       """
@@ -50,11 +49,12 @@ class SinkAcrossRevisionsTest {
           var file = java.nio.file.Path.of(pinned, "" + job.jobId());
           var hold = file.resolveSibling("hold-" + job.jobName()).toFile();
           stall(file.resolveSibling("open-" + job.jobName()));
-          if (pinned.endsWith("halves")) return new Halves(file.getParent(), job.jobName());
+          if (pinned.endsWith("halves")) return new Halves(file.getParent(), job.jobName(), job.writer());
           return shard -> new takt.api.connector.ShardWriter() {
             { if (hold.length() > 0) throw new IllegalStateException("held"); }
             long next = java.nio.file.Files.exists(file) ? Long.parseLong(java.nio.file.Files.readString(file)) : 0;
             public takt.api.connector.ShardProgress claimedAt() { return new takt.api.connector.ShardProgress(next, next); }
+            public java.util.OptionalLong lastWriter() { return writerOf(file, next); }
             public void write(long batch, int output, takt.api.connector.Rows rows) {
               if (batch >= %d) throw new IllegalStateException("a bug");
               stall(file.resolveSibling("write-" + job.jobName()));
@@ -62,11 +62,25 @@ class SinkAcrossRevisionsTest {
             public void close() { new java.io.File(file + ".closed").mkdir(); }
             public void commit(takt.api.connector.ShardProgress progress) throws java.io.IOException {
               if (hold.exists()) throw new java.io.IOException("held");
+              noteWriter(file, progress.nextBatch(), job.writer());
               var staged = java.nio.file.Files.createTempFile(file.getParent(), "", "");
               java.nio.file.Files.writeString(staged, "" + progress.nextBatch());
               java.nio.file.Files.move(staged, file, java.nio.file.StandardCopyOption.ATOMIC_MOVE);
             }
           };
+        }
+      }
+
+      static void noteWriter(java.nio.file.Path file, long next, long writer) throws java.io.IOException {
+        java.nio.file.Files.writeString(java.nio.file.Path.of(file + ".by-" + next), "" + writer);
+      }
+
+      static java.util.OptionalLong writerOf(java.nio.file.Path file, long next) {
+        if (java.nio.file.Files.exists(file.resolveSibling("anonymous"))) return java.util.OptionalLong.empty();
+        try {
+          return java.util.OptionalLong.of(Long.parseLong(java.nio.file.Files.readString(java.nio.file.Path.of(file + ".by-" + next))));
+        } catch (java.io.IOException none) {
+          return java.util.OptionalLong.of(0);
         }
       }
 
@@ -80,7 +94,7 @@ class SinkAcrossRevisionsTest {
       }
 
       /** Each shard's file has a line for each commit: the job and its progress. Only shard 0 is held. */
-      public record Halves(java.nio.file.Path folder, String job) implements takt.api.connector.Sink {
+      public record Halves(java.nio.file.Path folder, String job, long writer) implements takt.api.connector.Sink {
         public int shards() { return 2; }
 
         takt.api.connector.ShardProgress progress(int shard) throws java.io.IOException {
@@ -94,6 +108,7 @@ class SinkAcrossRevisionsTest {
           var found = progress(shard);
           return new takt.api.connector.ShardWriter() {
             public takt.api.connector.ShardProgress claimedAt() { return found; }
+            public java.util.OptionalLong lastWriter() { return writerOf(folder.resolve("shard-" + shard), found.nextBatch()); }
             public void write(long batch, int output, takt.api.connector.Rows rows) {}
             public long othersNextBatch(long wanted) throws java.io.IOException {
               if (progress(1 - shard).nextBatch() < wanted) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
@@ -102,6 +117,7 @@ class SinkAcrossRevisionsTest {
             public void commit(takt.api.connector.ShardProgress next) throws java.io.IOException {
               if (shard == 0 && java.nio.file.Files.exists(folder.resolve("hold-" + job))) throw new java.io.IOException("held");
               var file = folder.resolve("shard-" + shard);
+              noteWriter(file, next.nextBatch(), writer);
               String before = java.nio.file.Files.exists(file) ? java.nio.file.Files.readString(file) : "";
               var staged = java.nio.file.Files.createTempFile(folder, "", "");
               java.nio.file.Files.writeString(staged, before + job + " " + next.nextBatch() + " " + next.nextWhole() + "\\n");
@@ -335,15 +351,60 @@ class SinkAcrossRevisionsTest {
     assertThat(client().job("line-two").state())
         .as("the second job's state")
         .isEqualTo(JobState.FAILED);
+  }
 
-    String users = MetastorePaths.sinkUsers(client().catalog().jobOrThrow("line").id());
-    for (String job : List.of("line", "line-one", "line-two")) {
-      assertThat(client().catalog().readLatest(users, SinkUsers.FORMAT)).isPresent();
-      takt("delete", "--name=" + job).ok();
-      Shared.await("the deletion", () -> client().catalog().latestJob(job).isEmpty());
-    }
-    Shared.await(
-        "the line's end", () -> client().catalog().readLatest(users, SinkUsers.FORMAT).isEmpty());
+  /** This cluster knows nothing of the rival, which commits just what this job has tried to. */
+  @Test
+  void soItIsIfTheOtherIsOnAnotherClusterAndKeepsLevel() throws IOException {
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    String sink = "--sink=marks:" + folder;
+    Path export = folder.resolve("export");
+    takt("submit", "--name=level", jar("level", Integer.MAX_VALUE), source, sink).ok();
+    Shared.awaitBatches("level", 1);
+    takt("stop", "--name=level").ok();
+    takt("export", "--name=level", "--to=" + export).ok();
+    Path hold = Files.createFile(folder.resolve("hold-level-heir"));
+    takt("submit", "--name=level-heir", "--from=" + export, source, sink).ok();
+    JobRecord heir = client().catalog().jobOrThrow("level-heir");
+    String bound = SinkRoute.of(heir).get(0).boundPath(heir.id(), 0);
+    Shared.await("its first try", () -> boundAt(bound).isPresent());
+    long next = boundAt(bound).orElseThrow().nextBatch();
+    Path progress = folder.resolve("" + heir.spec().firstId());
+    Files.writeString(Path.of(progress + ".by-" + next), "4711");
+    Files.move(
+        Files.writeString(folder.resolve("staged"), "" + next),
+        progress,
+        StandardCopyOption.ATOMIC_MOVE);
+    Shared.await("its end", () -> client().job("level-heir").state() == JobState.FAILED);
+    Files.delete(hold);
+
+    assertThat(client().job("level-heir").failure()).contains("another job", "4711");
+    assertThat(progress).hasContent("" + next);
+  }
+
+  @Test
+  void aSinkThatHasStoredNoWriterTakesAJobFromAnExportOnlyIfThatIsAccepted() throws IOException {
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    String sink = "--sink=marks:" + folder;
+    String from = "--from=" + folder.resolve("export");
+    Path anonymous = Files.createFile(folder.resolve("anonymous"));
+    takt("submit", "--name=nameless", jar("nameless", Integer.MAX_VALUE), source, sink).ok();
+    Shared.awaitBatches("nameless", 1);
+    takt("stop", "--name=nameless").ok();
+    takt("export", "--name=nameless", "--to=" + folder.resolve("export")).ok();
+    String[] refusal = {"has not stored which job", "?accept=unchecked_export"};
+
+    takt("submit", "--name=nameless-heir", from, source, sink).failsWith(refusal);
+    Files.delete(anonymous);
+    JobRecord exported = client().catalog().jobOrThrow("nameless");
+    Path progress = folder.resolve("" + exported.id());
+    Files.delete(Path.of(progress + ".by-" + Files.readString(progress)));
+    takt("submit", "--name=nameless-heir", from, source, sink).failsWith(refusal);
+    takt("submit", "--name=nameless-heir", from, source, sink + "?accept=unchecked_export").ok();
+    Shared.awaitBatches("nameless-heir", 1);
+    takt("stop", "--name=nameless-heir").ok();
+
+    assertThat(progress).hasContent("" + (client().job("nameless-heir").committedBatch() + 1));
   }
 
   @Test

@@ -81,6 +81,11 @@ public record SinkRoute(int index, Endpoint.Member sink, List<OutputSchema> outp
     return boundPath(jobId) + "-" + shard;
   }
 
+  /** Where its {@code SinkWon} is stored. */
+  public String wonPath(long jobId) {
+    return MetastorePaths.head(jobId) + "/won-" + index;
+  }
+
   /** Adds the output's name to a message about "the sink", if the sink has one. */
   public String about(String text) {
     return sink.name().isEmpty() ? text : text + " (output '" + sink.name() + "')";

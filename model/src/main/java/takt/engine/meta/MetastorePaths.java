@@ -64,7 +64,10 @@ public final class MetastorePaths {
     return head(job) + "/sink";
   }
 
-  /** Which jobs of a line of exports have claimed their sinks. It goes with the line's last job. */
+  /**
+   * Where 721f7938 noted the claims of a line of exports. It is only ever deleted, with a job of
+   * that line.
+   */
   public static String sinkUsers(long firstJob) {
     return PUBLISHED + "/line-" + firstJob;
   }

@@ -72,12 +72,7 @@ public final class ConnectorFacts {
       for (SinkRoute route : SinkRoute.of(job)) {
         if (route.sink().equals(part)) {
           SinkContext context =
-              JobSinks.context(
-                  spec.name(),
-                  spec.firstId(),
-                  part.name(),
-                  route.outputs(),
-                  job.traits().outputs());
+              JobSinks.context(spec, part.name(), route.outputs(), job.traits().outputs());
           SinkProvider provider = Providers.sink(sinkProviders, part.scheme());
           LogSink.Opening at = reached.get(route.index());
           facts =

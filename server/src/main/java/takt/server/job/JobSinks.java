@@ -1,6 +1,7 @@
 package takt.server.job;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,8 @@ final class JobSinks {
     for (Map.Entry<String, String> each : addresses.entrySet()) {
       String name = each.getKey();
       List<OutputSchema> taken = SinkRoute.outputsOf(name, names, outputs);
-      Function<String, SinkContext> asName = its -> context(submission.name(), firstId, its, taken);
+      Function<String, SinkContext> asName =
+          its -> context(submission.name(), firstId, jobId, its, taken, outputs);
       try {
         parts.add(pin(name, each.getValue(), asName, taken, from));
       } catch (IllegalArgumentException e) {
@@ -66,8 +68,7 @@ final class JobSinks {
           List<OutputSchema> taken =
               SinkRoute.outputsOf(part.name(), names, job.traits().outputs());
           return provider(address)
-              .repin(
-                  part.pinned(), address, context(spec.name(), spec.firstId(), part.name(), taken));
+              .repin(part.pinned(), address, context(spec, part.name(), taken, outputs));
         };
     return each.apply("sink", spec.sink(), addresses);
   }
@@ -77,14 +78,14 @@ final class JobSinks {
     return provider(sink.scheme())
         .widen(
             sink.pinned(),
-            context(spec.name(), spec.firstId(), sink.name(), before.outputs()),
-            context(spec.name(), spec.firstId(), sink.name(), after.outputs()));
+            context(spec, sink.name(), before.outputs(), outputs),
+            context(spec, sink.name(), after.outputs(), outputs));
   }
 
   Sink open(JobSpec spec, SinkRoute route) throws IOException {
     Endpoint.Member sink = route.sink();
     return provider(sink.scheme())
-        .open(sink.pinned(), context(spec.name(), spec.firstId(), sink.name(), route.outputs()));
+        .open(sink.pinned(), context(spec, sink.name(), route.outputs(), outputs));
   }
 
   /** By the output's name, and by the empty name for all others. */
@@ -127,28 +128,37 @@ final class JobSinks {
     if (from == null) {
       return Addresses.member(name, address, provider.pin(address, context));
     }
-    SinkSeam seam = new SinkSeam(from, name);
+    // The address of a jar's sink has a form of its own, and its provider knows no such option.
+    String own =
+        Proxy.isProxyClass(provider.getClass()) ? SinkSeam.withoutAcceptance(address) : address;
+    SinkSeam seam = new SinkSeam(from, name, !own.equals(address));
     Endpoint.Member part =
-        Addresses.member(
-            name, address, provider.pinFrom(address, seam.facts(provider.scheme()), context));
+        Addresses.member(name, own, provider.pinFrom(own, seam.facts(provider.scheme()), context));
     seam.check(part, taken, its -> provider.open(part.pinned(), asName.apply(its)));
     return part;
   }
 
-  private SinkContext context(String job, long jobId, String name, List<OutputSchema> taken) {
-    return context(job, jobId, name, taken, outputs);
+  static SinkContext context(
+      JobSpec spec, String name, List<OutputSchema> taken, List<OutputSchema> all) {
+    return context(spec.name(), spec.firstId(), spec.id(), name, taken, all);
   }
 
   /** Every sink is told of {@code rejects}, since it may put there the rows that it cannot take. */
-  static SinkContext context(
-      String job, long jobId, String name, List<OutputSchema> taken, List<OutputSchema> all) {
+  private static SinkContext context(
+      String job,
+      long firstId,
+      long id,
+      String name,
+      List<OutputSchema> taken,
+      List<OutputSchema> all) {
     return new SinkContext(
         Endpoint.partName(job, name),
-        SinkRoute.idOf(jobId, name),
+        SinkRoute.idOf(firstId, name),
         Stream.concat(taken.stream(), Stream.of(all.get(all.size() - 1)))
             .distinct()
             .map(OutputSchema::forSink)
-            .toList());
+            .toList(),
+        id);
   }
 
   private SinkProvider provider(String address) {

@@ -2,6 +2,7 @@ package takt.server.job;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import takt.api.connector.LogSink;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.ShardWriter;
@@ -16,8 +17,23 @@ import takt.runtime.OutputSchema;
  * has none of that job's rows.
  *
  * @param name see {@link Endpoint.Member#name}
+ * @param acceptsUnchecked see {@link #ACCEPTANCE}
  */
-record SinkSeam(Export from, String name) {
+record SinkSeam(Export from, String name, boolean acceptsUnchecked) {
+  /**
+   * Lets a job from an export fill a sink that does not know its writer. There is no figure, since
+   * the submit is otherwise refused. It is off because two such jobs could then both write. Give it
+   * if no other job will go on from the export. See journal/K10-a-sink-stores-its-writer.md.
+   */
+  private static final String ACCEPTANCE = "accept=unchecked_export";
+
+  /** How far a sink is filled, and whether it can tell the jobs from one export apart. */
+  private record Filled(ShardProgress progress, boolean knowsWriter) {}
+
+  static String withoutAcceptance(String address) {
+    return address.replaceFirst("[?&]" + ACCEPTANCE + "$", "");
+  }
+
   /** Opens the sink as a job would that gave it this name. */
   interface Opener {
     Sink as(String name) throws IOException;
@@ -37,13 +53,14 @@ record SinkSeam(Export from, String name) {
    * these outputs may have reached it.
    */
   void check(Endpoint.Member sink, List<OutputSchema> taken, Opener opener) throws IOException {
-    ShardProgress own = filled(opener, name);
+    Filled filled = filled(opener, name);
+    ShardProgress own = filled.progress();
     requireSeam(sink, own);
     if (!own.equals(ShardProgress.START)) {
       fenceLaterShards(sink, opener);
     }
     for (String other : otherNames(taken, own)) {
-      ShardProgress found = filled(opener, other);
+      ShardProgress found = filled(opener, other).progress();
       if (!found.equals(ShardProgress.START) && !found.equals(own)) {
         throw new IllegalArgumentException(
             ("%s has the output of job '%s' through batch %d, which was given to it as --sink %sADDRESS, so rows could be repeated;"
@@ -54,6 +71,12 @@ record SinkSeam(Export from, String name) {
                     found.nextBatch() - 1,
                     other.isEmpty() ? "" : other + "="));
       }
+    }
+    if (!filled.knowsWriter() && !acceptsUnchecked) {
+      throw new IllegalArgumentException(
+          ("%s has not stored which job writes to it, so Takt cannot keep a second job from this export, or job '%s' itself, from filling it too;"
+                  + " have the sink implement ShardWriter.lastWriter before the export, or if no such job will run, end its address with ?%s")
+              .formatted(sink.label(), from.job(), ACCEPTANCE));
     }
   }
 
@@ -84,13 +107,18 @@ record SinkSeam(Export from, String name) {
     return from.connectors() == null ? List.of() : from.connectors().sinks();
   }
 
-  private static ShardProgress filled(Opener opener, String name) throws IOException {
+  private static Filled filled(Opener opener, String name) throws IOException {
     try (Sink sink = opener.as(name)) {
       if (sink instanceof LogSink logs) {
-        return logs.filled();
+        return new Filled(logs.filled(), true);
       }
       try (ShardWriter first = sink.claim(0)) {
-        return first.claimedAt();
+        ShardProgress progress = first.claimedAt();
+        OptionalLong writer = first.lastWriter();
+        return new Filled(
+            progress,
+            writer.isPresent()
+                && (writer.getAsLong() != 0 || progress.equals(ShardProgress.START)));
       }
     }
   }

@@ -64,6 +64,13 @@ final class JobLog {
     return catalog.latestJob(job.spec().name()).filter(this::isOurAttempt).isPresent();
   }
 
+  boolean isActive() {
+    return catalog
+        .latestJob(job.spec().name())
+        .filter(now -> now.id() == job.id() && now.state().isActive())
+        .isPresent();
+  }
+
   JobReader read(Reading reading) {
     return new JobReader(world, blocks, job, reading);
   }
@@ -77,10 +84,6 @@ final class JobLog {
     return inheritedThrough;
   }
 
-  Optional<JobRecord> jobNamed(String name) {
-    return catalog.latestJob(name);
-  }
-
   Optional<Metastore.Found> latest(String path) throws IOException {
     return await(
         (scope, answer) ->
@@ -88,19 +91,16 @@ final class JobLog {
                 .latest(path, found -> answer.accept(Optional.ofNullable(found))));
   }
 
-  /** False if the entry has changed since it was read, or the outcome is unknown. */
-  boolean replace(String path, Metastore.@Nullable Found before, byte[] bytes) throws IOException {
-    return write(MetastoreCalls.put(path, before, bytes));
-  }
-
   /**
-   * Like {@link #replace}, for an entry that is deleted with the job. Such a one is made only while
-   * the job is active, since a deletion lists them first.
+   * Writes an entry that is deleted with the job. Such a one is made only while the job is active,
+   * since a deletion lists them first.
+   *
+   * @return false if the entry has changed since it was read, or the outcome is unknown
    */
   boolean replaceOwn(String path, Metastore.@Nullable Found before, byte[] bytes)
       throws IOException {
     if (before != null) {
-      return replace(path, before, bytes);
+      return write(MetastoreCalls.put(path, before, bytes));
     }
     String jobPath = MetastorePaths.job(job.spec().name());
     Metastore.Found record = recent(jobPath).orElse(null);

@@ -1,7 +1,6 @@
 package takt.server.publish;
 
 import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +19,9 @@ import takt.engine.job.SinkRoute;
  * <p>A worker that has lost its place can still claim, and so fence the rightful one. That is safe,
  * since both write the same committed rows from the progress that the sink holds. And it happens at
  * most once, since every claim first asks the metastore whether the attempt is still current.
+ *
+ * <p>Of the jobs that go on from one export, the first to commit shard 0 wins the sink. That fences
+ * the others, whose next claim finds the winner as the shard's writer.
  */
 final class ShardPublisher implements RepeatingTask.Work {
   private static final Logger LOG = LoggerFactory.getLogger(ShardPublisher.class);
@@ -56,7 +58,7 @@ final class ShardPublisher implements RepeatingTask.Work {
         return;
       }
       SinkTitle title = new SinkTitle(log, route);
-      if (shard > 0 && !title.isHeld()) {
+      if (shard > 0 && !title.isWon()) {
         Thread.sleep(ASK_AGAIN_MS);
         return;
       }
@@ -64,13 +66,15 @@ final class ShardPublisher implements RepeatingTask.Work {
       try (ShardWriter claimed = watched.claim()) {
         ShardProgress found = claimed.claimedAt();
         ShardPermit permit = new ShardPermit(log, route, shard, floor);
-        refuseRival(found, title, permit);
+        refuseRival(claimed, permit);
         // The job may have ended, and a successor's submit have fenced this shard, before the
         // claim.
-        if (shard == 0
-            ? !title.take(found)
-            : !(log.isCurrent() && new SinkTitle(log, route).isHeld())) {
+        if (!log.isCurrent() || (shard > 0 && !new SinkTitle(log, route).isWon())) {
           return;
+        }
+        // No export lies where the shards differ, and shard 0 could not commit before the others.
+        if (isFirstOfSeveral() && found.nextWhole() < found.nextBatch()) {
+          title.won();
         }
         fill(new LaterWriter(claimed, log.job().spec().firstBatch()), title, permit);
       }
@@ -94,24 +98,33 @@ final class ShardPublisher implements RepeatingTask.Work {
           writer.claimedAt().nextBatch());
       new ShardPump(
               reader, route.outputs(), writer, permit, shard, sink.shards(), this::wholeBefore)
-          .run(title::committed);
+          .run(isFirstOfSeveral() ? title::won : () -> {});
     }
   }
 
-  /** Batches beyond the permit are another job's, or from a time that a restore has undone. */
-  private void refuseRival(ShardProgress found, SinkTitle title, ShardPermit permit)
-      throws IOException {
-    Optional<String> rival = shard == 0 ? title.rivalAt(found) : Optional.empty();
-    if (rival.isPresent() || !permit.covers(found.nextBatch())) {
+  private boolean isFirstOfSeveral() {
+    return shard == 0 && sink.shards() > 1;
+  }
+
+  /**
+   * Another writer may only have filled the shard up to the export from which this job starts.
+   * Batches beyond the permit are another job's too, or from a time that a restore has undone.
+   */
+  private void refuseRival(ShardWriter claimed, ShardPermit permit) throws IOException {
+    long nextBatch = claimed.claimedAt().nextBatch();
+    long writer = claimed.lastWriter().orElse(0);
+    boolean isOthers =
+        writer != 0 && writer != log.job().id() && nextBatch != log.job().spec().firstBatch();
+    if (isOthers || !permit.covers(nextBatch)) {
       String why =
           "%s has batch %d, which this job has not written. %s. %s"
               .formatted(
                   route.about("the sink"),
-                  found.nextBatch() - 1,
-                  rival
-                      .map("There is another job that fills it, '%s', and only one can"::formatted)
-                      .orElse(
-                          "The cluster was restored, or another job fills it, such as one from an export of this one"),
+                  nextBatch - 1,
+                  isOthers
+                      ? "There is another job that fills it, with the id %d, and only one can"
+                          .formatted(writer)
+                      : "The cluster was restored, or another job fills it, such as one from an export of this one",
                   LogException.USE_NEW_SINK);
       log.failJob(why);
       throw new IOException(why);

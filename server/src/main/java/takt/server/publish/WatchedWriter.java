@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Rows;
 import takt.api.connector.ShardProgress;
@@ -77,6 +78,11 @@ final class WatchedWriter implements ShardWriter {
   @Override
   public ShardProgress claimedAt() {
     return writer().claimedAt();
+  }
+
+  @Override
+  public OptionalLong lastWriter() {
+    return writer().lastWriter();
   }
 
   @Override

@@ -88,21 +88,16 @@ final class InactiveJobCleaner {
                                 .events()
                                 .add(ClusterView.Kind.JOB, record.spec().name(), "deleted");
                             done.run();
-                            forgetLine(record);
+                            if (record.spec().sink().isOutside()) {
+                              forgetLine(record);
+                            }
                           });
                 }));
   }
 
-  /** One try. An entry that is left names only jobs that are gone, and so decides nothing. */
+  /** One try, since nothing reads that entry. */
   private void forgetLine(JobRecord deleted) {
-    long line = deleted.spec().firstId();
-    String path = MetastorePaths.sinkUsers(line);
-    if (!deleted.spec().sink().isOutside()
-        || term.jobs().stream()
-            .map(JobSupervisor::record)
-            .anyMatch(other -> other.id() != job && other.spec().firstId() == line)) {
-      return;
-    }
+    String path = MetastorePaths.sinkUsers(deleted.spec().firstId());
     MetastoreCalls calls = new MetastoreCalls(term.scope());
     calls.latest(
         path,

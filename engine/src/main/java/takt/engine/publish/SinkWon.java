@@ -1,0 +1,14 @@
+package takt.engine.publish;
+
+import takt.base.StoredFormat;
+
+/**
+ * Says that a job has won a {@code Sink} of several shards, by a commit of shard 0. Until then a
+ * job from the same export may win it, so the other shards wait.
+ *
+ * @param run in which it did. That rises whenever the job ends, since it may then be exported.
+ */
+public record SinkWon(long run) {
+  public static final StoredFormat<SinkWon> FORMAT =
+      new StoredFormat<>("won sink", 1, SinkWon.class);
+}
