@@ -32,6 +32,16 @@ public interface Pipeline {
   <T extends Record> Stream<T> source(String name, Class<T> type, String... optionalFields);
 
   /**
+   * Has a record rejected if a function or a decoder throws this for it, however wrapped. Without a
+   * declaration only {@link RejectedException} and exceptions about values reject. Any other holds
+   * the batch until it passes, since it may be an outage. Call this once for each class.
+   *
+   * <p>{@code rejectOn(Exception.class)} covers all but I/O failures, at the risk that an outage
+   * rejects sound records. Such rejects must stay few, or the job fails.
+   */
+  void rejectOn(Class<? extends Throwable> type);
+
+  /**
    * Declares a value that can be set as JSON while the job runs. A new value applies from one batch
    * on, on every worker. Functions read it with {@link Context#get}.
    *

@@ -30,6 +30,7 @@ import takt.cli.jobs.RetainCommand;
 import takt.cli.jobs.RetireCommand;
 import takt.cli.jobs.RollbackCommand;
 import takt.cli.jobs.SetCommand;
+import takt.cli.jobs.SkipCommand;
 import takt.cli.jobs.StateCommand;
 import takt.cli.jobs.StatusCommand;
 import takt.cli.jobs.Steering;
@@ -70,6 +71,7 @@ public final class Main implements Subcommand.Root {
           RollbackCommand.class,
           Steering.Delete.class,
           SetCommand.class,
+          SkipCommand.class,
           StateCommand.class,
           RetainCommand.class,
           ReconnectCommand.class,

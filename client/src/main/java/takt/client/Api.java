@@ -126,6 +126,9 @@ public final class Api {
   /** Changes how long a job's output is kept. */
   public record Retain(@Nullable Long retainMs) {}
 
+  /** Rejects a record that is not committed yet. */
+  public record Skip(@Nullable String record) {}
+
   /** New addresses, by name. The empty name is of the source or sink that has none. */
   public record Reconnect(
       @Nullable Map<String, String> sources, @Nullable Map<String, String> sinks) {}

@@ -371,6 +371,19 @@ public final class TaktClient implements AutoCloseable {
     return set(job, encode(parameter) + "/file", Json.text(new Api.ParameterFile(file)));
   }
 
+  /**
+   * Rejects a record that is not committed yet, and gives the first batch that would.
+   *
+   * @param record {@code PARTITION:OFFSET}, or for a timer or window what {@link
+   *     JobStatus#waitingFor} shows
+   */
+  public long skip(String name, String record) {
+    String body = Json.text(new Api.Skip(record));
+    String answer =
+        changeOnce(catalog.jobOrThrow(name), "POST", "skip", body, UUID.randomUUID().toString());
+    return LeaderLink.parse(answer, Api.Applied.class).fromBatch();
+  }
+
   /** Has a worker hand over its work and its copies, and returns once it may be shut down. */
   public void retire(String worker) {
     retire(worker, false, notice -> {});

@@ -1,12 +1,10 @@
 package takt.runtime;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * The rejects of a batch, or of a part of one, that came from an exception which the job did not
@@ -17,15 +15,8 @@ import java.util.stream.Stream;
  * @param origins the lowest hashes of their records' origins, sorted and distinct
  * @param example describes the exception of the first of those origins
  * @param gates in the order of their numbers; none in a job all of whose records take one way
- * @param vainWaits those that ended in the batch, in the order of their places
  */
-public record Errors(
-    long firings,
-    long count,
-    long[] origins,
-    String example,
-    List<Tally> gates,
-    List<VainWait> vainWaits) {
+public record Errors(long firings, long count, long[] origins, String example, List<Tally> gates) {
   /**
    * How many records passed a {@link takt.runtime.exec.RecordGate}, and were struck behind it.
    *
@@ -61,35 +52,23 @@ public record Errors(
     }
   }
 
-  public static final Errors NONE = new Errors(0, 0, new long[0], "", List.of(), List.of());
+  public static final Errors NONE = new Errors(0, 0, new long[0], "", List.of());
 
   private static final int MAX_ORIGINS = 32;
 
   public static Errors ofOne(long originHash, String description) {
-    return new Errors(0, 1, new long[] {originHash}, description, List.of(), List.of());
+    return new Errors(0, 1, new long[] {originHash}, description, List.of());
   }
 
   public static Errors ofWork(long firings, List<Tally> gates) {
-    return firings == 0 && gates.isEmpty()
-        ? NONE
-        : new Errors(firings, 0, NONE.origins, "", gates, List.of());
-  }
-
-  public static Errors of(VainWait wait) {
-    return new Errors(0, 0, NONE.origins, "", List.of(), List.of(wait));
+    return firings == 0 && gates.isEmpty() ? NONE : new Errors(firings, 0, NONE.origins, "", gates);
   }
 
   public Errors plus(Errors other) {
     if (other.count == 0) {
-      return other.firings == 0 && other.gates.isEmpty() && other.vainWaits.isEmpty()
+      return other.firings == 0 && other.gates.isEmpty()
           ? this
-          : new Errors(
-              firings + other.firings,
-              count,
-              origins,
-              example,
-              gatesWith(other),
-              vainWaitsWith(other));
+          : new Errors(firings + other.firings, count, origins, example, gatesWith(other));
     }
     if (count == 0) {
       return other.plus(this);
@@ -107,8 +86,7 @@ public record Errors(
         count + other.count,
         lowest,
         first ? example : other.example,
-        gatesWith(other),
-        vainWaitsWith(other));
+        gatesWith(other));
   }
 
   private List<Tally> gatesWith(Errors other) {
@@ -116,15 +94,6 @@ public record Errors(
     gates.forEach(tally -> sums.put(tally.gate, tally));
     other.gates.forEach(tally -> sums.merge(tally.gate, tally, Tally::plus));
     return List.copyOf(sums.values());
-  }
-
-  private List<VainWait> vainWaitsWith(Errors other) {
-    return other.vainWaits.isEmpty()
-        ? vainWaits
-        : Stream.concat(vainWaits.stream(), other.vainWaits.stream())
-            .distinct()
-            .sorted(Comparator.comparing(VainWait::place))
-            .toList();
   }
 
   /** How many records were struck. While they are few, one that fanned out counts once. */

@@ -149,6 +149,15 @@ public final class LocalRun implements AutoCloseable {
   /** Sets a parameter from the next batch on. */
   public void setParameter(String name, String json) {
     program.checkNewParameter(name, json);
+    put(name, json);
+  }
+
+  /** Has a record, a timer or a window rejected, from the next batch on. */
+  public void skip(Skip what) {
+    put(what.parameter(), Skip.PARAMETER_VALUE);
+  }
+
+  private void put(String name, String json) {
     Map<String, String> changed = new HashMap<>(parameters);
     changed.put(name, json);
     parameters = Map.copyOf(changed);

@@ -2,7 +2,6 @@ package takt.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
 import takt.runtime.input.InputSchema;
 
@@ -129,16 +128,4 @@ public interface Program {
    * checkpoint of them counts.
    */
   Lane newLaneAfter(Lane earlier, long lastBatch, Source source);
-
-  /**
-   * Gives a fault time to pass before a record is rejected for it. Otherwise, or with null, retries
-   * come at once.
-   */
-  default void pauseBeforeRetries(@Nullable Pause pause) {}
-
-  /** Where those pauses have lately been in vain, here or by {@link #learn}. */
-  List<VainWait> vainWaits();
-
-  /** Takes another worker's, so that poison holds a job up once and not once for each worker. */
-  void learn(VainWait wait);
 }

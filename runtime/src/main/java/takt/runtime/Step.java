@@ -7,17 +7,37 @@ import takt.api.Windows;
  * All that a batch's result depends on beside its input and the state.
  *
  * @param batch the engine's count, which for an iterative job includes the batches of its load
- * @param parameters the JSON value of each parameter that has been set; the same instance until one
- *     changes
+ * @param parameters the JSON value of each parameter that has been set, and each {@link Skip}; the
+ *     same instance until one changes
  * @param originMs the Unix time at which batch 0 opens
  */
 public record Step(
-    long batch, long intervalMs, byte[] carry, Map<String, String> parameters, long originMs) {
+    long batch,
+    long intervalMs,
+    byte[] carry,
+    Map<String, String> parameters,
+    long originMs,
+    Purpose purpose) {
+  /** Why a batch is run. It bears only on which throws hold the batch, and on no result. */
+  public enum Purpose {
+    /** To commit it. */
+    LIVE,
+    /** To get what its semantics gave when they were the latest. */
+    REPLAY,
+    /** To see how often new code throws. The state is empty, so a few throws show nothing. */
+    TRIAL
+  }
+
   /** The origin of a run that has none. No event time lies in its future. */
   public static final long UNDATED = Windows.MAX_MS;
 
   public Step(long batch, long intervalMs, byte[] carry, Map<String, String> parameters) {
     this(batch, intervalMs, carry, parameters, UNDATED);
+  }
+
+  public Step(
+      long batch, long intervalMs, byte[] carry, Map<String, String> parameters, long originMs) {
+    this(batch, intervalMs, carry, parameters, originMs, Purpose.REPLAY);
   }
 
   /** The Unix time at which a batch opens. */

@@ -1,158 +1,20 @@
 package takt.runtime;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.fasterxml.jackson.core.JsonParseException;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.EOFException;
-import java.io.IOException;
-import java.io.ObjectInputStream;
-import java.io.ObjectOutputStream;
-import java.io.Serializable;
-import java.io.UncheckedIOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.net.ConnectException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.api.Job;
 import takt.api.StateSpec;
-import takt.api.connector.Semantics;
-import takt.knownbugs.KnownBug;
 
 class ErrorsTest {
   private static final List<String> MODEL_CALLS = new ArrayList<>();
-
-  private static Job throwing(RuntimeException thrown) {
-    return Lines.job(
-        lines ->
-            lines.map(
-                String.class,
-                line -> {
-                  throw thrown;
-                }));
-  }
-
-  @Test
-  void anIoFailureIsNoRejectHoweverItIsWrapped() {
-    for (IOException outage :
-        List.of(
-            new ConnectException("refused"),
-            new NoSuchFileException("model"),
-            new IOException("no bytes", new EOFException()))) {
-      Lines.Run run = new Lines.Run(throwing(new IllegalStateException(outage)), 1);
-
-      assertThatThrownBy(() -> run.batch("a"))
-          .isInstanceOf(UncheckedIOException.class)
-          .cause()
-          .isInstanceOf(UserIoException.class)
-          .hasMessageContaining("partition 0, offset 0");
-    }
-  }
-
-  @Test
-  void aParsersComplaintIsAboutTheRecord() {
-    JsonParseException json = new JsonParseException("no object");
-    for (IOException complaint : List.of(json, new EOFException(), new IOException(json))) {
-      assertThat(
-              new Lines.Run(throwing(new UncheckedIOException(complaint)), 1).batch("a").rejects())
-          .isOne();
-    }
-  }
-
-  @Test
-  void aClassThatOnlyTheRecordNamesIsAboutTheRecord() throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
-      out.writeObject(1L);
-    }
-    byte[] damaged = bytes.toString(ISO_8859_1).replace("Long", "Lung").getBytes(ISO_8859_1);
-    List<Throwable> complaints =
-        List.of(
-            catchThrowable(new ObjectInputStream(new ByteArrayInputStream(damaged))::readObject),
-            new JsonParseException(null, "no such type", new ClassNotFoundException("Lung")));
-
-    for (Throwable complaint : complaints) {
-      assertThat(new Lines.Run(throwing(new RuntimeException(complaint)), 1).batch("a").rejects())
-          .isOne();
-    }
-  }
-
-  @Test
-  void soIsAProxysInterfaceThatOnlyTheRecordNames() throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
-      out.writeObject(
-          Proxy.newProxyInstance(
-              ErrorsTest.class.getClassLoader(),
-              new Class<?>[] {Runnable.class},
-              (InvocationHandler & Serializable) (proxy, method, arguments) -> null));
-    }
-    byte[] damaged =
-        bytes.toString(ISO_8859_1).replace("Runnable", "Runnible").getBytes(ISO_8859_1);
-    Throwable complaint =
-        catchThrowable(new ObjectInputStream(new ByteArrayInputStream(damaged))::readObject);
-
-    assertThat(complaint).isInstanceOf(ClassNotFoundException.class);
-    assertThat(new Lines.Run(throwing(new RuntimeException(complaint)), 1).batch("a").rejects())
-        .isOne();
-  }
-
-  @Test
-  void soIsAClassThatAFunctionLooksForByTheNameInItsRecord() {
-    Job job = throwing(new RuntimeException(new ClassNotFoundException("shop.Refnud")));
-
-    assertThat(new Lines.Run(job, 1).batch("type=shop.Refnud").rejects()).isOne();
-    assertThatThrownBy(() -> new Lines.Run(job, 1).batch("type=shop.Sale"))
-        .isInstanceOf(JobFailedException.class);
-  }
-
-  /** Looks for the class that a function names for each line. */
-  private static Lines.Run lookingFor(UnaryOperator<String> name) {
-    return new Lines.Run(
-        Lines.job(
-            lines ->
-                lines.map(
-                    String.class,
-                    line -> {
-                      try {
-                        return Class.forName(name.apply(line.text())).getName();
-                      } catch (ClassNotFoundException e) {
-                        throw new IllegalStateException(e);
-                      }
-                    })),
-        1);
-  }
-
-  @Test
-  void soIsANameThatNoClassCanHave() {
-    assertThat(lookingFor(line -> line).batch("shop..Sale", ".Sale", "shop.Sale;").rejects())
-        .isEqualTo(3);
-  }
-
-  @Test
-  @KnownBug(id = "N52", failsWith = "shop.Refnud")
-  void soIsANameThatAFunctionPutsTogether() {
-    assertThat(lookingFor(line -> "shop." + line).batch("Refnud").rejects()).isOne();
-  }
-
-  @Test
-  void theFirstReleasesBatchesAreReplayedWithTheirRejects() {
-    Job job = throwing(new UncheckedIOException(new ConnectException("refused")));
-
-    assertThat(new Lines.Run(job, 1, Semantics.V1).batch("a").rejects()).isOne();
-  }
 
   @Test
   void aResourceIsOpenedOnceForAllLanesAndAFailureToOpenItRejectsNothing() {

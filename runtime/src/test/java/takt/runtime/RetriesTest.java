@@ -164,7 +164,7 @@ class RetriesTest {
     byte[] kept = "57".getBytes(UTF_8);
     LocalRun.Input input = (partition, into) -> into.acceptAll(0, kept, 0, 1, 2);
     try (LocalRun run = new LocalRun(program, new Decoded(RetriesTest::unmask), 100, 16, 1)) {
-      assertThatThrownBy(() -> run.run(input, true)).isInstanceOf(UserIoException.class);
+      assertThatThrownBy(() -> run.run(input, true)).isInstanceOf(BatchHeldException.class);
 
       assertThat(run.run(input, true).read(program.outputs().get(0)))
           .extracting(row -> row.get(row.size() - 1))

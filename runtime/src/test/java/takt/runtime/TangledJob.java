@@ -37,6 +37,7 @@ record TangledJob(long seed, int keys, int linesPerPartition) implements Job {
 
   @Override
   public void define(Pipeline pipeline, Options options) {
+    pipeline.rejectOn(Exception.class);
     var words =
         StateSpec.of("words", long[].class).expiringAfter(Duration.ofMillis(WORDS_EXPIRY_MS));
     var sums = StateSpec.of("sums", Long.class).expiringAfter(Duration.ofMillis(SUMS_EXPIRY_MS));

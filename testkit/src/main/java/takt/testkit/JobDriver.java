@@ -1,5 +1,7 @@
 package takt.testkit;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -10,6 +12,7 @@ import takt.api.Job;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
+import takt.runtime.Skip;
 
 /**
  * Runs a job on the test's thread, with the runtime that a cluster uses and a clock that the test
@@ -79,6 +82,26 @@ public final class JobDriver<T extends Record> {
    */
   public record Reject(long batch, int partition, long offset, String reason, String record) {}
 
+  /**
+   * Thrown where a cluster would hold the batch and try it again. The batch is taken back and keeps
+   * its input, so the next run is that try.
+   */
+  public static final class HeldException extends UncheckedIOException {
+    private static final long serialVersionUID = 1;
+
+    private final String record;
+
+    HeldException(IOException held, String record) {
+      super("A cluster would hold this batch: " + held.getMessage(), held);
+      this.record = record;
+    }
+
+    /** What to {@link #skip} to get past it. Empty if the code belongs to no one record. */
+    public String record() {
+      return record;
+    }
+  }
+
   private final Map<String, String> options;
   private final long intervalMs;
   private final SentInputs input;
@@ -146,6 +169,12 @@ public final class JobDriver<T extends Record> {
   /** Sets a file parameter from the next batch on. */
   public JobDriver<T> setFile(String name, byte[] file) {
     runner.setFile(name, file);
+    return this;
+  }
+
+  /** Rejects a record, a timer or a window, as {@code takt skip} does. */
+  public JobDriver<T> skip(String record) {
+    runner.skip(Skip.parse(record));
     return this;
   }
 

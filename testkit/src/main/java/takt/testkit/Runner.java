@@ -7,10 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import takt.runtime.BatchHeldException;
 import takt.runtime.LocalRun;
 import takt.runtime.LocalRun.Checkpoint;
 import takt.runtime.ParameterFiles;
 import takt.runtime.Program;
+import takt.runtime.Skip;
 
 /** Runs batches, and if asked to, each one again after a crash. */
 final class Runner {
@@ -63,6 +65,10 @@ final class Runner {
     run.setParameter(name, json);
   }
 
+  void skip(Skip what) {
+    run.skip(what);
+  }
+
   void setFile(String name, byte[] file) {
     program.checkFile(name, file.clone());
     String reference = ParameterFiles.PREFIX + files.size();
@@ -84,8 +90,16 @@ final class Runner {
       LocalRun.Batch first = run.run(input, inputEnded);
       return crashes ? runAgain(first, inputEnded) : first;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw failure(new UncheckedIOException(e));
+    } catch (UncheckedIOException e) {
+      throw failure(e);
     }
+  }
+
+  private static UncheckedIOException failure(UncheckedIOException thrown) {
+    return thrown.getCause() instanceof BatchHeldException held
+        ? new JobDriver.HeldException(held, held.skip())
+        : thrown;
   }
 
   private LocalRun.Batch runAgain(LocalRun.Batch first, boolean inputEnded) throws IOException {

@@ -6,12 +6,13 @@ import java.io.IOException;
 @FunctionalInterface
 public interface Decoder<T> {
   /**
-   * Throwing sends the record to {@code rejects}, with the exception's message as the reason;
-   * {@link takt.api.RejectedException} is made for that. A record may be decoded again after a
-   * throw, so its value must not depend on the calls before.
+   * A {@link takt.api.RejectedException} sends the record to {@code rejects}, with its message as
+   * the reason. So does a format error: an exception about values, a parser's, or a plain {@link
+   * java.io.EOFException}. Any other throw holds the batch, unless the job has {@linkplain
+   * takt.api.Pipeline#rejectOn declared} it. A record may be decoded again after a throw, so its
+   * value must not depend on the calls before.
    *
-   * @throws IOException if something outside cannot be used, such as a schema registry. The batch
-   *     is then tried again, unless the exception is a known parser's complaint about the bytes.
+   * @throws IOException if something outside cannot be used, such as a schema registry
    */
   T decode(byte[] bytes, int start, int length) throws IOException;
 

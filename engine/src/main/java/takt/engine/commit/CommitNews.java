@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Message;
 import takt.engine.protocol.CheckpointOrder;
-import takt.runtime.VainWait;
 import takt.store.TrimMarks;
 import takt.store.Winners;
 
@@ -19,7 +18,6 @@ import takt.store.Winners;
  * @param leaps those that are decided and not yet committed
  * @param order a checkpoint that is to be taken
  * @param checkpointed the batch of the checkpoint that counts, or that a replay started from
- * @param vainWaits those of all workers that still hold
  */
 @Message(tag = 14)
 public record CommitNews(
@@ -32,8 +30,7 @@ public record CommitNews(
     @Nullable CheckpointOrder order,
     long checkpointed,
     TrimMarks trimMarks,
-    Twin twin,
-    List<VainWait> vainWaits) {
+    Twin twin) {
   /**
    * Where an attempt stands beside its twin, if it has one.
    *

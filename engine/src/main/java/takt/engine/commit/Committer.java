@@ -369,7 +369,6 @@ public final class Committer {
             false,
             clock.millis()));
     policy.ran(receipt);
-    receipt.errors().vainWaits().forEach(program::learn);
     sawLast = advance.last();
     if (ending.leapEnd() > next) {
       log.append(
@@ -483,7 +482,6 @@ public final class Committer {
                 head.committed(),
                 log.leads() ? 0 : storeDelay.waitMs(),
                 sealer != null,
-                winners.latest()),
-            program.vainWaits()));
+                winners.latest())));
   }
 }

@@ -16,7 +16,7 @@ import takt.runtime.LateBudget;
  */
 final class ErrorLedger {
   private static final String MEND_THROWS =
-      ". Mend the cause, with `takt upgrade` or `takt set` if need be, and `takt resume` the job. Code that means to reject a record throws RejectedException";
+      ". Mend the cause, with `takt upgrade` or `takt set` if need be, and `takt resume` the job. Code that means to reject any number of records throws RejectedException, or names its exception in `Pipeline.rejectOn`";
   private static final String MEND_LATENESS =
       ". Its output NAME-late has them. If wrong times have moved the watermark, filter them out before `watermarks`, or raise the lag, and submit the job anew. `takt resume` goes on as it is, and a window whose late() the job uses is not checked";
 

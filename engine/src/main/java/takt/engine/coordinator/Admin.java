@@ -86,6 +86,12 @@ public interface Admin {
   CompletableFuture<Long> setFile(String job, String name, byte[] file);
 
   /**
+   * Has what a {@link takt.runtime.Skip} names rejected, unless it is committed already. Gives the
+   * first batch that would reject it.
+   */
+  CompletableFuture<Long> skip(String job, String record);
+
+  /**
    * Has a worker hand over its work and its copies; it is {@code GONE} in the roster after that.
    * One that is down is gone at once, unless too few others are up or it may have a block's last
    * copy.

@@ -21,6 +21,7 @@ import takt.engine.coordinator.admission.JobAdmission;
 import takt.engine.coordinator.admission.JobUpgrade;
 import takt.engine.coordinator.admission.ParameterChange;
 import takt.engine.coordinator.admission.Reconnection;
+import takt.engine.coordinator.admission.SkipRequest;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
@@ -30,6 +31,7 @@ import takt.engine.job.JobState;
 import takt.engine.job.StoredFile;
 import takt.engine.job.Submission;
 import takt.runtime.ParameterFiles;
+import takt.runtime.Skip;
 
 /** Checks operators' requests on the loop, and hands them to the current term. */
 public final class AdminRequests implements Admin {
@@ -235,6 +237,22 @@ public final class AdminRequests implements Admin {
                 "the file has " + file.length + " bytes; the limit is 64 MiB");
           }
           change.setFile(file);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Long> skip(String job, String record) {
+    return change(
+        job,
+        fromBatch -> fromBatch,
+        (term, its, done) -> {
+          requireState(
+              its.record(),
+              JobState.RUNNING,
+              JobState.STOPPED,
+              JobState.FAILED,
+              JobState.CANCELLED);
+          new SkipRequest(term, its, token, done).apply(Skip.parse(record));
         });
   }
 

@@ -136,10 +136,16 @@ public final class FailureTuning {
   public static final int HELD_UP_LOOKS = 30;
 
   /**
-   * An I/O failure in a job's code is reported for so many looks, which is more than lies between
-   * two tries of a batch.
+   * The pause before a held batch is first tried again. It doubles with each try. Most faults that
+   * pass are over by then, and the batch is still on time.
    */
-  public static final int OUTAGE_LOOKS = 3;
+  public static final long HELD_FIRST_PAUSE_MS = 50;
+
+  /** Each try costs a new attempt, and the job must still go on soon after a long outage. */
+  public static final long HELD_LONGEST_PAUSE_MS = 3200;
+
+  /** If no try has thrown for this long, the job waits for something else. */
+  public static final long HELD_SHOWN_MS = 3 * HELD_LONGEST_PAUSE_MS;
 
   /** The time that a job gets to let go of its memory, before another is blamed. */
   public static final long FREEING_MS = 10_000;

@@ -142,16 +142,21 @@ public record Heartbeat(
    *     of memory
    * @param fatal whether the job must stop, rather than try again
    * @param inputLost whether that is only because input is no longer there
+   * @param held present if the job's own code has thrown, for which no worker is to blame
    */
-  public record Trouble(Fence fence, String message, boolean fatal, boolean inputLost) {
+  public record Trouble(
+      Fence fence, String message, boolean fatal, boolean inputLost, @Nullable Held held) {
     public Trouble {
       message = Excerpt.of(message);
     }
 
     public Trouble(Fence fence, String message, boolean fatal) {
-      this(fence, message, fatal, false);
+      this(fence, message, fatal, false, null);
     }
   }
+
+  /** See {@link takt.runtime.BatchHeldException}. */
+  public record Held(long batch, String skip) {}
 
   /**
    * The recent cost of a worker's key groups, in arrays of equal length.

@@ -33,6 +33,7 @@ public final class Results {
     this.stage = stage;
     this.keyCodec = aggregation.keyCodec();
     this.origins = new FiringOrigins(stage, aggregation.edge());
+    stage.skips.firesBehind(aggregation.edge(), keyCodec.type);
     this.function = function;
     this.next = next;
     codec = aggregation.codec();
@@ -50,6 +51,7 @@ public final class Results {
   private void pass(Words key, Window window, Object value, int retries) {
     int pathWords = stage.frame.path.size;
     try {
+      stage.skips.checkFiring();
       if (copies) {
         copy.clear();
         codec.write(value, copy);

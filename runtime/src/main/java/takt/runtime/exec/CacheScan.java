@@ -72,6 +72,7 @@ public final class CacheScan implements Operator.Task {
       frame.path.add(words[at + 2] >>> 32);
     }
     try {
+      stage.skips.checkInput(frame.offset());
       next.accept(codec.read(new Words(words, at + CacheStore.HEADER_WORDS, end)));
     } catch (Throwable failure) {
       Words value = new Words(words, at + CacheStore.HEADER_WORDS, end);

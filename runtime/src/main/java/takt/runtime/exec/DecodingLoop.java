@@ -3,7 +3,6 @@ package takt.runtime.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +66,7 @@ public final class DecodingLoop implements SourceLoop {
   private boolean take(long offset, byte[] bytes, int start, int length, int retries) {
     boolean decoded = false;
     try {
+      stage.skips.checkInput(offset);
       Object record =
           UserCode.result(requireNonNull(decoder).decodeAt(offset, bytes, start, length));
       decoded = true;
@@ -75,10 +75,7 @@ public final class DecodingLoop implements SourceLoop {
       return true;
     } catch (Throwable failure) {
       putBack(bytes, start, length);
-      // A decoder's own IOException is either an outage or its last word on the record.
-      boolean isFinal = !decoded && failure instanceof IOException;
-      return !stage.retryOrReject(
-          failure, retries, !decoded, isFinal, asText(bytes, start, length));
+      return !stage.retryOrReject(failure, retries, !decoded, asText(bytes, start, length));
     }
   }
 

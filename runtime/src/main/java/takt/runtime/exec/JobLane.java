@@ -24,6 +24,7 @@ import takt.runtime.Splitting;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.runtime.broadcast.LaneAddresses;
+import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 import takt.runtime.scan.Handouts;
 import takt.runtime.shuffle.Inbox;
@@ -61,6 +62,9 @@ public final class JobLane implements Lane {
 
   /** Parcels that wait until the stage before their own has run here. */
   private final Map<Address, List<Parcel>> held = new HashMap<>();
+
+  /** See {@link SkipCheck#firesBehind}. */
+  final Map<Integer, Type> firingKeys = new HashMap<>();
 
   @Nullable Tracker tracker;
 

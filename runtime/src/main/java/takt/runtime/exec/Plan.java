@@ -36,5 +36,5 @@ public record Plan(
     boolean looksUp,
     int overlap,
     Semantics semantics,
-    Patience patience,
+    RejectRule rule,
     ClassLoader classes) {}

@@ -3,6 +3,7 @@ package takt.runtime.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,9 +13,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import takt.api.RejectedException;
 import takt.api.connector.Semantics;
 import takt.runtime.Activity;
+import takt.runtime.BatchHeldException;
 import takt.runtime.ContextLoader;
 import takt.runtime.DamagedDataException;
 import takt.runtime.Errors;
@@ -29,7 +30,10 @@ import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.exec.RejectRule.Verdict;
 import takt.runtime.input.CombinedSource;
+import takt.runtime.input.InputSchema;
+import takt.runtime.input.PartitionSet;
 import takt.runtime.rows.Output;
 import takt.runtime.rows.RowEncoder;
 import takt.runtime.scan.Handouts;
@@ -44,6 +48,12 @@ public final class Stage {
   /** 256 KB, so that a tape is still in the core's own cache when it is drained. */
   private static final int FULL_TAPE_WORDS = 1 << 15;
 
+  /**
+   * How often a record is tried again, without a pause, before it holds its batch. Otherwise a call
+   * that fails now and then would hold every large batch, at another record each time.
+   */
+  private static final int QUICK_RETRIES = 6;
+
   private static final int LEAST_NANOS_PER_RECORD = 20;
   private static final byte[] NO_PARTIAL = {};
   private static final String SOURCE = "source";
@@ -54,6 +64,7 @@ public final class Stage {
   }
 
   public final Frame frame;
+  public final SkipCheck skips;
   final ClassLoader classes;
 
   /** In stage 0, those that had any record in the batch, even one that was dropped. */
@@ -62,7 +73,8 @@ public final class Stage {
   private final JobLane lane;
   private final Feedback feedback;
   private final Semantics semantics;
-  private final Retries tries;
+  private final RejectRule rule;
+  private final List<InputSchema> inputs;
   private final int overlap;
   private final int depth;
   private final List<Operator> operators;
@@ -111,7 +123,9 @@ public final class Stage {
     this.depth = depth;
     this.operators = operators;
     frame = new Frame(plan.settings(), semantics);
-    tries = new Retries(plan.patience(), frame, wait -> errors = errors.plus(Errors.of(wait)));
+    rule = plan.rule();
+    inputs = plan.inputs();
+    skips = new SkipCheck(frame, semantics, lane.firingKeys);
     recordsByGroup = new long[lane.state.keyGroups()];
     rejectWriter = new RowEncoder(plan.rejects(), plan.semantics());
     rejectTape = rowTape(rejectWriter);
@@ -278,21 +292,17 @@ public final class Stage {
 
   /**
    * Takes back what the current record has done. Returns true if the caller is to try it again from
-   * its start, and otherwise rejects it.
+   * its start. Otherwise it rejects the record or holds the batch, as the {@link RejectRule} says.
    *
    * @param retries how often it has been tried again already
    * @param value the record, encoded, which a reject shows as JSON
    */
   public boolean retryOrReject(Throwable failure, int retries, Type type, Words value) {
     Words view = new Words(value.array, value.at, value.size);
-    return retryOrReject(failure, retries, false, false, Trees.toJson(Trees.read(type, view)));
+    return retryOrReject(failure, retries, false, Trees.toJson(Trees.read(type, view)));
   }
 
-  /**
-   * @param isFinal whether another try is ruled out
-   */
-  boolean retryOrReject(
-      Throwable failure, int retries, boolean undecodable, boolean isFinal, String record) {
+  boolean retryOrReject(Throwable failure, int retries, boolean undecodable, String record) {
     if (UserCode.limitMet(failure) != null) {
       throw UserCode.failed(describe(record), failure);
     }
@@ -300,23 +310,30 @@ public final class Stage {
     RecordGate gate = inner != null ? inner : entrance;
     String reason = UserCode.reason(failure, undecodable);
     tapes.forEach(Tape::takeBack);
-    if (semantics.atLeastV3() && allowsRetry(failure, retries, inner, isFinal, record)) {
+    if (semantics.atLeastV3()) {
+      ResourceFaults.throwFirst();
+      if (UserCode.isFatal(failure)) {
+        throw UserCode.failed(describe(record), failure);
+      }
+    }
+    Verdict verdict = rule.judge(failure, frame.step().purpose(), undecodable);
+    if (retries < QUICK_RETRIES && rule.triesAgain(verdict)) {
       frame.gates.beforeRetry();
       return true;
     }
-    if (semantics != Semantics.V1 && !(failure instanceof RejectedException)) {
-      if (IoFailures.behind(failure) != null) {
-        throw UserCode.failed(describe(record), failure);
+    if (verdict == Verdict.UNKNOWN || verdict == Verdict.OUTAGE) {
+      String message = describe(record) + " threw " + UserCode.describe(failure);
+      throw new UncheckedIOException(
+          new BatchHeldException(message, failure, frame.batch(), skips.current().text()));
+    }
+    if (verdict == Verdict.POISON && !undecodable) {
+      String example = describe(record) + " threw " + reason + UserCode.placeOf(failure);
+      errors = errors.plus(Errors.ofOne(originHash(record), example));
+      if (gate != null) {
+        strike(gate);
       }
-      if (!undecodable) {
-        String example = describe(record) + " threw " + reason + UserCode.placeOf(failure);
-        errors = errors.plus(Errors.ofOne(originHash(record), example));
-        if (gate != null) {
-          strike(gate);
-        }
-        if (inner != null && entrance != null && entrance.kind == Errors.Tally.Kind.FIRINGS) {
-          strike(entrance);
-        }
+      if (inner != null && entrance != null && entrance.kind == Errors.Tally.Kind.FIRINGS) {
+        strike(entrance);
       }
     }
     rejects++;
@@ -332,23 +349,6 @@ public final class Stage {
   private void strike(RecordGate gate) {
     gate.strike();
     gate.overlap = frame.partition() < 0 ? overlap : gate.overlap;
-  }
-
-  /** Throws if the record is known not to be the cause. */
-  private boolean allowsRetry(
-      Throwable failure, int retries, @Nullable RecordGate inner, boolean isFinal, String record) {
-    ResourceFaults.throwFirst();
-    if (failure instanceof RejectedException) {
-      return false;
-    }
-    if (UserCode.isOfNoRecord(failure, record)) {
-      throw UserCode.failed(describe(record), failure);
-    }
-    try {
-      return !isFinal && tries.allows(failure, retries, inner);
-    } catch (InterruptedException e) {
-      throw UserCode.failed(describe(record), e);
-    }
   }
 
   /**
@@ -392,7 +392,15 @@ public final class Stage {
   }
 
   private String describe(String record) {
-    String origin = frame.partition() < 0 ? "a timer or window of the key" : recordOrigin() + ",";
+    String origin = recordOrigin() + ",";
+    if (frame.partition() < 0) {
+      origin = "%s and the key %.200s,".formatted(recordOrigin(), skips.key());
+    } else if (inputs.size() > 1) {
+      String source = inputs.get(PartitionSet.sourceOf(frame.partition(), inputs.size())).name();
+      origin +=
+          " which is partition %d of source '%s',"
+              .formatted(frame.partition() % PartitionSet.STRIDE, source);
+    }
     return "Stage %d (%s), on %s %s,".formatted(depth, running, origin, UserCode.shortened(record));
   }
 
@@ -421,7 +429,6 @@ public final class Stage {
     endings.forEach(Runnable::run);
     if (semantics.atLeastV3()) {
       ResourceFaults.throwFirst();
-      tries.throwIfRowWasAnOutage();
     }
     byte[] part = partial(step);
     lane.flushRouter();
@@ -474,7 +481,7 @@ public final class Stage {
     }
     tapes.forEach(Tape::discard);
     resets.forEach(Runnable::run);
-    tries.begin();
+    skips.begin();
     rows.clear();
     splitKeys.clear();
     records = 0;

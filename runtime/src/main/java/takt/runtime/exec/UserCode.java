@@ -1,24 +1,20 @@
 package takt.runtime.exec;
 
-import java.io.ObjectInputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
+import takt.runtime.BatchHeldException;
 import takt.runtime.DamagedDataException;
 import takt.runtime.JobFailedException;
-import takt.runtime.UserIoException;
 
 /** Decides what a throw from a user's function means. */
 public final class UserCode {
   private static final int MAX_TEXT_CHARS = 1000;
-  static final int MAX_CAUSES = 16;
 
   /** The JVM's message for a bad cast names loaders and lambdas differently in each process. */
   private static final Pattern ADDRESSES =
@@ -50,10 +46,10 @@ public final class UserCode {
     VirtualMachineError limit = limitMet(failure);
     if (limit == null) {
       rethrowUnlessOfRecord(failure);
-      Throwable outage = IoFailures.anyBehind(failure);
+      Throwable outage = Throwables.ioBehind(failure).orElse(null);
       return outage != null
           ? new UncheckedIOException(
-              new UserIoException(what + " met " + outage + placeOf(outage), failure))
+              new BatchHeldException(what + " met " + outage + placeOf(outage), failure))
           : new JobFailedException(what + " failed: " + failure, failure);
     }
     return new JobFailedException(what + " failed: " + limit + placeOf(limit), limit);
@@ -67,55 +63,36 @@ public final class UserCode {
     if (failure instanceof JobFailedException) {
       return null;
     }
-    Throwable cause = failure;
-    for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++, cause = cause.getCause()) {
-      if (cause instanceof VirtualMachineError limit) {
-        return limit;
-      }
-    }
-    return null;
+    return Throwables.causes(failure)
+        .filter(VirtualMachineError.class::isInstance)
+        .map(VirtualMachineError.class::cast)
+        .findFirst()
+        .orElse(null);
   }
 
-  /** The throw, and then its causes. */
-  static Stream<Throwable> causes(Throwable failure) {
-    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSES);
+  /** Whether a throw, however it is wrapped, is one that fails the job. */
+  static boolean isFatal(Throwable failure) {
+    return Throwables.causes(failure)
+        .anyMatch(
+            cause ->
+                cause instanceof JobFailedException
+                    || cause instanceof DamagedDataException
+                    || cause instanceof LinkageError
+                    || cause instanceof ServiceConfigurationError);
   }
 
-  /** Whether a throw, however it is wrapped, is known to say nothing of the record. */
-  static boolean isOfNoRecord(Throwable failure, String record) {
-    return IoFailures.anyBehind(failure) != null
-        || causes(failure)
-            .anyMatch(
-                cause ->
-                    cause instanceof JobFailedException
-                        || cause instanceof DamagedDataException
-                        || cause instanceof LinkageError
-                        || (cause instanceof ClassNotFoundException
-                            && !isNamedByRecord(cause, failure, record))
-                        || cause instanceof ServiceConfigurationError);
-  }
-
-  /** Whether the class was looked for under a name that was read in the record. */
-  private static boolean isNamedByRecord(Throwable notFound, Throwable failure, String record) {
-    // The JVM reports a name that no class can have with slashes for its dots.
-    String name = notFound.getMessage();
-    return (name != null && record.replace('/', '.').contains(name.replace('/', '.')))
-        || causes(failure).anyMatch(IoFailures::isComplaint)
-        || Arrays.stream(notFound.getStackTrace())
-            .anyMatch(
-                call ->
-                    call.getClassName().equals(ObjectInputStream.class.getName())
-                        && call.getMethodName().endsWith("ProxyDesc"));
+  /** For people: the throw with its place, and its innermost cause unless it quotes that. */
+  static String describe(Throwable failure) {
+    Throwable root = Throwables.causes(failure).reduce(failure, (outer, inner) -> inner);
+    String outer = shortened(failure.toString());
+    String inner = shortened(root.toString());
+    return (outer.contains(inner) ? outer : outer + ", caused by " + inner) + placeOf(root);
   }
 
   static String placeOf(Throwable thrown) {
     return thrower(thrown)
         .map(call -> " in " + call.getClassName() + "." + call.getMethodName())
         .orElse("");
-  }
-
-  static String lineOf(Throwable thrown) {
-    return placeOf(thrown) + thrower(thrown).map(call -> ":" + call.getLineNumber()).orElse("");
   }
 
   /** The innermost call outside the JDK. */
@@ -151,7 +128,7 @@ public final class UserCode {
     if (failure instanceof DamagedDataException
         || failure instanceof JobFailedException
         || (failure instanceof UncheckedIOException
-            && failure.getCause() instanceof UserIoException)) {
+            && failure.getCause() instanceof BatchHeldException)) {
       throw (RuntimeException) failure;
     }
     VirtualMachineError limit = limitMet(failure);

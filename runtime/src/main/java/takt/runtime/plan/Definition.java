@@ -30,8 +30,8 @@ import takt.runtime.exec.DecodingLoop;
 import takt.runtime.exec.Feedback;
 import takt.runtime.exec.FilterStep;
 import takt.runtime.exec.Operator;
-import takt.runtime.exec.Patience;
 import takt.runtime.exec.Plan;
+import takt.runtime.exec.RejectRule;
 import takt.runtime.exec.Setting;
 import takt.runtime.exec.SourceLoop;
 import takt.runtime.exec.Stage;
@@ -82,6 +82,7 @@ public final class Definition implements Pipeline {
   private final Set<String> names = new HashSet<>();
   private final List<InputSchema> inputs = new ArrayList<>();
   private final List<Flow<?>> sources = new ArrayList<>();
+  private final List<Class<? extends Throwable>> rejecting = new ArrayList<>();
   private Feedback feedback = Feedback.NONE;
   private boolean finished;
 
@@ -142,6 +143,17 @@ public final class Definition implements Pipeline {
         new InputSchema(
             name, type, Collections.unmodifiableSet(new LinkedHashSet<>(List.of(optional)))));
     return flow;
+  }
+
+  @Override
+  public void rejectOn(Class<? extends Throwable> type) {
+    requireUnfinished();
+    require(
+        !VirtualMachineError.class.isAssignableFrom(type)
+            && !LinkageError.class.isAssignableFrom(type),
+        "%s says nothing of a record, so it fails the job and cannot be declared",
+        type.getName());
+    rejecting.add(type);
   }
 
   int sourceCount() {
@@ -329,7 +341,7 @@ public final class Definition implements Pipeline {
             looksUp,
             overlap,
             semantics,
-            new Patience(nanoClock),
+            new RejectRule(semantics, List.copyOf(rejecting)),
             classes);
     return new PlannedProgram(plan, parameters, files, resources, drops, nanoClock);
   }

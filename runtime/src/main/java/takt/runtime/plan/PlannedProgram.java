@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
 import takt.runtime.Advance;
 import takt.runtime.ContextLoader;
@@ -14,10 +13,9 @@ import takt.runtime.Drops;
 import takt.runtime.Lane;
 import takt.runtime.OutputSchema;
 import takt.runtime.ParameterFiles;
-import takt.runtime.Pause;
 import takt.runtime.Program;
+import takt.runtime.Skip;
 import takt.runtime.Step;
-import takt.runtime.VainWait;
 import takt.runtime.codec.Shapes;
 import takt.runtime.exec.Feedback;
 import takt.runtime.exec.JobLane;
@@ -147,6 +145,12 @@ final class PlannedProgram implements Program {
 
   @Override
   public void checkParameter(String name, String json) {
+    if (Skip.ofParameter(name).isEmpty()) {
+      checkOwnParameter(name, json);
+    }
+  }
+
+  private void checkOwnParameter(String name, String json) {
     if (files.containsKey(name)) {
       Definition.require(
           json.startsWith(ParameterFiles.PREFIX),
@@ -167,7 +171,7 @@ final class PlannedProgram implements Program {
 
   @Override
   public void checkNewParameter(String name, String json) {
-    checkParameter(name, json);
+    checkOwnParameter(name, json);
     JsonParameter parameter = parameters.get(name);
     if (parameter != null) {
       parameter.requireExact(json);
@@ -176,7 +180,7 @@ final class PlannedProgram implements Program {
 
   @Override
   public boolean dropsParameter(String name) {
-    if (parameters.containsKey(name) || files.containsKey(name)) {
+    if (parameters.containsKey(name) || files.containsKey(name) || Skip.isParameter(name)) {
       return false;
     }
     Definition.require(
@@ -197,21 +201,6 @@ final class PlannedProgram implements Program {
   @Override
   public void readFilesFrom(ParameterFiles source) {
     files.values().forEach(file -> file.readFrom(source));
-  }
-
-  @Override
-  public void pauseBeforeRetries(@Nullable Pause pause) {
-    plan.patience().pauseWith(pause);
-  }
-
-  @Override
-  public List<VainWait> vainWaits() {
-    return plan.patience().vainWaits();
-  }
-
-  @Override
-  public void learn(VainWait wait) {
-    plan.patience().learn(wait);
   }
 
   @Override

@@ -62,7 +62,8 @@ public record DropCounts(List<String> paths) {
     }
     byte[] plain = Arrays.copyOf(step.carry(), EventTime.BYTES);
     byte[] carry = Arrays.equals(writtenCarry(plain), step.carry()) ? plain : new byte[0];
-    return new Step(step.batch(), step.intervalMs(), carry, step.parameters(), step.originMs());
+    return new Step(
+        step.batch(), step.intervalMs(), carry, step.parameters(), step.originMs(), step.purpose());
   }
 
   /** The shape as a chunk's header gives it. */

@@ -29,7 +29,7 @@ public final class FiringOrigins {
   private static final long LAST_OFFSET = Long.MAX_VALUE;
 
   /** A longer key is cut to this, and followed by its hash. */
-  private static final int MAX_KEY_WORDS = 64;
+  public static final int MAX_KEY_WORDS = 64;
 
   private static final int RECORDS_PER_DRAIN = 128;
 
@@ -50,6 +50,11 @@ public final class FiringOrigins {
   /** Holds only since semantics V4. */
   public static boolean hasTimeInPath(long partition, long offset) {
     return offset == LAST_OFFSET && partition > Envelope.MAX_PARTITION;
+  }
+
+  /** The edge whose operator has this partition. */
+  public static int edgeOf(int partition) {
+    return (partition - Envelope.MAX_PARTITION - 1) / 2;
   }
 
   /** Starts on a new record, as {@link Frame#enter} does. */

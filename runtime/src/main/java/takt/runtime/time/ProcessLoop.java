@@ -66,6 +66,7 @@ public final class ProcessLoop extends Relay
     this.onTimer = onTimer;
     this.collections = collections;
     block = new KeyBlock(stage, first.edge(), store);
+    stage.skips.firesBehind(first.edge(), keyCodec.type);
   }
 
   @Override
@@ -144,6 +145,7 @@ public final class ProcessLoop extends Relay
     long hash = Hashes.ofKey(key.array, key.at, key.size - key.at);
     open(hash, KeyedStore.ABSENT);
     try {
+      stage.skips.checkFiring();
       out.begin();
       requireNonNull(onTimer).apply(timer, cell, this);
       out.end();

@@ -64,6 +64,7 @@ final class JobRoutes {
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}/file", withJar(this::setFile));
     routes.add("POST", "/v1/jobs/{name}/parameters/{parameter}/result", this::setResult);
+    routes.add("POST", "/v1/jobs/{name}/skip", this::skip);
     routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
     routes.add(
         "POST",
@@ -156,6 +157,12 @@ final class JobRoutes {
     } else {
       set(request, request.path("parameter"), result.json(client));
     }
+  }
+
+  private void skip(Request request) throws IOException {
+    String record = Api.required(request.json(Api.Skip.class, MAX_JSON_BYTES).record(), "record");
+    long batch = Answers.toChange(once(request).skip(existing(request), record));
+    request.reply(200, new Api.Applied(batch));
   }
 
   private void weights(Request request) throws IOException {

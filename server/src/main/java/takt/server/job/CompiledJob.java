@@ -37,11 +37,8 @@ record CompiledJob(Program program, ClassLoader classes, Semantics semantics) im
   }
 
   private static Program compile(Job job, Code code) {
-    Program program =
-        Programs.compile(
-            job, code.options(), code.semantics(), code.dropCounts(), System::nanoTime);
-    program.pauseBeforeRetries(Thread::sleep);
-    return program;
+    return Programs.compile(
+        job, code.options(), code.semantics(), code.dropCounts(), System::nanoTime);
   }
 
   <P> List<P> providers(Class<P> type) {

@@ -11,6 +11,7 @@ import takt.api.connector.Position;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Parameter;
 import takt.engine.log.Manifest;
+import takt.runtime.Skip;
 import takt.sim.cluster.SimJob;
 import takt.sim.input.Dealing;
 import takt.sim.input.SimLog;
@@ -53,7 +54,7 @@ final class Oracle {
     manifest.cuts().forEach(cut -> left.put(cut.partition(), left(cut, manifest.batch(), job)));
     loop.expect(job.originMs(), left);
     List<Row> rows =
-        loop.run(manifest.batch(), records, Parameter.valuesAt(job.parameters(), manifest.batch()));
+        run(manifest.batch(), records, Parameter.valuesAt(job.parameters(), manifest.batch()));
     long late = rows.stream().filter(row -> row.output().endsWith("-late")).count();
     Violation.unless(
         manifest.totals().lateForWindows() == late,
@@ -61,6 +62,24 @@ final class Oracle {
     if (log.kind() != SimLog.Kind.LIVE && hasReadAll()) {
       loop.endInput();
     }
+    return rows;
+  }
+
+  /** A record that an operator has skipped is a reject, and the loop never sees it. */
+  private List<Row> run(long batch, List<Workload.Input> records, Map<String, String> parameters) {
+    if (parameters.keySet().stream().noneMatch(Skip::isParameter)) {
+      return loop.run(batch, records, parameters);
+    }
+    List<Row> rows = new ArrayList<>();
+    List<Workload.Input> kept = new ArrayList<>();
+    for (Workload.Input record : records) {
+      if (parameters.containsKey(new Skip.Input(record.partition(), record.offset()).parameter())) {
+        rows.add(Row.reject(batch, record.partition(), record.offset()));
+      } else {
+        kept.add(record);
+      }
+    }
+    rows.addAll(loop.run(batch, kept, parameters));
     return rows;
   }
 

@@ -52,7 +52,7 @@ class ErrorShareTest {
 
     private void test(Key key) {
       if (isOneIn(reaching * struck, key.value())) {
-        throw new IllegalStateException("a bug");
+        throw new IllegalArgumentException("a bug");
       }
     }
 

@@ -35,6 +35,7 @@ import takt.runtime.Lane;
 import takt.runtime.Parcel;
 import takt.runtime.Program;
 import takt.runtime.Routing;
+import takt.runtime.Skip;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.store.Blocks;
@@ -61,7 +62,12 @@ final class UpgradeTrial {
     loop = term.scope().world().loop();
     clock = term.context().clock();
     allocator = term.scope().world().allocator();
-    parameters = Parameter.valuesAt(job.parameters(), Long.MAX_VALUE);
+    parameters = new TreeMap<>(Parameter.valuesAt(job.parameters(), Long.MAX_VALUE));
+    // The recent input may have records whose skips have ended.
+    job.parameters().stream()
+        .map(Parameter::name)
+        .filter(Skip::isParameter)
+        .forEach(skip -> parameters.put(skip, Skip.PARAMETER_VALUE));
   }
 
   /**
@@ -119,8 +125,6 @@ final class UpgradeTrial {
       throw new IllegalArgumentException(
           "the new code cannot be tried, since recent input cannot be read: " + e.getMessage(), e);
     }
-    // Pauses would use up the trial's time on its first few records. This copy runs nothing else.
-    code.program().pauseBeforeRetries(null);
     code.program().readFilesFrom(this::file);
     try (Lane lane = code.program().newLane(1, code.source(), allocator)) {
       running = lane;
@@ -160,7 +164,14 @@ final class UpgradeTrial {
     int at = 0;
     do {
       int end = Math.min(samples.size(), at + Math.min(WarmUpTuning.TRIAL_STEP_RECORDS, at + 8));
-      Step step = new Step(batch, job.spec().settings().intervalMs(), carry, parameters);
+      Step step =
+          new Step(
+              batch,
+              job.spec().settings().intervalMs(),
+              carry,
+              parameters,
+              Step.UNDATED,
+              Step.Purpose.TRIAL);
       carry =
           program.advance(step, run(program, lane, step, samples.subList(at, end)), false).carry();
       lane.committed(batch++);

@@ -22,6 +22,8 @@ public interface AttemptOwner {
    */
   boolean hasTwin();
 
+  HeldBatch held();
+
   void change(UnaryOperator<JobRecord> change);
 
   void fail(String why);

@@ -70,6 +70,9 @@ public final class AttemptSupervisor {
   private long othersThrough = Long.MAX_VALUE;
   private boolean ending;
 
+  /** Whether the job's code has thrown, so that this attempt only waits to be replaced. */
+  private boolean isHeld;
+
   AttemptSupervisor(
       LeaderTerm term,
       Scope scope,
@@ -250,13 +253,13 @@ public final class AttemptSupervisor {
 
   /** Whether it has run batches of its own, and is on time or nearly so. */
   public boolean isInStep() {
-    return hasOwnBatches() && lateForMs() < TwinTuning.IN_STEP_MS;
+    return hasOwnBatches() && !isHeld && lateForMs() < TwinTuning.IN_STEP_MS;
   }
 
   /** Whether it has run about as far as its twin, even if both are late. */
   boolean isLevelWith(AttemptSupervisor twin) {
     long behindMs = (twin.committed() - committed()) * job.spec().settings().intervalMs();
-    return hasOwnBatches() && behindMs < TwinTuning.IN_STEP_MS;
+    return hasOwnBatches() && !isHeld && behindMs < TwinTuning.IN_STEP_MS;
   }
 
   /** Whether it is a second twin that still loads its state, and so delays nobody. */
@@ -387,6 +390,7 @@ public final class AttemptSupervisor {
         committed,
         term.context().clock(),
         term.room().pausesJobs(),
+        second ? Long.MAX_VALUE : owner.held().runsThrough(committed),
         term.room()::tailBytes);
   }
 
@@ -414,14 +418,21 @@ public final class AttemptSupervisor {
       if (fallback == null || !fallback.excuses(trouble.message())) {
         owner.fail(trouble.message());
       }
+    } else if (trouble.held() != null) {
+      owner.held().threw(trouble.held(), trouble.message());
+      if (!isHeld) {
+        isHeld = true;
+        tryAgain(owner.held().takePauseMs(), trouble);
+      }
     } else {
-      scope.after(
-          RecoveryTuning.RETRY_SOURCE_MS,
-          () ->
-              owner.replace(
-                  this,
-                  new RestartRequest("a batch failed, and is tried again: " + trouble.message())));
+      tryAgain(RecoveryTuning.RETRY_SOURCE_MS, trouble);
     }
+  }
+
+  private void tryAgain(long afterMs, Heartbeat.Trouble trouble) {
+    RestartRequest why =
+        new RestartRequest("a batch failed, and is tried again: " + trouble.message());
+    scope.after(afterMs, () -> owner.replace(this, why));
   }
 
   /** Returns whether a new plan has gone out. */
@@ -506,6 +517,7 @@ public final class AttemptSupervisor {
     if (latest == null
         || latest.rebuilding()
         || ending
+        || isHeld
         || job.state() != JobState.RUNNING
         || calmMs < BalanceTuning.CALM_MS) {
       return;

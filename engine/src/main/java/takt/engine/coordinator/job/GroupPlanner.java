@@ -17,6 +17,7 @@ final class GroupPlanner {
   private final ClusterClock clock;
   private final LongSupplier tailBytes;
   private final boolean goesOn;
+  private final long firstThrough;
   private double batchesAMs;
   private long measuredBatch;
   private long measuredAtMs;
@@ -26,6 +27,7 @@ final class GroupPlanner {
 
   /**
    * @param paused whether the attempt is to run no batch, as when the job stops
+   * @param firstThrough see {@link HeldBatch#runsThrough}
    * @param tailBytes see {@link Control.Plan#tailBytes}
    */
   GroupPlanner(
@@ -34,8 +36,10 @@ final class GroupPlanner {
       long committed,
       ClusterClock clock,
       boolean paused,
+      long firstThrough,
       LongSupplier tailBytes) {
     this.tailBytes = tailBytes;
+    this.firstThrough = firstThrough;
     goesOn = job.state() == JobState.RUNNING && !paused;
     this.job = job;
     this.clock = clock;
@@ -95,6 +99,10 @@ final class GroupPlanner {
           job.mode().onSchedule() ? (clock.millis() - job.originMs()) / settings.intervalMs() : 0;
       long groupsAhead = (long) Math.ceil(batchesAMs * CommitTuning.PLANNED_AHEAD_MS / groupSize);
       through = Math.max(batchGroupEnd, due) + Math.max(1, groupsAhead) * groupSize;
+    }
+    if (committed < firstThrough) {
+      batchGroupEnd = Math.min(batchGroupEnd, firstThrough);
+      through = Math.min(through, firstThrough);
     }
     plan =
         new Control.Plan(

@@ -50,6 +50,7 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
   private final CheckpointFallback fallback;
   private final InactiveJobExpiry expiry;
   private final StandstillWatch standstill;
+  private final HeldBatch held;
   private final JobLoading loading;
   private final RecordEdits edits = new RecordEdits();
   private final JobEntry entry;
@@ -74,7 +75,8 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
     upgrades = new LiveUpgrade(term, scope, readyWorkers, this, attempts::running);
     losses = new WorkerLosses(term, this::record);
     slowWorkers = new SlowWorkers(term, scope, readyWorkers, this::record);
-    standstill = new StandstillWatch(term, scope, readyWorkers, this::record, this::cause);
+    held = new HeldBatch(scope, this::record);
+    standstill = new StandstillWatch(term, scope, readyWorkers, this::record, this::cause, held);
     scope.every(Intervals.REVIEW_MS, this::review);
     cleaner = new InactiveJobCleaner(term, scope, record().id());
     codeTrimmer = new CodeTrimmer(term, scope, this::record);
@@ -136,7 +138,18 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
   /** Stores a value that has been checked. */
   public void setParameter(ParameterChanges.Change change) {
     parameters.add(change);
-    scope.run(() -> restart(new RestartRequest("parameter " + change.name() + " is set")));
+    restartFor("parameter " + change.name() + " is set");
+  }
+
+  /** Stores a skip, as a parameter. */
+  public void skip(SkipChange change) {
+    parameters.add(change);
+    restartFor(change.skip().text() + " is skipped");
+  }
+
+  private void restartFor(String change) {
+    held.mayBeMended();
+    scope.run(() -> restart(new RestartRequest(change)));
   }
 
   /** The program of this code, if it is loaded here. */
@@ -320,6 +333,11 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
   }
 
   @Override
+  public HeldBatch held() {
+    return held;
+  }
+
+  @Override
   public boolean hasTwin() {
     return attempts.hasTwin();
   }
@@ -365,6 +383,7 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
     JobRecord next = AttemptEnding.unlessBegun(edited.next());
     if (!next.differsOnlyInTokensFrom(record())) {
       attempts.endAll();
+      held.mayBeMended();
       request =
           new RestartRequest(
               !next.partitionSet().equals(record().partitionSet())

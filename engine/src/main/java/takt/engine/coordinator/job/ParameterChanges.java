@@ -22,16 +22,39 @@ public final class ParameterChanges {
       String standIn,
       int revision,
       ChangeToken token,
-      CompletableFuture<Long> done) {}
+      CompletableFuture<Long> done)
+      implements Request {
+    @Override
+    public JobRecord appliedTo(JobRecord job, Head head) {
+      return with(this, job, head);
+    }
+
+    @Override
+    public long firstBatch(JobRecord job, long committed) {
+      return job.firstBatchOfLatestCode(committed);
+    }
+  }
+
+  /** A change of the parameters' history. */
+  interface Request {
+    ChangeToken token();
+
+    CompletableFuture<Long> done();
+
+    long firstBatch(JobRecord job, long committed);
+
+    /** Throws {@link IllegalArgumentException} to refuse. */
+    JobRecord appliedTo(JobRecord job, Head head);
+  }
 
   private final JobEntry entry;
-  private final List<Change> waiting = new ArrayList<>();
+  private final List<Request> waiting = new ArrayList<>();
 
   ParameterChanges(JobEntry entry) {
     this.entry = entry;
   }
 
-  void add(Change change) {
+  void add(Request change) {
     waiting.add(change);
   }
 
@@ -48,18 +71,18 @@ public final class ParameterChanges {
     JobRecord next =
         before.withParameters(Parameter.dated(before.parameters(), head.committed() + 1));
     List<Runnable> answers = new ArrayList<>();
-    List<Change> taken = List.copyOf(waiting);
+    List<Request> taken = List.copyOf(waiting);
     waiting.clear();
     if (!taken.isEmpty()) {
       next = next.withParameters(Parameter.neededFrom(next.parameters(), head.firstLineage()));
     }
-    for (Change change : taken) {
+    for (Request change : taken) {
       try {
-        long from = change.token().resultIn(next).orElse(firstShown(next, head));
+        long from = change.token().resultIn(next).orElse(firstShown(change, next, head));
         next =
             change.token().isIn(next)
                 ? next
-                : change.token().addedTo(with(change, next, head), from);
+                : change.token().addedTo(change.appliedTo(next, head), from);
         answers.add(() -> change.done().complete(from));
       } catch (IllegalArgumentException e) {
         change.done().completeExceptionally(e);
@@ -77,8 +100,8 @@ public final class ParameterChanges {
     }
   }
 
-  private static long firstShown(JobRecord job, Head head) {
-    long ahead = job.firstBatchOfLatestCode(head.committed()) - head.committed();
+  private static long firstShown(Request change, JobRecord job, Head head) {
+    long ahead = change.firstBatch(job, head.committed()) - head.committed();
     return head.shownCommitted(job.mode()) + ahead;
   }
 

@@ -39,6 +39,7 @@ final class StandstillWatch {
   private final ReadyWorkers readyWorkers;
   private final Supplier<JobRecord> job;
   private final Supplier<WaitCause> cause;
+  private final HeldBatch held;
   private long committed = Long.MIN_VALUE;
 
   /** This and the times below are by the loop, since the cluster's clock may be put right. */
@@ -60,7 +61,9 @@ final class StandstillWatch {
       Scope scope,
       ReadyWorkers readyWorkers,
       Supplier<JobRecord> job,
-      Supplier<WaitCause> cause) {
+      Supplier<WaitCause> cause,
+      HeldBatch held) {
+    this.held = held;
     this.term = term;
     this.scope = scope;
     this.readyWorkers = readyWorkers;
@@ -82,6 +85,7 @@ final class StandstillWatch {
 
   /** Hears the last committed batch. The first call does not count as progress. */
   void committed(long batch) {
+    held.committed(batch);
     if (batch > committed) {
       movedAtMs = committed == Long.MIN_VALUE ? movedAtMs : scope.millis();
       committed = batch;
@@ -114,6 +118,10 @@ final class StandstillWatch {
   private @Nullable Finding find(JobRecord record, boolean hasTwin) {
     Finding given = given();
     Finding seen = watch(record);
+    if (isStill(record) && held.cause().isPresent()) {
+      // Whatever the workers then wait for follows from it.
+      return seen(held.cause().get(), stillSinceMs(record));
+    }
     return given != null && (seen != null || !hasTwin) ? given : seen;
   }
 
@@ -129,15 +137,22 @@ final class StandstillWatch {
                   + " else correct them, stop all coordinators together and start them again."),
           asClusterMs(movedAtMs));
     }
-    long stillSinceMs = Math.max(asClusterMs(movedAtMs), dueAtMs(record));
-    // Allows for the age of the committer's last heartbeat.
-    if (nowMs() - stillSinceMs
-        >= WaitReasons.LASTING_MS + Heartbeat.intervalMs(term.roster().members().size())) {
-      return seen(cause.get(), stillSinceMs);
+    if (isStill(record)) {
+      return seen(cause.get(), stillSinceMs(record));
     }
     return scope.millis() - sinkMovedAtMs >= PublishTuning.SINK_STILL_MS
         ? seen(SINK, asClusterMs(sinkMovedAtMs))
         : null;
+  }
+
+  private long stillSinceMs(JobRecord record) {
+    return Math.max(asClusterMs(movedAtMs), dueAtMs(record));
+  }
+
+  private boolean isStill(JobRecord record) {
+    // Allows for the age of the committer's last heartbeat.
+    return nowMs() - stillSinceMs(record)
+        >= WaitReasons.LASTING_MS + Heartbeat.intervalMs(term.roster().members().size());
   }
 
   private static Finding seen(WaitCause cause, long sinceMs) {

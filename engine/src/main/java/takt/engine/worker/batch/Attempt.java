@@ -38,7 +38,6 @@ import takt.engine.worker.host.LocalJobState;
 import takt.engine.worker.host.LogFollowers;
 import takt.engine.worker.replay.Replay;
 import takt.engine.worker.replay.StatePreparation;
-import takt.runtime.VainWait;
 import takt.store.TrimMarks;
 
 /**
@@ -349,9 +348,6 @@ public final class Attempt implements Committer.Host {
   private void actOn(CommitNews news) {
     long base = context.start.committed().batch();
     context.gate.heard(news.twin());
-    for (VainWait wait : news.vainWaits()) {
-      context.localState.revisions().latest().job().program().learn(wait);
-    }
     news.twin().winners().forEach(winners -> context.node.store().heard(context.job.id(), winners));
     if (news.twin().isFirst() && !followsAsFirst) {
       follow(true);

@@ -172,7 +172,9 @@ public final class AttemptContext {
       its = values.equals(its) ? its : values;
       parameters = its;
     }
-    return new Step(batch, job.spec().settings().intervalMs(), carry, its, job.originMs());
+    Step.Purpose purpose =
+        batch > start.committed().batch() ? Step.Purpose.LIVE : Step.Purpose.REPLAY;
+    return new Step(batch, job.spec().settings().intervalMs(), carry, its, job.originMs(), purpose);
   }
 
   /** Has a stage of one of a jar's first batches leave a trail. */

@@ -34,8 +34,8 @@ import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.batch.Attempt;
 import takt.engine.worker.replay.StateDroppedException;
+import takt.runtime.BatchHeldException;
 import takt.runtime.JobFailedException;
-import takt.runtime.UserIoException;
 
 /**
  * A job on a worker, through all its attempts. It loads the code, starts and stops attempts, and
@@ -70,6 +70,9 @@ public final class JobHost {
   private Fence layoutOf = Fence.NONE;
   private @Nullable AttemptLayout layout;
   private Heartbeat.@Nullable Trouble trouble;
+
+  /** A batch may be tried for days, and one stack trace tells as much as all. */
+  private String lastLogged = "";
 
   /**
    * @param ready the job's code, if it was loaded ahead
@@ -454,8 +457,8 @@ public final class JobHost {
   }
 
   /**
-   * Reports a failure. Only an I/O failure is retried, since any other would happen again in the
-   * same way.
+   * Reports a failure. Only an I/O failure or a held batch is retried, since any other would happen
+   * again in the same way.
    */
   private void fail(Exception cause) {
     if (trouble != null) {
@@ -464,12 +467,17 @@ public final class JobHost {
     boolean fatal = !(cause instanceof IOException) || cause instanceof InputLostException;
     boolean foreseen = cause instanceof IOException || cause instanceof JobFailedException;
     String message = foreseen ? String.valueOf(cause.getMessage()) : cause.toString();
-    LOG.warn("Job {} cannot go on: {}", spec.name(), message, foreseen ? cause.getCause() : cause);
-    trouble = new Heartbeat.Trouble(fence, message, fatal, cause instanceof InputLostException);
+    if (fatal || !message.equals(lastLogged)) {
+      LOG.warn(
+          "Job {} cannot go on: {}", spec.name(), message, foreseen ? cause.getCause() : cause);
+    }
+    lastLogged = message;
+    Heartbeat.Held held =
+        cause instanceof BatchHeldException by ? new Heartbeat.Held(by.batch(), by.skip()) : null;
+    trouble =
+        new Heartbeat.Trouble(fence, message, fatal, cause instanceof InputLostException, held);
     if (attempt != null) {
-      if (cause instanceof UserIoException) {
-        requireNonNull(watch).metOutage(message);
-      } else if (!fatal && !(cause instanceof StateDroppedException)) {
+      if (!fatal && held == null && !(cause instanceof StateDroppedException)) {
         attempt.reads().failed(requireNonNull(access), message);
       }
       attempt.halt();

@@ -8,14 +8,11 @@ import takt.engine.protocol.WaitReasons;
 import takt.runtime.JobFailedException;
 
 /**
- * Reports where a job's code meets I/O failures or does not return on its lanes. While the attempt
- * runs the job waits, since the code may only be slow. Once the attempt has ended, the lane's
- * thread is interrupted.
+ * Reports where a job's code does not return on its lanes. While the attempt runs the job waits,
+ * since the code may only be slow. Once the attempt has ended, the lane's thread is interrupted.
  */
 final class LaneWatch {
   private static final String TOPIC = "a call of the job's code";
-
-  private static final String OUTAGE_TOPIC = "the I/O of the job's code";
 
   private final WaitReasons reasons;
   private final long job;
@@ -23,7 +20,6 @@ final class LaneWatch {
   private final Consumer<Exception> onFailure;
   private boolean stopping;
   private int heldUpLooks;
-  private int outageLooksLeft;
 
   LaneWatch(
       Scope scope, WaitReasons reasons, long job, Lanes lanes, Consumer<Exception> onFailure) {
@@ -43,20 +39,7 @@ final class LaneWatch {
     stopping = stops;
   }
 
-  /** Hears that a batch is to be tried again, after the job's code has met an I/O failure. */
-  void metOutage(String message) {
-    outageLooksLeft = FailureTuning.OUTAGE_LOOKS;
-    reasons.cannotReach(
-        job,
-        OUTAGE_TOPIC,
-        "I/O in the job's code to work: " + message,
-        "The batch is tried again every second. If the record itself is at fault, `takt upgrade` the job to code that throws RejectedException for it.");
-  }
-
   private void look() {
-    if (outageLooksLeft > 0 && --outageLooksLeft == 0) {
-      reasons.clear(job, OUTAGE_TOPIC);
-    }
     String stuck = "";
     String heldUp = "";
     for (int index = 0; index < lanes.count(); index++) {

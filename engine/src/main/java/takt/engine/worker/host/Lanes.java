@@ -23,10 +23,10 @@ import takt.engine.job.LoadedJob;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.shuffle.Parcels;
+import takt.runtime.BatchHeldException;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
-import takt.runtime.UserIoException;
 
 /**
  * A job's lanes on this worker, each with the thread that owns it. A lane runs its tasks in the
@@ -175,8 +175,8 @@ public final class Lanes {
     if (thrown instanceof OutOfMemoryError || thrown.getCause() instanceof OutOfMemoryError) {
       ranOut(thrown);
     } else if (thrown instanceof UncheckedIOException
-        && thrown.getCause() instanceof UserIoException io) {
-      reporter.execute(() -> onFailure.accept(io));
+        && thrown.getCause() instanceof BatchHeldException held) {
+      reporter.execute(() -> onFailure.accept(held));
     } else if (thrown instanceof Exception exception) {
       reporter.execute(() -> onFailure.accept(exception));
     } else {

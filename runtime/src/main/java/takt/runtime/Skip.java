@@ -1,0 +1,81 @@
+package takt.runtime;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names an input record, a timer or a window that an operator has had rejected. It is rejected
+ * before any code of the job sees it, so the result does not depend on whether that code would
+ * still throw. A skip is stored as a parameter, and so reaches every run of its batch as any value
+ * does.
+ */
+public sealed interface Skip {
+  /** The reason in {@code rejects}. It is output, so it cannot change. */
+  String REASON = "skipped by an operator";
+
+  /** No parameter of a job can have a colon in its name. */
+  String PARAMETER_PREFIX = "skip:";
+
+  String PARAMETER_VALUE = "true";
+
+  /**
+   * @param partition as {@code rejects} numbers it
+   */
+  record Input(int partition, long offset) implements Skip {
+    private static final Pattern FORM = Pattern.compile("([0-9]{1,9}):([0-9]{1,18})");
+
+    @Override
+    public String text() {
+      return partition + ":" + offset;
+    }
+  }
+
+  /**
+   * A timer or a window, in one batch. It may fire again in another.
+   *
+   * @param hash of its step, its time and its key
+   */
+  record Firing(long batch, long hash) implements Skip {
+    private static final Pattern FORM = Pattern.compile("([0-9]{1,18})/([0-9a-f]{16})");
+
+    @Override
+    public String text() {
+      return batch + "/" + "%016x".formatted(hash);
+    }
+  }
+
+  /** As an operator gives it. */
+  String text();
+
+  default String parameter() {
+    return PARAMETER_PREFIX + text();
+  }
+
+  /** Throws {@link IllegalArgumentException} with a message for the user. */
+  static Skip parse(String text) {
+    Matcher input = Input.FORM.matcher(text);
+    if (input.matches()) {
+      return new Input(Integer.parseInt(input.group(1)), Long.parseLong(input.group(2)));
+    }
+    Matcher firing = Firing.FORM.matcher(text);
+    if (firing.matches()) {
+      return new Firing(
+          Long.parseLong(firing.group(1)), Long.parseUnsignedLong(firing.group(2), 16));
+    }
+    throw new IllegalArgumentException(
+        "'%.80s' names no record; give PARTITION:OFFSET, or for a timer or window what waiting_for shows"
+            .formatted(text));
+  }
+
+  static boolean isParameter(String name) {
+    return name.startsWith(PARAMETER_PREFIX);
+  }
+
+  /** Empty for a parameter of the job's own. */
+  static Optional<Skip> ofParameter(String name) {
+    return isParameter(name)
+        ? Optional.of(parse(name.substring(PARAMETER_PREFIX.length())))
+        : Optional.empty();
+  }
+}

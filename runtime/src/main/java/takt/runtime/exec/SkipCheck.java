@@ -1,0 +1,126 @@
+package takt.runtime.exec;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import takt.api.RejectedException;
+import takt.api.connector.Semantics;
+import takt.runtime.DamagedDataException;
+import takt.runtime.Skip;
+import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Trees;
+import takt.runtime.codec.Type;
+import takt.runtime.codec.Words;
+import takt.runtime.shuffle.Edge;
+import takt.runtime.time.FiringOrigins;
+
+/** Finds the {@link Skip} that would reject the origin of a stage's current record. */
+public final class SkipCheck {
+  private final Frame frame;
+  private final Semantics semantics;
+
+  /** By the edge that leads to a step with timers or windows. A lane's stages share it. */
+  private final Map<Integer, Type> keyTypes;
+
+  private Map<String, String> parameters = Map.of();
+  private Set<Skip> skips = Set.of();
+
+  // Skips stay in force long after their records, and must then cost next to nothing.
+  private long[] offsetBits = {};
+  private boolean hasFirings;
+
+  SkipCheck(Frame frame, Semantics semantics, Map<Integer, Type> keyTypes) {
+    this.semantics = semantics;
+    this.frame = frame;
+    this.keyTypes = keyTypes;
+  }
+
+  /** Hears of a step that has timers or windows, while the lane is made. */
+  public void firesBehind(Edge edge, Type key) {
+    keyTypes.put(edge.id(), key);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void begin() {
+    if (frame.step().parameters() != parameters) {
+      parameters = frame.step().parameters();
+      skips =
+          parameters.keySet().stream()
+              .map(Skip::ofParameter)
+              .flatMap(Optional::stream)
+              .collect(Collectors.toSet());
+      offsetBits = new long[skips.isEmpty() ? 0 : 1 << Byte.SIZE];
+      for (Skip skip : skips) {
+        if (skip instanceof Skip.Input input) {
+          offsetBits[wordOf(input.offset())] |= 1L << input.offset();
+        }
+      }
+    }
+    hasFirings =
+        !skips.isEmpty()
+            && skips.stream()
+                .anyMatch(skip -> skip instanceof Skip.Firing one && one.batch() == frame.batch());
+  }
+
+  private static int wordOf(long offset) {
+    return (int) (offset / Long.SIZE) & ((1 << Byte.SIZE) - 1);
+  }
+
+  /** Rejects the input record that the frame has just entered, if it is to be skipped. */
+  void checkInput(long offset) {
+    if (offsetBits.length != 0 && (offsetBits[wordOf(offset)] & 1L << offset) != 0) {
+      check();
+    }
+  }
+
+  /** Likewise for a timer or a window. */
+  public void checkFiring() {
+    if (hasFirings) {
+      check();
+    }
+  }
+
+  private void check() {
+    if (skips.contains(current())) {
+      throw new RejectedException(Skip.REASON);
+    }
+  }
+
+  /** The same in every stage that a record, or what was made of it, comes to. */
+  Skip current() {
+    if (frame.partition() >= 0) {
+      return new Skip.Input(frame.partition(), frame.offset());
+    }
+    Words key = keyView();
+    int endIfLong = key.at + FiringOrigins.MAX_KEY_WORDS + 1;
+    int words = readKey(key).isPresent() ? key.at : endIfLong;
+    long seed = Hashes.step(Hashes.step(0, frame.originPartition()), frame.offset());
+    return new Skip.Firing(frame.batch(), Hashes.of(seed, key.array, 0, words));
+  }
+
+  /** Of the timer or window that the current record comes from, as JSON. */
+  String key() {
+    return readKey(keyView()).orElse("(too long to show)");
+  }
+
+  private Words keyView() {
+    boolean hasTime =
+        semantics.atLeastV4()
+            && FiringOrigins.hasTimeInPath(frame.originPartition(), frame.originOffset());
+    int at = hasTime ? FiringOrigins.TIME_WORD + 1 : 0;
+    return new Words(
+        frame.path.array, at, Math.min(frame.path.size, at + FiringOrigins.MAX_KEY_WORDS));
+  }
+
+  /** Empty if the path has only the key's start and its hash. */
+  private Optional<String> readKey(Words view) {
+    Type type = Objects.requireNonNull(keyTypes.get(FiringOrigins.edgeOf(frame.originPartition())));
+    try {
+      return Optional.of(Trees.toJson(Trees.read(type, view)));
+    } catch (DamagedDataException cutShort) {
+      return Optional.empty();
+    }
+  }
+}
