@@ -4,7 +4,7 @@ import signal
 import time
 from typing import Callable, NamedTuple
 
-from . import access, changes, disks, folders, guards, ingest, limits, links, pauses, releases, topics
+from . import access, changes, disks, folders, guards, ingest, limits, links, order, pauses, releases, topics
 from .findings import Findings
 from .site import Site
 
@@ -24,7 +24,7 @@ class Scene(NamedTuple):
 
 SCENES = {
     "topics": Scene((topics.start_latest, topics.read_a_range, topics.export_latest, topics.shared_group,
-                     topics.lost_cuts, topics.no_cuts, topics.windows), workers=4, storm=True),
+                     topics.lost_cuts, topics.no_cuts, topics.windows, order.keyed_order), workers=4, storm=True),
     "changes": Scene((changes.dropped_state, changes.rollback, changes.export_after_upgrade, changes.export_after_file,
                       changes.export_into_a_used_sink, changes.rivals_from_one_export), workers=4, storm=True),
     "ingest": Scene((ingest.new_columns, ingest.swapped_columns, ingest.broken_bodies, topics.purged_input,

@@ -3,8 +3,9 @@ package takt.runtime;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
@@ -19,30 +20,74 @@ import takt.runtime.rows.RowFormat;
  */
 record RowBlock(byte[] output, int count, @Nullable Places places, List<RowColumn> columns) {
   /** One row of a block. */
-  record Row(RowBlock block, int index) {}
+  record Row(RowBlock block, int index) {
+    /** What a row takes without its columns and its path, and then for each of those. */
+    private static final int ROW_BYTES = 64;
 
-  static void readAll(byte[] bytes, Consumer<RowBlock> each) {
-    ByteBuf input = Unpooled.wrappedBuffer(bytes);
-    ByteReader in = new ByteReader("output rows");
-    ColumnPacker packer = new ColumnPacker();
-    for (int at = 0; at < bytes.length; ) {
-      Places places = bytes[at] == RowFormat.VERSION_WITHOUT_PLACES ? null : new Places();
-      at = RowReader.loadBlock(input, at, bytes.length, in);
-      RowBlock block =
-          new RowBlock(in.getBytes(), in.getCount(RowFormat.MAX_ROWS), places, new ArrayList<>());
-      if (places != null) {
-        places.read(in, packer, block.count);
+    private static final int COLUMN_BYTES = 16;
+
+    /** About what it takes in memory. */
+    long sizeBytes() {
+      long bytes =
+          ROW_BYTES
+              + (block.places == null ? 0 : (long) Long.BYTES * block.places.pathWords(index));
+      for (RowColumn column : block.columns) {
+        boolean hasText = column.isText && !column.isNull(index);
+        bytes +=
+            COLUMN_BYTES
+                + (hasText
+                    ? COLUMN_BYTES + column.dictionary[(int) column.values[index]].length
+                    : 0);
       }
-      while (in.remaining() > 0) {
-        RowColumn column = new RowColumn();
-        column.read(in.getByte(), in, packer, block.count);
-        block.columns.add(column);
-      }
-      if (places != null) {
-        RowColumn.addOrigins(block.columns, places, in);
-      }
-      each.accept(block);
+      return bytes;
     }
+  }
+
+  /** Unpacks each block when its turn comes. */
+  static Iterable<RowBlock> all(byte[] bytes) {
+    return () ->
+        new Iterator<>() {
+          private final ByteBuf input = Unpooled.wrappedBuffer(bytes);
+          private final ByteReader in = new ByteReader("output rows");
+          private final ColumnPacker packer = new ColumnPacker();
+          private int at;
+
+          @Override
+          public boolean hasNext() {
+            return at < bytes.length;
+          }
+
+          @Override
+          public RowBlock next() {
+            boolean hasPlaces = bytes[at] != RowFormat.VERSION_WITHOUT_PLACES;
+            at = RowReader.loadBlock(input, at, bytes.length, in);
+            return read(in, hasPlaces ? new Places() : null, packer);
+          }
+        };
+  }
+
+  private static RowBlock read(ByteReader in, @Nullable Places places, ColumnPacker packer) {
+    RowBlock block =
+        new RowBlock(in.getBytes(), in.getCount(RowFormat.MAX_ROWS), places, new ArrayList<>());
+    if (places != null) {
+      places.read(in, packer, block.count);
+    }
+    while (in.remaining() > 0) {
+      RowColumn column = new RowColumn();
+      column.read(in.getByte(), in, packer, block.count);
+      block.columns.add(column);
+    }
+    if (places != null) {
+      RowColumn.addOrigins(block.columns, places, in);
+    }
+    return block;
+  }
+
+  /** Whether rows of both can be written as one block. Both must have places. */
+  boolean isLike(RowBlock other) {
+    return Arrays.equals(output, other.output)
+        && columns.size() == other.columns.size()
+        && requirePlaces().part() == other.requirePlaces().part();
   }
 
   /**

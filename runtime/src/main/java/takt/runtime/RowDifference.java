@@ -24,8 +24,8 @@ public final class RowDifference {
   /** The rows that are left, or empty if the parts have a row more often than the whole. */
   public static Optional<byte[]> of(byte[] whole, List<byte[]> parts) {
     RowDifference difference = new RowDifference();
-    parts.forEach(part -> RowBlock.readAll(part, difference::owe));
-    RowBlock.readAll(whole, difference::keepRest);
+    parts.forEach(part -> RowBlock.all(part).forEach(difference::owe));
+    RowBlock.all(whole).forEach(difference::keepRest);
     return difference.owed.isEmpty() ? Optional.of(difference.rest.toArray()) : Optional.empty();
   }
 

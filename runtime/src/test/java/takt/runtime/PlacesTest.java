@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -174,6 +175,53 @@ class PlacesTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aSorterGivesRowsInTheOrderOfTheirPlacesHoweverLittleMemoryItHas(Shape shape)
+      throws Exception {
+    Lines.Run run = new Lines.Run(shape.job(), 5);
+    run.local.splitEagerly();
+    for (LocalRun.Batch batch : List.of(run.batch(input()), run.batch())) {
+      for (long memoryBytes : new long[] {1, 100_000, 1 << 26}) {
+        List<byte[]> shelved = new ArrayList<>();
+        ByteArrayOutputStream sorted = new ByteArrayOutputStream();
+        RowSorter.Shelf shelf =
+            bytes -> {
+              shelved.add(bytes);
+              return () -> bytes;
+            };
+        RowSorter sorter = new RowSorter(Set.of("out", "shown"), memoryBytes, shelf, sorted::write);
+        sorter.add(batch.rows());
+        sorter.finish();
+        for (String output : List.of("out", "shown")) {
+          assertThat(asStored(schema(run, output), sorted.toByteArray()))
+              .isEqualTo(inOrder(run, batch, output));
+        }
+        assertThat(asStored(schema(run, "seen"), sorted.toByteArray())).isEmpty();
+        if (memoryBytes != 100_000) {
+          assertThat(shelved.isEmpty()).isEqualTo(memoryBytes > 1 || sorted.size() == 0);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aSorterPassesRowsWithoutPlacesOnAsTheyAre() throws Exception {
+    ByteArrayOutputStream taken = new ByteArrayOutputStream();
+    RowSorter sorter = new RowSorter(Set.of("out"), 1, bytes -> () -> bytes, taken::write);
+    sorter.add(HexFormat.of().parseHex(GOLDEN_V1));
+    sorter.finish();
+    assertThat(HexFormat.of().formatHex(taken.toByteArray())).isEqualTo(GOLDEN_V1);
+  }
+
+  private static List<List<Object>> asStored(OutputSchema output, byte[] rows) {
+    List<List<Object>> all = new ArrayList<>();
+    for (RowReader reader = new RowReader(output).open(rows); reader.next(); ) {
+      all.add(reader.values());
+    }
+    return all;
+  }
+
   @Test
   void aTimerOfALaterRoundShowsItsTimeAsItsOffsetAsItDidBefore() {
     List<List<List<Object>>> shown = new ArrayList<>();
@@ -254,11 +302,7 @@ class PlacesTest {
     byte[] rows = HexFormat.of().parseHex(GOLDEN_V2);
     // The flag of the paths becomes one of a later release.
     rows[11] = 0b1011;
-    List<Object> values = new ArrayList<>();
-    for (RowReader reader = new RowReader(out).open(rows); reader.next(); ) {
-      values.add(reader.get(0));
-    }
-    assertThat(values).containsExactly(9L, 7L, 9L, 7L);
+    assertThat(asStored(out, rows)).map(row -> row.get(0)).containsExactly(9L, 7L, 9L, 7L);
     assertThatThrownBy(() -> inOrder(out, rows)).hasMessageContaining("unknown to this release");
   }
 

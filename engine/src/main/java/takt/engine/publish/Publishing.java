@@ -13,6 +13,9 @@ import takt.engine.worker.host.LogFollowers.Place;
 
 /** A worker's {@link Publisher}s, and the messages for them. Used on the loop. */
 public final class Publishing {
+  /** Starts the names of files for sorting, which a worker deletes when it starts. */
+  public static final String SORTING_PREFIX = "sorting-";
+
   private final World world;
   private final Host host;
   private final List<Publisher> publishers = new ArrayList<>();

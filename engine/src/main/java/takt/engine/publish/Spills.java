@@ -19,8 +19,6 @@ import takt.engine.policy.PublishTuning;
 final class Spills {
   private static final Logger LOG = LoggerFactory.getLogger(Spills.class);
 
-  private static final String PREFIX = "sorting-";
-
   private record Open(Scope user, Disk.File file) {}
 
   private final Disk disk;
@@ -36,7 +34,7 @@ final class Spills {
   static void deleteLeftovers(Disk disk) {
     try {
       for (String name : disk.list()) {
-        if (name.startsWith(PREFIX)) {
+        if (name.startsWith(Publishing.SORTING_PREFIX)) {
           disk.delete(name);
         }
       }
@@ -53,7 +51,7 @@ final class Spills {
       if (space.freeBytes() < Math.min(space.totalBytes() / 4, PublishTuning.SPARED_DISK_BYTES)) {
         return null;
       }
-      String name = PREFIX + Long.toHexString(nextName.getAndIncrement());
+      String name = Publishing.SORTING_PREFIX + Long.toHexString(nextName.getAndIncrement());
       Open file = new Open(user, disk.open(name));
       made = file;
       synchronized (this) {

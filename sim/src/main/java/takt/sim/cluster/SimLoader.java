@@ -57,7 +57,8 @@ public final class SimLoader implements JobLoader {
 
   public static Program compile(SimJob job) {
     return COMPILED.computeIfAbsent(
-        job.workload(), w -> Programs.compile(w.job(), w.options(), Simulation::strandNanos));
+        job.workload(),
+        w -> Programs.compile(w.job(), w.options(), w.semantics(), Simulation::strandNanos));
   }
 
   @Override

@@ -8,13 +8,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import takt.api.connector.Logs.Entry;
 import takt.api.connector.WholeBatch;
 import takt.sim.check.CommitJudge;
 import takt.sim.check.Violation;
 
-/** Sees each entry of a sink at the instant it is durable, and holds it against the commits. */
+/**
+ * Sees each entry of a sink at the instant it is durable, and holds it against the commits. A log
+ * must have its part of a batch in the order in which the job's plain loop made the rows.
+ */
 final class SinkCheck {
   private final String job;
   private final List<String> outputs;
@@ -23,6 +29,14 @@ final class SinkCheck {
   /** The committed rows that have not shown yet, by their batch as users count them. */
   private final NavigableMap<Long, Map<String, Integer>> owed = new TreeMap<>();
 
+  /** For each batch that is owed, the turns in which the plain loop made each row. */
+  private final Map<Long, Map<String, NavigableSet<Long>>> turns = new HashMap<>();
+
+  /** For each log, the earliest turn in which its last row can have been made. */
+  private final long[] lastTurns;
+
+  private long turn;
+
   private final NavigableMap<Long, WholeBatch> unlisted = new TreeMap<>();
   private long loadDigest;
   private long nextListed;
@@ -30,6 +44,7 @@ final class SinkCheck {
   SinkCheck(String job, List<String> outputs, int logCount) {
     this.outputs = outputs;
     this.job = job;
+    lastTurns = new long[logCount];
     for (int log = 0; log < logCount; log++) {
       logs.add(new ArrayList<>());
     }
@@ -40,10 +55,7 @@ final class SinkCheck {
     long batch = Math.max(0, commit.manifest().batch() - zero);
     commit.rows().stream()
         .filter(row -> outputs.contains(row.output()))
-        .forEach(
-            row ->
-                owed.computeIfAbsent(batch, any -> new HashMap<>())
-                    .merge(row.toString(), 1, Integer::sum));
+        .forEach(row -> owe(batch, row.toString()));
     loadDigest += commit.manifest().digest();
     if (commit.manifest().batch() >= zero) {
       unlisted.put(
@@ -55,6 +67,14 @@ final class SinkCheck {
               loadDigest));
       loadDigest = 0;
     }
+  }
+
+  private void owe(long batch, String row) {
+    owed.computeIfAbsent(batch, any -> new HashMap<>()).merge(row, 1, Integer::sum);
+    turns
+        .computeIfAbsent(batch, any -> new HashMap<>())
+        .computeIfAbsent(row, any -> new TreeSet<>())
+        .add(++turn);
   }
 
   void saw(int log, int offset, Entry entry) {
@@ -75,9 +95,17 @@ final class SinkCheck {
         owed.firstKey() == entry.batch(),
         text,
         "shows before the rows of batch " + owed.firstKey());
+    Long made =
+        turns
+            .getOrDefault(entry.batch(), Map.of())
+            .getOrDefault(text, new TreeSet<>())
+            .higher(lastTurns[log]);
+    check(made != null, text, "comes after a row that was made later");
+    lastTurns[log] = Objects.requireNonNull(made);
     rows.computeIfPresent(text, (row, count) -> count == 1 ? null : count - 1);
     if (rows.isEmpty()) {
       owed.remove(entry.batch());
+      turns.remove(entry.batch());
     }
   }
 

@@ -1,6 +1,12 @@
 package takt.sim.workload;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +22,10 @@ import takt.sim.workload.Workload.Input;
 final class TimedLoop implements Workload.PlainLoop {
   /** After so long without input, every partition is idle and every timer on the clock is gone. */
   private static final long SETTLING_BATCHES = 1_000;
+
+  private static final Comparator<Row> BY_END_AND_KEY =
+      Comparator.comparing((Row session) -> (Long) session.values().get(2))
+          .thenComparing(session -> encoded((String) session.values().get(0)), Arrays::compare);
 
   private final Timed job;
   private final long intervalMs;
@@ -65,6 +75,16 @@ final class TimedLoop implements Workload.PlainLoop {
     }
   }
 
+  /** A key of Latin letters in the words by which it is sorted. */
+  private static long[] encoded(String key) {
+    int words = (Integer.BYTES + key.length() + 7) / 8;
+    ByteBuffer bytes = ByteBuffer.allocate(8 * words).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.putInt(2 * key.length()).put(key.getBytes(ISO_8859_1));
+    long[] encoded = new long[words];
+    bytes.clear().asLongBuffer().get(encoded);
+    return encoded;
+  }
+
   static long chain(List<Item> items) {
     return items.stream().mapToLong(Item::value).reduce(0, (hash, value) -> hash * 31 + value);
   }
@@ -97,6 +117,7 @@ final class TimedLoop implements Workload.PlainLoop {
     private final long batch;
     private final long clockMs;
     private final List<Row> rows = new ArrayList<>();
+    private final List<Row> sessions = new ArrayList<>();
     private final List<Made> slowWorkers = new ArrayList<>();
     private final Set<Integer> touchedTotals = new TreeSet<>();
 
@@ -133,6 +154,7 @@ final class TimedLoop implements Workload.PlainLoop {
       ringing.made.forEach(made -> fold(made, 31));
       rows.addAll(ringing.rejects);
       sessionTimes.forEach(this::closeSessions);
+      sessions.stream().sorted(BY_END_AND_KEY).forEach(rows::add);
       sessionTimes.values().removeIf(List::isEmpty);
       sessionFloors
           .entrySet()
@@ -201,7 +223,7 @@ final class TimedLoop implements Workload.PlainLoop {
         if (endMs > watermark.nowMs) {
           return;
         }
-        rows.add(Row.of("sessions", "k" + key, times.get(0), endMs, (long) count));
+        sessions.add(Row.of("sessions", "k" + key, times.get(0), endMs, (long) count));
         sessionFloors.put(key, endMs);
         times.subList(0, count).clear();
       }

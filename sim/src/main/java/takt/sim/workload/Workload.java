@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import takt.api.Job;
+import takt.api.connector.Semantics;
 
 /** A job, its input, and its right output. Equal workloads share one compiled program. */
 public interface Workload {
@@ -13,6 +14,11 @@ public interface Workload {
 
   default Map<String, String> options() {
     return Map.of();
+  }
+
+  /** By which the job runs, whatever its record says. */
+  default Semantics semantics() {
+    return Semantics.LATEST;
   }
 
   /** Makes an input value of a log's record, or throws if that is one that cannot be decoded. */
@@ -47,7 +53,10 @@ public interface Workload {
 
   /** Does the job on one thread, with no part of the runtime. */
   interface PlainLoop {
-    /** Takes a batch's records in the order (partition, offset), and gives its rows. */
+    /**
+     * Takes a batch's records in the order (partition, offset), and gives its rows. Each output's
+     * are in the order in which a sink must have them.
+     */
     List<Row> run(long batch, List<Input> records, Map<String, String> parameters);
 
     /** Hears when batch 0 opened, and what is left of each partition after the coming batch. */
