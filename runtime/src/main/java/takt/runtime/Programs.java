@@ -36,17 +36,37 @@ public final class Programs {
   /** Makes a program that computes as it did in the release that had these semantics. */
   public static Program compile(
       Job job, Map<String, String> options, Semantics semantics, LongSupplier nanoClock) {
-    return compile(job, options, semantics, DropCounts.NONE, nanoClock);
+    return compile(job, options, semantics, DropCounts.NONE, "", nanoClock);
   }
 
-  /** Makes a program that loads nothing of what the job's upgrades have dropped. */
+  /**
+   * Makes a program that loads nothing of what the job's upgrades have dropped.
+   *
+   * @param storedShape the {@link Program#shape} of the state that it is to work on, whose keys
+   *     keep their words; empty if there is none
+   */
   public static Program compile(
       Job job,
       Map<String, String> options,
       Semantics semantics,
       DropCounts dropped,
+      String storedShape,
       LongSupplier nanoClock) {
-    Definition definition = new Definition(semantics);
+    Program program = define(job, options, new Definition(semantics), dropped, nanoClock);
+    // A key's codec is made before its state has a name, so only a whole definition can be matched.
+    Definition again =
+        storedShape.isEmpty()
+            ? null
+            : JobShape.keepingKeys(program.shape(), storedShape, semantics);
+    return again == null ? program : define(job, options, again, dropped, nanoClock);
+  }
+
+  private static Program define(
+      Job job,
+      Map<String, String> options,
+      Definition definition,
+      DropCounts dropped,
+      LongSupplier nanoClock) {
     Map<String, String> ofJob = new HashMap<>(options);
     Drops drops = Drops.parse(Objects.requireNonNullElse(ofJob.remove(Drops.OPTION), ""), dropped);
     GivenOptions given = new GivenOptions(ofJob);
@@ -68,6 +88,11 @@ public final class Programs {
    */
   public static List<String> signedZeroStates(String shape) {
     return JobShape.signedZeroStates(shape);
+  }
+
+  /** As much of a {@link Program#shape} as compiling its program again needs. */
+  public static String keysOf(String shape) {
+    return JobShape.ofKeys(shape);
   }
 
   /** Counts what an upgrade from one {@link Program#shape} to another drops. */

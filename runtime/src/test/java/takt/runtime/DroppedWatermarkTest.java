@@ -45,7 +45,7 @@ class DroppedWatermarkTest {
   }
 
   private Program compile(Job job) {
-    return Programs.compile(job, Map.of(), Semantics.LATEST, drops, System::nanoTime);
+    return Programs.compile(job, Map.of(), Semantics.LATEST, drops, "", System::nanoTime);
   }
 
   private LocalRun start(Job job) {

@@ -83,6 +83,6 @@ class UnknownDropsTest {
   }
 
   private Program compile(Job job) {
-    return Programs.compile(job, Map.of(), Semantics.LATEST, drops, System::nanoTime);
+    return Programs.compile(job, Map.of(), Semantics.LATEST, drops, "", System::nanoTime);
   }
 }

@@ -9,10 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import takt.api.Job;
+import takt.api.connector.Semantics;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
 import takt.runtime.Skip;
+import takt.runtime.state.DropCounts;
 
 /**
  * Runs a job on the test's thread, with the runtime that a cluster uses and a clock that the test
@@ -227,7 +229,14 @@ public final class JobDriver<T extends Record> {
    */
   public JobDriver<T> upgrade(Job job) {
     requireRunning();
-    Program next = Programs.compile(job, options);
+    Program next =
+        Programs.compile(
+            job,
+            options,
+            Semantics.LATEST,
+            DropCounts.NONE,
+            runner.program().shape(),
+            System::nanoTime);
     input.requireSame(next.inputs());
     runner.upgrade(next);
     return this;

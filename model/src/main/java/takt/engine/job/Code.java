@@ -20,7 +20,8 @@ import takt.store.BlockRef;
  * @param name a built-in job's name, or the jar's file name
  * @param jar its first block, or null for a built-in job
  * @param revision 0 at submit, and one more with each upgrade
- * @param shape see {@link takt.runtime.Program#shape}
+ * @param shape see {@link takt.runtime.Program#shape}; until the code is tried, that of the code
+ *     which it follows, or empty. Once it is replaced, only {@link Programs#keysOf} that.
  * @param stages the names of the first batch's stages, and then those of an iteration, which have a
  *     prefix. Earlier releases stored only the former.
  * @param restOfJar its blocks after the first
@@ -69,7 +70,8 @@ public record Code(
             ? Semantics.LATEST
             : Semantics.LATEST_SIGNED_ZERO;
     return new Code(
-        name, null, options, revision, "", List.of(), next, List.of(), false, List.of(), List.of());
+        name, null, options, revision, shape, List.of(), next, List.of(), false, List.of(),
+        List.of());
   }
 
   /** In order, and none for a built-in job. */
@@ -185,7 +187,7 @@ public record Code(
         jar,
         options,
         revision,
-        "",
+        Programs.keysOf(shape),
         List.of(),
         semantics,
         restOfJar,

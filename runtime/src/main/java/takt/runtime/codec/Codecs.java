@@ -23,6 +23,7 @@ public final class Codecs {
   private final Map<Class<?>, Codec> records = new HashMap<>();
   private final Set<Class<?>> unfinished = new HashSet<>();
   private final Semantics semantics;
+  private Map<Type, Type> keptKeys = Map.of();
 
   public Codecs() {
     this(Semantics.LATEST);
@@ -30,6 +31,17 @@ public final class Codecs {
 
   public Codecs(Semantics semantics) {
     this.semantics = semantics;
+  }
+
+  /** From now on, keys of these types are stored by the {@link KeyTypes} that they map to. */
+  public void keepKeys(Map<Type, Type> kept) {
+    keptKeys = kept;
+  }
+
+  /** The codec for keys that this one encodes as values. */
+  public Codec forKeys(Codec own) {
+    Type kept = keptKeys.get(own.type);
+    return kept == null ? own : new KeptKeyCodec(own, kept);
   }
 
   /** Throws {@link IllegalArgumentException}, naming the part, if the class is not a value. */

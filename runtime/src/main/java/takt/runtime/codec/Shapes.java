@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import takt.runtime.DamagedDataException;
 import takt.runtime.Drops;
 
@@ -35,7 +36,9 @@ public final class Shapes {
     } else if (type instanceof Type.Boxed boxed) {
       return toTree(boxed.primitive()) + "?";
     } else if (type instanceof Type.Choice choice) {
-      return Map.of("enum", choice.names());
+      return choice.hasOutgrownItsBits()
+          ? new TreeMap<>(Map.of("enum", choice.names(), "head_bits", choice.headBits()))
+          : Map.of("enum", choice.names());
     } else if (type instanceof Type.Sequence sequence) {
       return List.of(toTree(sequence.element()));
     } else if (type instanceof Type.Spelled spelled) {
@@ -64,7 +67,10 @@ public final class Shapes {
     }
     Map<?, ?> map = (Map<?, ?>) tree;
     if (map.get("enum") instanceof List<?> names) {
-      return new Type.Choice(names.stream().map(String.class::cast).toList());
+      List<String> constants = names.stream().map(String.class::cast).toList();
+      return map.get("head_bits") instanceof Integer bits && bits > 0 && bits < Integer.SIZE
+          ? new Type.Choice(constants, bits)
+          : new Type.Choice(constants);
     }
     if (map.get("map") instanceof List<?> both) {
       return new Type.Mapping(fromTree(both.get(0)), fromTree(both.get(1)));

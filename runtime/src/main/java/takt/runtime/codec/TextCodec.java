@@ -82,6 +82,11 @@ final class TextCodec extends Codec {
     }
   }
 
+  static void skip(Words in) {
+    long header = in.next();
+    in.take(words((int) header >>> 1, (header & 1) != 0 ? 2 : 1) - 1);
+  }
+
   @Override
   public String read(Words in) {
     long header = in.next();

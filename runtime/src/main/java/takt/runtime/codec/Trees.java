@@ -273,7 +273,7 @@ public final class Trees {
         out.array[head + field.word()] |= 1L << field.shift();
         write(inner, field.type(), value);
       } else if (fields.containsKey(field.name())) {
-        out.array[head + field.word()] |= bits(inner, field.type(), value) << field.shift();
+        field.put(out.array, head, bits(inner, field.type(), value));
       }
     }
     if (!fillMissing && fields.size() > struct.fields().size()) {

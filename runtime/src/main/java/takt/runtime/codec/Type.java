@@ -1,6 +1,8 @@
 package takt.runtime.codec;
 
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a value holds, apart from any class. A type alone decides how the value is encoded. */
 public sealed interface Type {
@@ -63,8 +65,24 @@ public sealed interface Type {
     }
   }
 
-  /** An enum. A constant's code is its ordinal plus one; null's is zero. */
-  record Choice(List<String> names) implements Type {
+  /**
+   * An enum. A constant's code is its place among the names plus one; null's is zero.
+   *
+   * @param headBits its width in a record's head. In {@link KeyTypes} the codes may need more.
+   */
+  record Choice(List<String> names, int headBits) implements Type {
+    public Choice(List<String> names) {
+      this(names, bitsOf(names));
+    }
+
+    private static int bitsOf(List<String> names) {
+      return Integer.SIZE - Integer.numberOfLeadingZeros(names.size() | 1);
+    }
+
+    boolean hasOutgrownItsBits() {
+      return bitsOf(names) > headBits;
+    }
+
     @Override
     public int words() {
       return 1;
@@ -112,11 +130,12 @@ public sealed interface Type {
               word++;
               used = 0;
             }
-            fields[i] = new Field(names.get(i), types.get(i), word, used, bits);
+            fields[i] = new Field(names.get(i), types.get(i), word, used, bits, null);
             used += bits;
           }
         }
       }
+      addHighBits(fields, word, used);
       int words = word + 1;
       for (Field field : fields) {
         if (field.hasBody() && words != VARIABLE) {
@@ -126,16 +145,46 @@ public sealed interface Type {
       return new Struct(List.of(fields), word + 1, words);
     }
 
+    /**
+     * Shares the free end of the head evenly among the enums, so that none moves when another
+     * grows. Codes that fit their field leave those bits zero, as they were.
+     */
+    private static void addHighBits(Field[] fields, int lastWord, int used) {
+      int enums = (int) Arrays.stream(fields).filter(f -> f.type() instanceof Choice).count();
+      int share = (Long.SIZE - used) / Math.max(1, enums);
+      int shift = used;
+      for (int i = 0; i < fields.length; i++) {
+        Field low = fields[i];
+        if (!(low.type() instanceof Choice choice)) {
+          continue;
+        }
+        if (Choice.bitsOf(choice.names()) > low.bits() + share) {
+          throw new IllegalArgumentException(
+              "has room for only %d constants in its field %s; keep to those"
+                  .formatted((1L << (low.bits() + share)) - 1, low.name()));
+        }
+        if (choice.hasOutgrownItsBits()) {
+          Field high = new Field(low.name(), choice, lastWord, shift, share, null);
+          fields[i] = new Field(low.name(), choice, low.word(), low.shift(), low.bits(), high);
+        }
+        shift += share;
+      }
+    }
+
     private static int headBits(Type type) {
       if (type instanceof Choice choice) {
-        return Integer.SIZE - Integer.numberOfLeadingZeros(choice.names().size() | 1);
+        return choice.headBits();
       }
       return type instanceof Primitive primitive ? primitive.bits : 1;
     }
   }
 
-  /** A field and its place in the head. */
-  record Field(String name, Type type, int word, int shift, int bits) {
+  /**
+   * A field and its place in the head.
+   *
+   * @param high the place of the bits that an enum has beyond those, if any
+   */
+  record Field(String name, Type type, int word, int shift, int bits, @Nullable Field high) {
     /** If so, the head says only whether the field is there. */
     public boolean hasBody() {
       return !(type instanceof Primitive || type instanceof Choice);
@@ -151,7 +200,16 @@ public sealed interface Type {
     }
 
     public long get(long[] words, int head) {
-      return words[head + word] >>> shift & mask();
+      long low = words[head + word] >>> shift & mask();
+      return high == null ? low : low | high.get(words, head) << bits;
+    }
+
+    /** Sets the field in a head that has zeros in its place. */
+    void put(long[] words, int head, long value) {
+      words[head + word] |= (value & mask()) << shift;
+      if (high != null) {
+        high.put(words, head, value >>> bits);
+      }
     }
   }
 }

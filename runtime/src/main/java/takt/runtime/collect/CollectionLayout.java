@@ -19,7 +19,7 @@ import takt.runtime.state.StoreShape;
 /**
  * How a list or a map is stored.
  *
- * @param mapKey null for a list
+ * @param mapKey encodes a map's key for the index; null for a list
  * @param shapes of the heads, the elements and, for a map, the index of its keys
  */
 public record CollectionLayout(
@@ -32,11 +32,12 @@ public record CollectionLayout(
     Codec mapKey = null;
     Tuple element;
     if (spec instanceof MapSpec<?, ?> map) {
-      mapKey = KeyCodec.of(codecs.of(map.keyType()));
+      Codec asValue = KeyCodec.of(codecs.of(map.keyType()));
+      mapKey = codecs.forKeys(asValue);
       element =
           new Tuple(
               List.of("written_ms", "before", "after", "key", "value"),
-              mapKey,
+              asValue,
               codecs.of(map.valueType()));
     } else {
       element = new Tuple(List.of("written_ms", "value"), codecs.of(((ListSpec<?>) spec).type()));

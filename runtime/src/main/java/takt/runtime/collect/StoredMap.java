@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.MapState;
 import takt.runtime.Step;
 import takt.runtime.codec.Codec;
+import takt.runtime.codec.KeptKeyCodec;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;
 import takt.runtime.state.StoreCursor;
@@ -62,7 +63,11 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
   @Override
   void dropFirst() {
     startIndexKey();
+    int start = indexKey.size;
     layout.element().copy(element(first), KEY, indexKey);
+    if (keyCodec instanceof KeptKeyCodec kept) {
+      kept.recodeLast(indexKey, start);
+    }
     unlink(seekIndex());
     journal.write(index, null);
   }

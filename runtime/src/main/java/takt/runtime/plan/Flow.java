@@ -227,7 +227,8 @@ final class Flow<T> implements Stream<T> {
   @Override
   public <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
     Codec values = job.codecs.of(keyType);
-    Codec keyCodec = job.semantics.hasSignedZeroKeys() ? values : KeyCodec.of(values);
+    Codec keyCodec =
+        job.codecs.forKeys(job.semantics.hasSignedZeroKeys() ? values : KeyCodec.of(values));
     Codec codec = codec();
     var step = copy(SendStep.class);
     var writer = new Template<>(KeyWriter.class, ValueKeyWriter.class);

@@ -6,12 +6,15 @@ import static takt.runtime.plan.Definition.require;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
 import takt.runtime.Drops;
 import takt.runtime.OutputSchema;
 import takt.runtime.codec.Shapes;
+import takt.runtime.codec.Type;
 import takt.runtime.exec.Feedback;
 import takt.runtime.state.DropCounts;
 import takt.runtime.state.KeyLookup;
@@ -64,6 +67,49 @@ public record JobShape(
 
   public static DropCounts dropsAfter(DropCounts before, String olderJson, String newerJson) {
     return before.after(parse(olderJson).stores, parse(newerJson).stores);
+  }
+
+  /**
+   * A definition for a second try, if the keys of the program with the first shape would not have
+   * the words that they have in the stored one. Otherwise null.
+   */
+  public static @Nullable Definition keepingKeys(
+      String json, String storedJson, Semantics semantics) {
+    Map<Type, Type> kept = new HashMap<>();
+    List<StoreShape> stores = parse(json).stores;
+    try {
+      for (StoreShape old : withEnumKeys(storedJson)) {
+        stores.stream()
+            .filter(store -> store.name().equals(old.name()))
+            .forEach(store -> store.keptKeys(old).forEach(kept::putIfAbsent));
+      }
+    } catch (IllegalArgumentException forTheUpgradesCheckToReport) {
+      return null;
+    }
+    if (kept.isEmpty()) {
+      return null;
+    }
+    Definition definition = new Definition(semantics);
+    definition.codecs.keepKeys(kept);
+    return definition;
+  }
+
+  /** The least shape that {@link #keepingKeys} takes for this one. It is empty for most jobs. */
+  public static String ofKeys(String json) {
+    Map<String, StoreShape> byKey = new LinkedHashMap<>();
+    for (StoreShape store : withEnumKeys(json)) {
+      byKey.putIfAbsent(store.key(), new StoreShape(store.name(), store.key(), "", 0));
+    }
+    List<StoreShape> stores = List.copyOf(byKey.values());
+    return stores.isEmpty()
+        ? ""
+        : new JobShape(VERSION, stores, "", List.of(), List.of(), true, null).toJson();
+  }
+
+  private static List<StoreShape> withEnumKeys(String json) {
+    return json.contains("enum")
+        ? parse(json).stores.stream().filter(StoreShape::hasEnumKey).toList()
+        : List.of();
   }
 
   static JobShape parse(String json) {

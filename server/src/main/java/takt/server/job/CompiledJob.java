@@ -38,7 +38,7 @@ record CompiledJob(Program program, ClassLoader classes, Semantics semantics) im
 
   private static Program compile(Job job, Code code) {
     return Programs.compile(
-        job, code.options(), code.semantics(), code.dropCounts(), System::nanoTime);
+        job, code.options(), code.semantics(), code.dropCounts(), code.shape(), System::nanoTime);
   }
 
   <P> List<P> providers(Class<P> type) {

@@ -51,6 +51,7 @@ record Revised(Kept kept, int most, int tag) {
                     spec.code().options(),
                     spec.code().semantics(),
                     spec.code().dropCounts(),
+                    spec.code().shape(),
                     Simulation::strandNanos));
   }
 
