@@ -19,7 +19,7 @@ A job's record has a bound, so at first only 64 earlier jobs were watched, or 30
 Now all are watched. Beyond 12 KB the submit writes them to `TOPIC._earlier`, as a page that names the page before (`EarlierPage`). Kafka may lose a page with the rows that it guards, but the record keeps the page's offsets and checksum,
 so that loss fails the job too. Folding old jobs into one offset for each partition would have a bound, but could not tell their lost rows from the gap that a refill leaves.
 
-**Left.** An export of an earlier release has no tips, and nothing else says how many rows there were. Only the checksum watches those; the stopped job can be exported again, unless 0dc1a56 published it.
+**Left then,** and [refused since](K11-unchecked-sinks.md). An export of an earlier release has no tips, and nothing else says how many rows there were. Only the checksum watches those; the stopped job can be exported again, unless 0dc1a56 published it.
 After `accept_gaps`, no earlier job's rows are.
 
 **Cost.** The plan of such a job has version 2, with up to 12 bytes for each partition, and its pinned sink version 3. Its opening, and each reading for gaps, take four more requests for each partition

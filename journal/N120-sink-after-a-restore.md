@@ -41,7 +41,7 @@ Each of these ran once with real jobs, on three busy cores. No brokers under Zoo
 | a job of ef2796fd on a topic of 5 million markers, and a worker killed before its first row | It finished 14 s after the cluster's start, with each row once. |
 | a running job of 0dc1a56 through the upgrade, a resume, an export and an export of that | Each row came once. |
 
-**Left.** A forgotten opening that has neither claimed nor listed a batch is missed, and the rows of its first batch come twice; none is dropped. ef2796fd made such openings, and so does a job that cannot have `TOPIC._claims`.
+**Left then,** and [closed since](K10-no-row-without-a-claim.md). A forgotten opening that has neither claimed nor listed a batch is missed, and the rows of its first batch come twice; none is dropped. ef2796fd made such openings, and so does a job that cannot have `TOPIC._claims`.
 Nothing in the brokers tells those rows from another job's. `SinkSuccessionTest` has a test for it that is expected to fail. A job from an export of the restored job
 does not look for unlisted rows, so give it a new sink. A broker that refuses for good to tell its own end is not asked to have it on all copies.
 

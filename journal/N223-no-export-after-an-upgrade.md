@@ -15,6 +15,8 @@ and `waiting_for` has the reason. A job that 721f7938 left in that state is resu
 | A checkpoint at the start of each attempt that replays an upgrade | It slows ordinary recoveries, and misses a refusal in the middle of an attempt. |
 | Export the earlier code too | It needs its options' values, which may be secrets. |
 
+**Left.** One refusal comes only once: that of a write which finds that all brokers have lost the offsets before it. If the attempt ends while that waits here, only the reading for gaps can find the loss again.
+
 **Cost.** A new message. A refused job fails two reads of the metastore later, and just after an upgrade, a checkpoint later.
 
 **Tests.** In `SinkLossTest`, `ifItWasJustUpgradedItFirstTakesACheckpoint` has lost its mark, and `anUpgradeThatWaitsForItsResumeEndsFirst` is new.

@@ -22,7 +22,7 @@ so rivals that kept level both ran on. Noting each commit would not do: after a 
 But a claim fences all earlier writers, so whoever claimed last before the progress moved has written it. The metastore now keeps that order (`SinkUsers`). Shard 0 reads the entry, claims, and writes the entry
 on condition that it is unchanged; only then does it write rows. A job that finds the progress moved after another's claim fails. A job that has claimed and written nothing stands in nobody's way. The other shards wait until shard 0 has committed once.
 
-**Left.** The jobs must be on one cluster, both still exist, and have the same pinned sink. Beyond that no fix is possible with this contract: a job whose commit threw, and which then finds just the progress that it tried to store,
+**Left then,** and [closed since](K10-a-sink-stores-its-writer.md), which replaced `SinkUsers`. The jobs must be on one cluster, both still exist, and have the same pinned sink. Beyond that no fix is possible with this contract: a job whose commit threw, and which then finds just the progress that it tried to store,
 sees the same whether it is alone or a rival has stored that. It must go on in the first case, so it does in the second. Only a sink that stores who wrote could tell, which is a `LogSink` with `claimFrom`.
 
 **The other shards of a resumed job.** A review of the code found that these took a commit from before the stop as their permission. If a successor got shard 0 first, they wrote one batch of the losing job.

@@ -104,6 +104,9 @@ public final class Coordinator {
         Control.LayoutIs.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.layoutIs(m))));
     messenger.on(
+        Control.CheckpointNeeded.class,
+        (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.hastenCheckpoint())));
+    messenger.on(
         Control.HeldUp.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.heldUp(m))));
     messenger.on(

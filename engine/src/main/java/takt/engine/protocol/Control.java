@@ -104,6 +104,10 @@ public final class Control {
   @Message(tag = 540)
   public record CheckpointWanted(long epoch, long job) {}
 
+  /** A worker asks the leader to send {@link CheckpointWanted}. */
+  @Message(tag = 541)
+  public record CheckpointNeeded(long job) {}
+
   /**
    * A new leader asks a committer for the layout of its attempt, to lead that without stopping it.
    */

@@ -203,7 +203,6 @@ class SinkLossTest {
 
   /** Its way on is an export, which needs a checkpoint of the present code. */
   @Test
-  @KnownBug(id = "N223", failsWith = "the first batch after its checkpoint")
   void ifItWasJustUpgradedItFirstTakesACheckpoint() {
     submit(1_000, Runs.settings(10, 3_600_000, Settings.Shuffling.AUTOMATIC));
     run.until(10).owner().upgrade();
@@ -219,6 +218,21 @@ class SinkLossTest {
     assertThat(run.ledger().head().checkpoint().batch() + 1)
         .as("the first batch after its checkpoint")
         .isGreaterThanOrEqualTo(firstBatchOfCode);
+  }
+
+  /** An export is refused while an upgrade is under way, too. */
+  @Test
+  void anUpgradeThatWaitsForItsResumeEndsFirst() {
+    submit(1_000, Runs.settings(10, 3_600_000, Settings.Shuffling.AUTOMATIC));
+    pause(Owner.Wish.CANCEL, JobState.CANCELLED);
+    sink.addForgotten(sink.logCount() - 1, "its batch");
+    run.owner().upgrade();
+    trial.await(() -> run.ledger().record().upgrade() != null, 10_000, this::waitingFor);
+    run.owner().request(Owner.Wish.RUN);
+    assertThatThrownBy(run::finish).hasMessageContaining("lists other batches");
+
+    assertThat(run.ledger().record().upgrade()).isNull();
+    assertThat(run.ledger().head().checkpoint().batch()).isPositive();
   }
 
   @Test

@@ -279,7 +279,7 @@ public final class Attempt implements Committer.Host {
                 workers,
                 first,
                 context.start.inheritedThrough(),
-                onFailure,
+                new SinkFailure(context.node, context.scope, context.job, onFailure),
                 context.scope::met,
                 rank -> suspect(routes.seat(rank), true)));
   }

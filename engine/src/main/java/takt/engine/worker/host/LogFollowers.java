@@ -38,7 +38,7 @@ public interface LogFollowers {
    * @param workers their addresses, by rank
    * @param first false in a second twin, which does only what is safe to do twice at once
    * @param inheritedThrough see {@link takt.engine.protocol.AttemptStart#inheritedThrough}
-   * @param failJob stops the job with the exception's message
+   * @param failJob fails the job with the exception's message, once it can be exported
    * @param broke gets an exception that nothing foresaw, and has the job leave this worker
    * @param accuse tells the coordinator that the worker of a rank is silent on every path
    */
