@@ -5,7 +5,9 @@ with empty disks. `retire` then said that the first may go, and committed output
 
 **Cause.** The rule counted only workers that are down. A worker with an empty disk has no block to place, and so reported at once that all were placed.
 
-**Fix.** The roster has the `emptied` seats, which count like those that are down. A seat joins them if its worker is given up by force, or starts on a folder that
+## The first fix, in 721f7938
+
+The roster had the `emptied` seats, which count like those that are down. A seat joins them if its worker is given up by force, or starts on a folder that
 
 - has neither the cluster's id nor blocks,
 - names another last process than the roster does, or
@@ -29,3 +31,31 @@ could hold the rest of a block's copies, it must come back or go by force, even 
 
 **Tests.** In `RetireTest` of the simulator. Without the fix, `aRetirementThatIsUnderWayWaitsForTheLastCopyToo` loses output, and `aWorkerThatIsDownStaysWhileItMayHaveTheLastCopy` gets no refusal in any of its five cases.
 `alsoIfNoCoordinatorHasHeardTheProcessesThatRanOnTheOldDisks` is expected to fail.
+
+## The census that replaced it
+
+Each repair of that rule added a clue from which to infer a loss, and each left a case without one: an old image that no coordinator can tell from the last disk, files that were removed one by one,
+copies that were damaged, and two holders that went down before the third had its copy. The last needs no lost disk at all.
+
+**The rule now.** A worker that is down is given up only once a worker that answers has confirmed every block that a job needs. `BlockCensus` follows each job's record and log: jars and files, the code of
+every revision in the lineage, the index and the chunks of every kept layer, the lineage's pages, and the output inside the retention. It asks each block's first holder, and all workers for the rest. A mirror or a substitute counts.
+
+- It runs after all workers have reported that their blocks have all copies, and any change of a worker ends it. So what it finds has all its copies, under the roster that is then stored. Repair has by then read a copy
+  for the stand-in, which finds damage out.
+- The request runs one too, only so that it can be refused with a reason. If that takes over 3 s the request is granted, and the worker stays until the later one succeeds.
+- A worker that is up needs none. It knows its own blocks, and leaves once their holders have confirmed each.
+
+**Deleted.** `emptied` and `fewHolders` in the roster, which is at version 4; the folder's description in the heartbeat; the comparison of lease notes; the count of workers that are down.
+
+| option | why not |
+| --- | --- |
+| `Blocks.check`, which reads each block | A day of output at the pace of repair takes hours. Repair already reads the copy that replaces the lost one. |
+| Wait for each block to be on all its holders, and drop the workers' own reports | One rule less, but it cannot tell "on its way" from "nowhere", so `retire` could never say why it waits. |
+| The census for workers that are up too | A block that is lost everywhere would keep every worker from leaving, though none has it. |
+
+**Cost.** The leader reads all kept lineage, a page at a time, and workers look up 4,096 blocks at once. That grows with workers times retention, and was not timed on a large cluster. A block that is lost for good, such as
+output that nobody has asked to be made again, looks like one that only the worker has. Until retention passes it, a worker that is down needs `--force`, or must come back to be retired.
+
+**Tests.** In `RetireTest` of the simulator. `alsoIfNoCoordinatorHasHeardTheProcessesThatRanOnTheOldDisks` has lost its mark. New are `alsoIfTwoHoldersWentDownBeforeTheThirdHadItsCopy`,
+`alsoIfOnlyTheFilesOfOneKindAreGoneFromTheOtherDisks`, `alsoIfTheOtherCopiesAreDamaged` and `noCountOfLossesHoldsUpARetirementThatLosesNothing`. The test that three workers that are down
+get a refusal had no job, and so no block to lose. It now takes down the holders of a block.

@@ -15,25 +15,23 @@ import java.util.stream.IntStream;
  *     Grid} and hold copies only of lineage, where the others are too few.
  * @param retiring the seats that were told to leave and have not left. One that goes down stays
  *     among them, and is {@link Standing#LEAVING} again when it is back.
- * @param emptied the seats whose copies are gone, and not known to be replaced yet: the worker came
- *     back with an empty or old disk, or was given up by force
- * @param fewHolders each set of seats that held all new blocks with too few copies, in an earlier
- *     roster, until those are known to have the rest
  */
 @Message(tag = 3)
+@Dropped(in = 4, components = Roster.Former.class)
 public record Roster(
     long version,
     int copies,
     List<Member> members,
     @Since(2) BitSet spares,
-    @Since(3) BitSet retiring,
-    @Since(3) BitSet emptied,
-    @Since(3) List<BitSet> fewHolders) {
+    @Since(3) BitSet retiring) {
   public static final Roster EMPTY = new Roster(0, 1, List.of());
 
   public Roster(long version, int copies, List<Member> members) {
-    this(version, copies, members, new BitSet(), new BitSet(), new BitSet(), List.of());
+    this(version, copies, members, new BitSet(), new BitSet());
   }
+
+  /** From these, version 3 guessed whether a worker that is down had a last copy. */
+  record Former(@Since(3) BitSet emptied, @Since(3) List<BitSet> fewHolders) {}
 
   /**
    * One worker.
@@ -80,14 +78,14 @@ public record Roster(
 
   /** The same workers, as if each had cores of its own. */
   public Roster withoutSpares() {
-    return new Roster(version, copies, members, new BitSet(), retiring, emptied, fewHolders);
+    return new Roster(version, copies, members, new BitSet(), retiring);
   }
 
   /** The same workers, as if those that are down were up. */
   public Roster withNoneDown() {
     List<Member> all =
         members.stream().map(m -> m.standing() == Standing.DOWN ? m.with(Standing.UP) : m).toList();
-    return new Roster(version, copies, all, spares, retiring, emptied, fewHolders);
+    return new Roster(version, copies, all, spares, retiring);
   }
 
   /** An earlier release stored only the standing. */

@@ -57,6 +57,9 @@ public final class Wire<M extends Record> {
   private final Method[] accessors;
   private final WireField[] fields;
 
+  /** Those that this form has at the end, and the record has {@link Dropped}. */
+  private final WireField[] dropped;
+
   /** How many components, from the first, every reader knows. */
   private final int known;
 
@@ -67,7 +70,12 @@ public final class Wire<M extends Record> {
     this.form = form;
     RecordComponent[] components = type.getRecordComponents();
     accessors = Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
-    fields = Arrays.stream(components).map(c -> WireField.of(c, form)).toArray(WireField[]::new);
+    fields = fieldsOf(type, form);
+    Dropped former = type.getAnnotation(Dropped.class);
+    dropped =
+        former != null && form.version < former.in()
+            ? fieldsOf(former.components(), form)
+            : new WireField[0];
     known =
         (int)
             Arrays.stream(components)
@@ -82,6 +90,12 @@ public final class Wire<M extends Record> {
     }
     constructor.setAccessible(true);
     Method.setAccessible(accessors, true);
+  }
+
+  private static WireField[] fieldsOf(Class<? extends Record> type, Form form) {
+    return Arrays.stream(type.getRecordComponents())
+        .map(component -> WireField.of(component, form))
+        .toArray(WireField[]::new);
   }
 
   @SuppressWarnings("unchecked") // ALL maps each type to its own Wire.
@@ -147,6 +161,9 @@ public final class Wire<M extends Record> {
       for (int i = 0; i < known; i++) {
         fields[i].writer().accept(accessors[i].invoke(value), out);
       }
+      for (WireField field : dropped) {
+        field.writer().accept(field.zero(), out);
+      }
       if (form.open) {
         out.number(fields.length - known);
         for (int i = known; i < fields.length; i++) {
@@ -163,6 +180,9 @@ public final class Wire<M extends Record> {
       Object[] values = new Object[fields.length];
       for (int i = 0; i < known; i++) {
         values[i] = fields[i].reader().apply(in);
+      }
+      for (WireField field : dropped) {
+        var unused = field.reader().apply(in);
       }
       int written = form.open ? known + WireField.length(in) : known;
       if (Math.max(written, fields.length) > known) {

@@ -208,6 +208,11 @@ final class FakeLog implements Blocks {
   }
 
   @Override
+  public void search(List<BlockRef> refs, Consumer<List<BlockRef>> lacking) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public List<BlockId> missing() {
     return waiting.values().stream().map(BlockRef::id).filter(this::isUnreachable).toList();
   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import takt.api.connector.Semantics;
 import takt.base.DamagedException;
+import takt.base.Dropped;
 import takt.base.StoredFormat;
 import takt.engine.job.Code;
 import takt.engine.job.CodeArchive;
@@ -56,12 +57,20 @@ class StoredFormatsTest {
     int first = format.equals(CodeArchive.FORMAT) ? 3 : 1;
     for (int version = first; version < format.version(); version++) {
       List<String> golden = Files.readAllLines(goldenFile(format, version));
-      List<String> fields = golden.subList(1, golden.size());
+      List<String> fields =
+          golden.stream().skip(1).filter(line -> !isDropped(format, line)).toList();
 
       assertThat(lines(format, format.decode(HexFormat.of().parseHex(golden.get(0)))))
           .map(line -> withoutLaterConstants(line, fields))
           .containsSubsequence(fields);
     }
+  }
+
+  private static boolean isDropped(StoredFormat<?> format, String line) {
+    Dropped dropped = format.type().getAnnotation(Dropped.class);
+    return dropped != null
+        && Stream.of(dropped.components().getRecordComponents())
+            .anyMatch(component -> line.matches("\\." + component.getName() + "[ .\\[].*"));
   }
 
   /** A later version may add constants at the end of an enum, whose line lists them all. */

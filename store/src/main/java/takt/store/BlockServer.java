@@ -29,6 +29,8 @@ import takt.store.StoreMessages.NotHere;
 import takt.store.StoreMessages.Offer;
 import takt.store.StoreMessages.Put;
 import takt.store.StoreMessages.Receipts;
+import takt.store.StoreMessages.Search;
+import takt.store.StoreMessages.Searched;
 import takt.store.StoreMessages.Seek;
 import takt.store.StoreMessages.Status;
 import takt.store.client.EarlyBlocks;
@@ -105,6 +107,7 @@ public final class BlockServer {
     on(Fetch.class, this::fetch);
     on(Seek.class, this::seek);
     on(Check.class, this::check);
+    on(Search.class, this::search);
     on(Offer.class, this::offer);
     on(Copies.class, (from, copies) -> repairReceiver.take(copies));
     firstTickMs = world.random().nextLong(TICK_MS);
@@ -304,6 +307,18 @@ public final class BlockServer {
           }
           messenger.send(from, new Checked(check.ticket(), sound));
         });
+  }
+
+  private void search(Route from, Search search) {
+    BitSet found = new BitSet();
+    for (int i = 0; i < search.refs().size(); i++) {
+      BlockRef ref = search.refs().get(i);
+      found.set(
+          i,
+          !storage.wanted.wants(ref.id())
+              || storage.catalog.servable(ref).stream().anyMatch(place -> !place.isSuspect()));
+    }
+    messenger.send(from, new Searched(search.ticket(), found));
   }
 
   private void offer(Route from, Offer offer) {

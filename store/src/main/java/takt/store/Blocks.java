@@ -50,6 +50,13 @@ public interface Blocks {
   void check(List<BlockRef> refs, BooleanSupplier isWanted, Consumer<Boolean> allSound);
 
   /**
+   * Gives those of some blocks that no worker that answers can serve, and that {@link TrimMarks}
+   * have not let go. Unlike {@link #check} it reads nothing, and also finds copies that are not
+   * with their holders.
+   */
+  void search(List<BlockRef> refs, Consumer<List<BlockRef>> lacking);
+
+  /**
    * Says that a reader has all of a job's committed output, and waits for more. Until soon after
    * this is cancelled, workers push the job's output here as they store it, and a {@link #get} of
    * such a block needs no fetch.

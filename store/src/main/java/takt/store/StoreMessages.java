@@ -86,6 +86,17 @@ public final class StoreMessages {
   @Message(tag = 521)
   public record Checked(long ticket, BitSet sound) {}
 
+  /** Has a worker look some blocks up. Answered by {@link Searched}. */
+  @Message(tag = 536)
+  public record Search(long ticket, List<BlockRef> refs) {}
+
+  /**
+   * Names the blocks, by their index in the {@link Search}, that the worker can serve, or knows to
+   * be trimmed.
+   */
+  @Message(tag = 537)
+  public record Searched(long ticket, BitSet found) {}
+
   /** Tells a reader that its fetches wait their turn, so that it asks nobody else for a while. */
   @Message(tag = 151)
   public record Queued() {

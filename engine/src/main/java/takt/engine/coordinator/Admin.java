@@ -93,8 +93,8 @@ public interface Admin {
 
   /**
    * Has a worker hand over its work and its copies; it is {@code GONE} in the roster after that.
-   * One that is down is gone at once, unless too few others are up or it may have a block's last
-   * copy.
+   * One that is down is gone once those that answer have all copies of every needed block. The
+   * request is refused if too few are up, or if a block is soon found to be with none of them.
    */
   CompletableFuture<Void> retire(String worker);
 

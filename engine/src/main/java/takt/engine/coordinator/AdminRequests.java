@@ -274,14 +274,12 @@ public final class AdminRequests implements Admin {
 
   @Override
   public CompletableFuture<Void> retire(String worker) {
-    return inTerm(
-        (term, done) -> term.membership().retire(worker, false, () -> done.complete(null)));
+    return inTerm((term, done) -> term.membership().retire(worker, false, done));
   }
 
   @Override
   public CompletableFuture<Void> retireByForce(String worker) {
-    return inTerm(
-        (term, done) -> term.membership().retire(worker, true, () -> done.complete(null)));
+    return inTerm((term, done) -> term.membership().retire(worker, true, done));
   }
 
   @Override

@@ -12,7 +12,6 @@ import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
-import takt.store.disk.SegmentFiles;
 
 /**
  * Which cluster a node belongs to. The node does nothing until its folder and the metastore agree
@@ -41,7 +40,6 @@ public final class Identity {
   private Runnable onJoined = () -> {};
   private ClusterId id = ClusterId.NONE;
   private boolean marked;
-  private boolean foundEmptyFolder;
 
   public Identity(Scope scope, Newcomer newcomer) {
     this.scope = scope;
@@ -57,8 +55,6 @@ public final class Identity {
     mark.list(
         names -> {
           files = names;
-          foundEmptyFolder =
-              FolderMark.among(names).isEmpty() && SegmentFiles.jobsIn(names).isEmpty();
           lease.load(names);
           look();
         });
@@ -66,11 +62,6 @@ public final class Identity {
 
   public boolean hasJoined() {
     return id.isKnown();
-  }
-
-  /** Whether the folder had neither a cluster's id nor blocks when this process started. */
-  public boolean foundEmptyFolder() {
-    return foundEmptyFolder;
   }
 
   /** The condition that keeps a write out of a metastore that was replaced under this node. */

@@ -24,8 +24,6 @@ public final class LeaseNote {
   private final List<String> files = new ArrayList<>();
   private LeaseRecord.@Nullable Mark latest;
   private @Nullable Found lastRead;
-  private int firstStored;
-  private int lastStored;
   private long dueAtMs = Long.MIN_VALUE;
 
   LeaseNote(FolderMark folder) {
@@ -40,8 +38,6 @@ public final class LeaseNote {
         int version = Integer.parseUnsignedInt(parts.group(1), 16);
         if (latest == null || version - latest.version() > 0) {
           latest = new LeaseRecord.Mark(version, Long.parseUnsignedLong(parts.group(2), 16));
-          firstStored = version;
-          lastStored = version;
         }
       }
     }
@@ -68,16 +64,6 @@ public final class LeaseNote {
     return latest;
   }
 
-  /** The version that the folder had at the start, or 0. */
-  public int firstStored() {
-    return firstStored;
-  }
-
-  /** The version that the folder has now, or 0. */
-  public int lastStored() {
-    return lastStored;
-  }
-
   /** Whether this node has read a lease that follows another node's note. */
   boolean hasPassed(LeaseRecord.@Nullable Mark other) {
     return follows(lastRead, other);
@@ -101,7 +87,6 @@ public final class LeaseNote {
             if (stored) {
               files.clear();
               files.add(name);
-              lastStored = mark.version();
             }
             dueAtMs = nowMs + Intervals.NOTE_LEASE_MS;
           });

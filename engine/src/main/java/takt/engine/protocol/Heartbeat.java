@@ -37,7 +37,6 @@ public record Heartbeat(
     long ping,
     long rosterVersion,
     LeaseRecord.@Nullable Mark lease,
-    Folder folder,
     DiskState disk,
     boolean earlierBlocksPlaced,
     int stolenPercent,
@@ -54,15 +53,6 @@ public record Heartbeat(
   public static long intervalMs(int workers) {
     return Math.max(500, workers * 8L);
   }
-
-  /**
-   * What tells whether a worker has started on the folder that its last process left. A note is the
-   * version in a stored {@link takt.engine.identity.LeaseNote}, or 0.
-   *
-   * @param formerIncarnation of the last process that ran on the folder, or 0 if it names none
-   * @param firstNote the one that this process found
-   */
-  public record Folder(boolean wasEmpty, long formerIncarnation, int firstNote, int lastNote) {}
 
   /**
    * A worker's share of the block store.

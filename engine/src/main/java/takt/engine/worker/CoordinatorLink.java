@@ -46,7 +46,6 @@ public final class CoordinatorLink {
   private final BlockServer store;
   private final Roster.Member self;
   private final Machine machine;
-  private final long formerIncarnation;
   private final Supplier<List<Heartbeat.Job>> jobs;
   private final WaitReasons reasons;
   private final Trails trails;
@@ -83,7 +82,6 @@ public final class CoordinatorLink {
     reasons = new WaitReasons(world.loop(), clock);
     trails = new Trails(world, this::report);
     machine = config.machine();
-    formerIncarnation = config.formerIncarnation();
     self =
         new Roster.Member(
             config.id(),
@@ -93,7 +91,7 @@ public final class CoordinatorLink {
             world.random().nextLong(),
             Roster.Standing.UP);
     store = new BlockServer(world, messenger, config.id());
-    identity = new Identity(scope, new Adoption(formerIncarnation));
+    identity = new Identity(scope, new Adoption(config.formerIncarnation()));
     spareStatus = new SpareStatus(scope, this);
     on(Control.RosterIs.class, Control.RosterIs::epoch, this::use);
     on(Control.Ping.class, Control.Ping::epoch, this::answer);
@@ -261,11 +259,6 @@ public final class CoordinatorLink {
         ping,
         roster.version(),
         identity.lease().latest(),
-        new Heartbeat.Folder(
-            identity.foundEmptyFolder(),
-            formerIncarnation,
-            identity.lease().firstStored(),
-            identity.lease().lastStored()),
         disk,
         store.hasPlacedEarlierBlocks(),
         stolenPercent,

@@ -2,6 +2,7 @@ package takt.engine.job;
 
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import takt.base.DamagedException;
 import takt.base.StoredFormat;
 import takt.runtime.JobFailedException;
@@ -27,6 +28,15 @@ public record StoredFile(List<BlockRef> blocks) {
     } catch (IllegalArgumentException | DamagedException e) {
       throw new JobFailedException(
           "The job lacks a parameter's file; give it with 'takt set --file', and resume", e);
+    }
+  }
+
+  /** None unless the value is a file that has been given. */
+  public static Stream<BlockRef> blocksOf(Parameter value) {
+    try {
+      return isReference(value.json()) ? of(value.json()).blocks().stream() : Stream.empty();
+    } catch (JobFailedException standIn) {
+      return Stream.empty();
     }
   }
 

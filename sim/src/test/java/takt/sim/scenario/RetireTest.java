@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,18 +24,20 @@ import takt.engine.policy.Intervals;
 import takt.engine.protocol.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
-import takt.knownbugs.KnownBug;
 import takt.runtime.Lane;
 import takt.runtime.Splitting;
 import takt.sim.cluster.SimCluster;
+import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimLoader;
 import takt.sim.cluster.SimNode;
+import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimPublishers;
 import takt.sim.workload.Fraud;
 import takt.simworld.SimDisk;
 import takt.simworld.Simulation;
+import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.placement.BlockPlacement;
 
@@ -146,11 +149,11 @@ class RetireTest {
   }
 
   @Test
-  void orIfThoseThatAreDownMayHaveEveryCopyOfABlock() {
+  void orIfThoseThatAreDownHaveEveryCopyOfABlock() {
     Trial trial = Runs.cluster(1, 6);
-    List<SimNode> down = trial.cluster().workers().subList(0, 3);
+    List<SimNode> down = holdersOfRows(trial, finished(trial));
     kill(trial, down);
-    assertThat(refusal(trial, admin -> admin.retire(down.get(0).id()))).contains("every copy");
+    assertThat(refusal(trial, admin -> admin.retire(down.get(0).id()))).contains("last copy");
     down.get(2).start();
     trial.sim().runFor(3_000);
     assertThat(refusal(trial, admin -> admin.retire(down.get(0).id()))).isEmpty();
@@ -181,9 +184,105 @@ class RetireTest {
   }
 
   @Test
-  @KnownBug(id = "N220", failsWith = "[the refusal]")
   void alsoIfNoCoordinatorHasHeardTheProcessesThatRanOnTheOldDisks() {
     requireLastCopyKept(Loss.OLD_DISKS, true);
+  }
+
+  /** The folders are current in all else, so only a look for each block can tell. */
+  @ParameterizedTest
+  @EnumSource
+  void alsoIfOnlyTheFilesOfOneKindAreGoneFromTheOtherDisks(BlockId.Kind kind) {
+    Trial trial = Runs.cluster(1, 3);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(12, 200, 20), 50, 7);
+    Owner owner = trial.submit(new SimJob("job0", new Fraud(500), log, SETTINGS, 1000));
+    trial.finish(Trial.PATIENCE_MS);
+    trial.awaitAllCopies();
+    log.tamper();
+    List<SimNode> workers = List.copyOf(trial.cluster().workers());
+    SimNode last = workers.get(0);
+    kill(trial, workers);
+    for (SimNode other : workers.subList(1, 3)) {
+      SimDisk disk = other.machine().disk();
+      disk.names().stream().filter(name -> name.contains(kind.name())).forEach(disk::lose);
+      other.start();
+    }
+    trial.addWorker();
+    trial.sim().runFor(5_000);
+
+    assertThat(refusal(trial, admin -> admin.retire(last.id())))
+        .contains("last copy", kind.name().toLowerCase(Locale.ROOT), "job0");
+    last.start();
+    trial.sim().runFor(20_000);
+    retireWhileDown(trial, last);
+    trial.readAll(owner);
+  }
+
+  /** Only two workers are down, and no disk is lost. */
+  @Test
+  void alsoIfTwoHoldersWentDownBeforeTheThirdHadItsCopy() {
+    Trial trial = Runs.cluster(1, 6);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 200, 20), SETTINGS).until(30);
+    SimNode third = trial.cluster().workers().get(5);
+    third.machine().disk().hang(2_000);
+    long hungAt = run.ledger().head().committed() + 2;
+    trial.sim().runFor(1_000);
+    List<SimNode> two =
+        run.manifests().stream()
+            .filter(manifest -> manifest.batch() > hungAt)
+            .flatMap(manifest -> manifest.blocks().stream())
+            .map(block -> holdersOf(trial, block))
+            .filter(holders -> holders.contains(third))
+            .map(holders -> holders.stream().filter(holder -> holder != third).toList())
+            .findFirst()
+            .orElseThrow();
+    trial.cluster().workers().forEach(worker -> worker.machine().losePower());
+    trial.cluster().workers().stream().filter(w -> !two.contains(w)).forEach(SimNode::start);
+    trial.sim().runFor(5_000);
+
+    assertThat(refusal(trial, admin -> admin.retire(two.get(0).id()))).contains("last copy");
+    two.get(1).start();
+    trial.sim().runFor(5_000);
+    assertThat(refusal(trial, admin -> admin.retire(two.get(0).id()))).isEmpty();
+    run.finish();
+  }
+
+  /** A copy that is damaged is found out when it is to replace the lost one. */
+  @Test
+  void alsoIfTheOtherCopiesAreDamaged() {
+    Trial trial = Runs.cluster(1, 6);
+    Run run = finished(trial);
+    trial.sim().runFor(5_000);
+    List<SimNode> holders = holdersOfRows(trial, run);
+    SimNode last = holders.get(0);
+    kill(trial, List.of(last));
+    for (SimNode other : holders.subList(1, 3)) {
+      SimDisk disk = other.machine().disk();
+      disk.names().stream()
+          .filter(name -> name.contains("OUTPUT") && name.endsWith(".seg"))
+          .forEach(name -> disk.truncate(name, 0));
+    }
+    assertThat(refusal(trial, admin -> admin.retire(last.id()))).isEmpty();
+    trial.sim().runFor(60_000);
+
+    assertThat(trial.cluster().standing(last)).isEqualTo(Roster.Standing.DOWN);
+    last.start();
+    trial.await(
+        () -> trial.cluster().standing(last) == Roster.Standing.GONE, 30_000, () -> "stays");
+    last.machine().kill();
+    trial.readAll(run.owner());
+  }
+
+  /** Three are down and two others came back empty, but no block had all its copies among them. */
+  @Test
+  void noCountOfLossesHoldsUpARetirementThatLosesNothing() {
+    Trial trial = Runs.cluster(1, 6);
+    List<SimNode> down = List.copyOf(trial.cluster().workers().subList(0, 3));
+    kill(trial, down);
+    Run run = finished(trial);
+    trial.cluster().workers().subList(3, 5).forEach(RetireTest::restartEmpty);
+    trial.sim().runFor(3_000);
+    down.forEach(worker -> retireWhileDown(trial, worker));
+    trial.readAll(run.owner());
   }
 
   private static void requireLastCopyKept(Loss loss, boolean restartsCoordinators) {
@@ -309,9 +408,13 @@ class RetireTest {
   }
 
   private static List<SimNode> holdersOfRows(Trial trial, Run run) {
+    return holdersOf(
+        trial,
+        run.manifests().stream().flatMap(m -> m.blocks().stream()).findFirst().orElseThrow());
+  }
+
+  private static List<SimNode> holdersOf(Trial trial, BlockRef rows) {
     Roster roster = trial.cluster().roster();
-    BlockRef rows =
-        run.manifests().stream().flatMap(m -> m.blocks().stream()).findFirst().orElseThrow();
     return Arrays.stream(new BlockPlacement(roster).holders(rows.id().shelf()))
         .mapToObj(seat -> roster.member(seat).id())
         .flatMap(id -> trial.cluster().workers().stream().filter(w -> w.id().equals(id)))

@@ -26,6 +26,7 @@ public final class BlockClient implements Blocks {
   private final Uploads uploads;
   private final Downloads downloads;
   private final Checks checks;
+  private final Searches searches;
   private final Pushes pushes;
   private final Subscriptions subscriptions;
   private BlockPlacement placement = new BlockPlacement(Roster.EMPTY);
@@ -35,6 +36,7 @@ public final class BlockClient implements Blocks {
     uploads = new Uploads(world, messenger, routes, placement);
     downloads = new Downloads(world, messenger, routes, placement);
     checks = new Checks(world, messenger, routes);
+    searches = new Searches(world, messenger, routes);
     pushes = new Pushes(world.loop(), messenger);
     subscriptions =
         new Subscriptions(world.loop(), messenger, routes, placement, downloads::pushed);
@@ -80,6 +82,11 @@ public final class BlockClient implements Blocks {
   @Override
   public void check(List<BlockRef> refs, BooleanSupplier isWanted, Consumer<Boolean> allSound) {
     checks.start(refs, placement, isWanted, allSound);
+  }
+
+  @Override
+  public void search(List<BlockRef> refs, Consumer<List<BlockRef>> lacking) {
+    searches.start(refs, placement, lacking);
   }
 
   @Override

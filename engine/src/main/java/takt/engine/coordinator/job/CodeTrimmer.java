@@ -13,7 +13,6 @@ import takt.engine.job.Code;
 import takt.engine.job.CodeArchive;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
-import takt.engine.job.Parameter;
 import takt.engine.job.StoredFile;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
@@ -23,7 +22,6 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
-import takt.runtime.JobFailedException;
 import takt.store.BlockRef;
 import takt.store.TrimMarks;
 
@@ -149,20 +147,10 @@ final class CodeTrimmer {
     return TrimMarks.ofCode(
         job.id(),
         mark,
-        Stream.concat(jars, job.parameters().stream().flatMap(CodeTrimmer::blocksOf))
+        Stream.concat(jars, job.parameters().stream().flatMap(StoredFile::blocksOf))
             .map(block -> new TrimMarks.Layer(block.id().batch()))
             .filter(stored -> stored.batch() < mark)
             .distinct()
             .toList());
-  }
-
-  private static Stream<BlockRef> blocksOf(Parameter value) {
-    try {
-      return StoredFile.isReference(value.json())
-          ? StoredFile.of(value.json()).blocks().stream()
-          : Stream.empty();
-    } catch (JobFailedException standIn) {
-      return Stream.empty();
-    }
   }
 }

@@ -13,10 +13,7 @@ import takt.engine.protocol.Machine;
 
 /** The latest heartbeat of each worker. */
 public final class HeartbeatTable {
-  /**
-   * @param lacksNote whether the process before this one stored a later note than this one found
-   */
-  private record Sighting(Heartbeat heartbeat, long atMs, long replaced, boolean lacksNote) {}
+  private record Sighting(Heartbeat heartbeat, long atMs, long replaced) {}
 
   private final Scope scope;
   private final Map<String, Sighting> byWorker = new TreeMap<>();
@@ -35,18 +32,16 @@ public final class HeartbeatTable {
     Sighting last = byWorker.get(heartbeat.self().id());
     Sighting next;
     if (last == null) {
-      next = new Sighting(heartbeat, nowMs, incarnation, false);
+      next = new Sighting(heartbeat, nowMs, incarnation);
     } else if (last.heartbeat().self().incarnation() == incarnation) {
       if (heartbeat.sequence() <= last.heartbeat().sequence()) {
         return false;
       }
-      next = new Sighting(heartbeat, nowMs, last.replaced(), last.lacksNote());
+      next = new Sighting(heartbeat, nowMs, last.replaced());
     } else if (last.replaced() == incarnation && nowMs - last.atMs() < FailureTuning.REPLACED_MS) {
       return false;
     } else {
-      int stored = last.heartbeat().folder().lastNote();
-      boolean lacksNote = stored != 0 && heartbeat.folder().firstNote() - stored < 0;
-      next = new Sighting(heartbeat, nowMs, last.heartbeat().self().incarnation(), lacksNote);
+      next = new Sighting(heartbeat, nowMs, last.heartbeat().self().incarnation());
     }
     byWorker.put(heartbeat.self().id(), next);
     if (heartbeat.reasons().isEmpty()) {
@@ -67,18 +62,6 @@ public final class HeartbeatTable {
     return last != null && last.heartbeat().self().incarnation() == member.incarnation()
         ? last.heartbeat()
         : null;
-  }
-
-  /** Whether the worker's latest process has found less on its disk than this earlier one left. */
-  boolean hasLostDisk(Roster.Member earlier) {
-    Sighting last = byWorker.get(earlier.id());
-    if (last == null) {
-      return false;
-    }
-    Heartbeat.Folder folder = last.heartbeat().folder();
-    return folder.wasEmpty()
-        || last.lacksNote()
-        || (folder.formerIncarnation() != 0 && folder.formerIncarnation() != earlier.incarnation());
   }
 
   public int stolenPercent(Roster.Member member) {

@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
@@ -18,11 +20,14 @@ import takt.base.Roster.Member;
 import takt.base.Roster.Standing;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.job.JobSupervisor;
+import takt.engine.job.JobRecord;
 import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
+import takt.engine.policy.RetirementTuning;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
 
@@ -40,10 +45,12 @@ public final class Membership {
   private final Map<String, Integer> seats = new HashMap<>();
   private final Map<Integer, Long> arrivalsMs = new HashMap<>();
   private final BitSet retiring = new BitSet();
-  private final BitSet emptied = new BitSet();
   private final BitSet unannounced = new BitSet();
-  private final Set<String> turnedAway = new HashSet<>();
-  private List<BitSet> fewHolders;
+  private final Set<String> told = new HashSet<>();
+
+  /** Is open while the census for a write-off runs or rests. Any change of a worker ends it. */
+  private Scope census;
+
   private Roster roster;
   private Control.RosterIs announcement;
   private int storedVersion;
@@ -66,8 +73,8 @@ public final class Membership {
     wanted = new ArrayList<>(roster.members());
     IntStream.range(0, wanted.size()).forEach(seat -> seats.put(wanted.get(seat).id(), seat));
     IntStream.range(0, wanted.size()).filter(roster::isRetiring).forEach(retiring::set);
-    emptied.or(roster.emptied());
-    fewHolders = roster.fewHolders();
+    census = scope.child();
+    census.close();
     changedAtMs = scope.millis();
     arrivedAtMs = changedAtMs;
   }
@@ -136,9 +143,6 @@ public final class Membership {
     failureDetector.heard(seat, heartbeat);
     if (known.incarnation() != self.incarnation()) {
       failureDetector.close(seat);
-      if (known.standing() != Standing.GONE && heartbeatTable.hasLostDisk(known)) {
-        emptied.set(seat);
-      }
       set(seat, self.with(whenWell(seat)), "has started");
     } else if (known.standing() == Standing.DOWN
         && heartbeat.disk().stalledMs() < FailureTuning.DISK_WELL_MS
@@ -224,7 +228,33 @@ public final class Membership {
   }
 
   /** See {@link takt.engine.coordinator.Admin#retire}. */
-  public void retire(String worker, boolean forced, Runnable stored) {
+  public void retire(String worker, boolean forced, CompletableFuture<Void> stored) {
+    Integer seat = seats.get(worker);
+    if (forced || seat == null || wanted.get(seat).standing() != Standing.DOWN) {
+      grant(worker, forced, stored);
+      return;
+    }
+    rules().requireEnoughUp(worker);
+    Scope asking = scope.child();
+    Consumer<Optional<String>> answer =
+        lacking -> {
+          asking.close();
+          if (lacking.isPresent() && wanted.get(seat).standing() == Standing.DOWN) {
+            stored.completeExceptionally(
+                new IllegalArgumentException(RetirementRules.lastCopy(worker, lacking.get())));
+            return;
+          }
+          try {
+            grant(worker, false, stored);
+          } catch (IllegalArgumentException refusal) {
+            stored.completeExceptionally(refusal);
+          }
+        };
+    asking.after(RetirementTuning.ANSWER_MS, () -> answer.accept(Optional.empty()));
+    takeCensus(asking, answer);
+  }
+
+  private void grant(String worker, boolean forced, CompletableFuture<Void> stored) {
     Integer seat = seats.get(worker);
     if (seat == null) {
       throw new IllegalArgumentException(
@@ -235,17 +265,41 @@ public final class Membership {
       rules().requireMayLeave(seat);
       retiring.set(seat);
       set(seat, member.with(Standing.LEAVING), "is leaving");
+    } else if (member.standing() == Standing.DOWN && forced) {
+      writeOff(seat);
     } else if (member.standing() == Standing.DOWN) {
-      if (forced) {
-        emptied.set(seat);
-        writeOff(seat);
-      } else {
-        rules().requireDispensable(worker);
-        retiring.set(seat);
-        set(seat, member, "is written off once its copies are replaced");
-      }
+      retiring.set(seat);
+      set(seat, member, "is written off once its copies are replaced");
     }
-    whenSettled(seat, stored);
+    whenSettled(seat, () -> stored.complete(null));
+  }
+
+  private void takeCensus(Scope within, Consumer<Optional<String>> answer) {
+    List<JobRecord> jobs = term.jobs().stream().map(JobSupervisor::record).toList();
+    BlockCensus.take(within, term.context().blocks(), jobs, answer);
+  }
+
+  /**
+   * Gives up the retiring workers that are down, once no block needs them. Under one roster, those
+   * that answer first confirm that their blocks have all copies, and a census then finds every
+   * needed block among those.
+   */
+  private void maybeWriteOff() {
+    int[] down = retiring.stream().filter(s -> wanted.get(s).standing() == Standing.DOWN).toArray();
+    if (down.length == 0 || census.isOpen() || !rules().areEnoughUp() || !haveAllPlacedBlocks()) {
+      return;
+    }
+    census = scope.child();
+    takeCensus(
+        census,
+        lacking -> {
+          if (lacking.isEmpty()) {
+            IntStream.of(down).forEach(this::writeOff);
+          } else {
+            census.after(RetirementTuning.AGAIN_MS, census::close);
+            tellOnce(RetirementRules.lastCopy(wanted.get(down[0]).id(), lacking.get()));
+          }
+        });
   }
 
   private void writeOff(int seat) {
@@ -253,12 +307,7 @@ public final class Membership {
   }
 
   private RetirementRules rules() {
-    return new RetirementRules(roster.copies(), wanted, retiring, emptied, fewHoldersSoFar());
-  }
-
-  /** Those of the stored roster too, unless there is no job to write blocks. */
-  private List<BitSet> fewHoldersSoFar() {
-    return term.jobs().isEmpty() ? fewHolders : RetirementRules.withHoldersOf(roster, fewHolders);
+    return new RetirementRules(roster.copies(), wanted, retiring);
   }
 
   private Standing whenWell(int seat) {
@@ -304,14 +353,14 @@ public final class Membership {
   }
 
   private void turnAway(Member member) {
-    if (turnedAway.add(member.id())) {
-      term.context()
-          .events()
-          .add(
-              ClusterView.Kind.WORKER,
-              "",
-              member.id()
-                  + " cannot join, since the roster is full; retire a worker, or use a shorter --id and --host");
+    tellOnce(
+        member.id()
+            + " cannot join, since the roster is full; retire a worker, or use a shorter --id and --host");
+  }
+
+  private void tellOnce(String event) {
+    if (told.add(event)) {
+      term.context().events().add(ClusterView.Kind.WORKER, "", event);
     }
   }
 
@@ -347,22 +396,12 @@ public final class Membership {
         && term.jobs().stream().noneMatch(job -> job.mayNeed(seat));
   }
 
-  /**
-   * Whether no block needs the workers that are down. Each has a copy with one that answers, and
-   * those have made up the rest.
-   */
-  private boolean hasReplacedCopies() {
-    return rules().canDoWithoutThoseDown()
-        && allReport(
-            heartbeat -> heartbeat.earlierBlocksPlaced() && heartbeat.missingBlocks().isEmpty());
-  }
-
   /** Whether each worker that answers says so under the current roster. */
-  private boolean allReport(Predicate<Heartbeat> test) {
+  private boolean haveAllPlacedBlocks() {
     return wanted.stream()
         .filter(member -> member.standing().answers())
         .map(heartbeatTable::of)
-        .allMatch(heartbeat -> heartbeat != null && isCurrent(heartbeat) && test.test(heartbeat));
+        .allMatch(h -> h != null && isCurrent(h) && h.earlierBlocksPlaced());
   }
 
   private boolean isCurrent(Heartbeat heartbeat) {
@@ -377,21 +416,12 @@ public final class Membership {
         inquire(seat);
       }
     }
-    int[] down = retiring.stream().filter(s -> wanted.get(s).standing() == Standing.DOWN).toArray();
-    if (down.length > 0 && hasReplacedCopies()) {
-      IntStream.of(down).forEach(this::writeOff);
-    }
-    if (!(emptied.isEmpty() && fewHolders.isEmpty())
-        && rules().canDoWithoutThoseDown()
-        && allReport(Heartbeat::earlierBlocksPlaced)) {
-      emptied.clear();
-      fewHolders = List.of();
-      storeIn(0);
-    }
+    maybeWriteOff();
   }
 
   private void set(int seat, Member member, String what) {
     wanted.set(seat, member);
+    census.close();
     if (member.standing() == Standing.GONE) {
       retiring.clear(seat);
     } else if (member.standing() == Standing.UP) {
@@ -412,7 +442,6 @@ public final class Membership {
   }
 
   private void store() {
-    fewHolders = fewHoldersSoFar();
     boolean jobsRun = term.jobs().stream().anyMatch(job -> job.record().state().isActive());
     BitSet spares =
         new SpareChoice(roster, wanted, member -> heartbeatTable.machineOf(member).cores(), jobsRun)
@@ -423,9 +452,7 @@ public final class Membership {
             roster.copies(),
             List.copyOf(wanted),
             spares,
-            (BitSet) retiring.clone(),
-            (BitSet) emptied.clone(),
-            fewHolders);
+            (BitSet) retiring.clone());
     byte[] bytes = MetastorePaths.ROSTER_FORMAT.encode(next);
     Metastore.Change change =
         storedVersion == Metastore.NO_VERSION
@@ -439,9 +466,7 @@ public final class Membership {
           storedVersion = Metastore.versionAfter(storedVersion);
           roster = next;
           changedAtMs = scope.millis();
-          if (!wanted.equals(next.members())
-              || !retiring.equals(next.retiring())
-              || !emptied.equals(next.emptied())) {
+          if (!wanted.equals(next.members()) || !retiring.equals(next.retiring())) {
             // Stores the further changes at once. Workers that fail together are found a moment
             // apart, and one recovery can then serve them all.
             scope.execute(this::store);
