@@ -229,7 +229,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N216 | an upgrade that removed a `flatMap` before `iterate` reordered the kept records | [kept records reordered](N216-kept-records-reordered.md) | `UpgradeTest` | fixed |
 | N217 | an accepted replay ran iterations with code of another number of stages | [iterations replayed with other stages](N217-iterations-replayed-with-other-stages.md) | `IterationReplayTest`, `ReplayingCodeTest` | fixed |
 | N218 | nobody could read the load's rows of a job with 0 iterations | [no iteration](N218-no-iteration.md) | `UpgradeTest` | fixed, the submit is refused |
-| N220 | `retire` gave up the last copy when the other holders had lost their disks | [retire after emptied disks](N220-retire-after-emptied-disks.md) | `RetireTest` | fixed; open for an image that cannot be told from the last disk |
+| N220 | `retire` gave up the last copy when the other holders had lost their disks | [retire after emptied disks](N220-retire-after-emptied-disks.md) | `RetireTest` | fixed |
 | N221 | after a restore of the metastore, a reader got the rows of a batch's first run | [stale substitute](N221-stale-substitute.md) | `RestoredMetastoreTest`, `SubstitutesTest` | fixed |
 | N222 | a job from an export dropped its imported checkpoint | [imported checkpoint dropped](N222-imported-checkpoint-dropped.md) | `AnchorsTest` | fixed |
 | N223 | a job that fails just after a live upgrade can be neither resumed nor exported | [no export after an upgrade](N223-no-export-after-an-upgrade.md) | `SinkLossTest` | open |
@@ -259,3 +259,5 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K7 | a repeat without a key was scored twice | [resend without key](W15-resend-without-key.md) | `KafkaJobsTest` | fixed, the request is refused |
 | K10 | a decoder's options that look like logins changed unchecked (N170) | [export with another decoder](N170-export-with-another-decoder.md) | `TopicReadingTest` | fixed |
 | K11 | old exports lack what the source's checks need (N128, N170) | [unchecked exports](K11-unchecked-exports.md) | `TopicReadingTest`, `IngestUpgradesTest` | refused until it is accepted |
+| K1 | three lost disks took both sides of an old job | [three disks took both sides](K1-three-disks-took-both-sides.md) | `SidesTest`, `ThreeDisksTest` | fixed |
+| K10 | `retire` could give up a last copy (N220) | [retire after emptied disks](N220-retire-after-emptied-disks.md#the-census-that-replaced-it) | `RetireTest` | fixed |
