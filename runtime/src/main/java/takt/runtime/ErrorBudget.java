@@ -25,7 +25,7 @@ public final class ErrorBudget {
     int overlap = 1;
     for (Errors.Tally tally : errors.gates()) {
       struck += tally.overlap() > 1 ? tally.struck() : 0;
-      overlap = Math.max(overlap, tally.overlap());
+      overlap = Math.max(overlap, tally.struck() > 0 ? tally.overlap() : 1);
     }
     long whole = ONE_IN * Math.min(struck, errors.records());
     return whole - whole / overlap;

@@ -20,7 +20,8 @@ public record Errors(long firings, long count, long[] origins, String example, L
   /**
    * How many records passed a {@link takt.runtime.exec.RecordGate}, and were struck behind it.
    *
-   * @param overlap how many strikes, over several batches, one input record may have caused
+   * @param overlap how many strikes, over several batches, one input record may have caused through
+   *     timers or windows; 0 if none of those was struck
    */
   public record Tally(int gate, long passed, long struck, int overlap) {
     /** What a gate counts. It is the top bits of the gate's number. */
@@ -29,21 +30,32 @@ public record Errors(long firings, long count, long[] origins, String example, L
       /** An operator's timers or windows. */
       FIRINGS,
       /** The records of a window or join. Those that are late count as struck. */
-      LATENESS;
+      LATENESS,
+      /** No gate, but a stage. Its overlap is the most records and timers that one record made. */
+      FAN_OUT;
 
       private static final int SHIFT = 28;
 
       public int gate(int number) {
         return ordinal() << SHIFT | number;
       }
+
+      boolean has(int gate) {
+        return gate >>> SHIFT == ordinal();
+      }
+
+      /** The stage of a gate that is not one of lateness. */
+      static int stageOf(int gate) {
+        return (gate & ((1 << SHIFT) - 1)) >>> Short.SIZE;
+      }
     }
 
     public Tally(int gate, long passed, long struck) {
-      this(gate, passed, struck, 1);
+      this(gate, passed, struck, 0);
     }
 
     public boolean is(Kind kind) {
-      return gate >>> Kind.SHIFT == kind.ordinal();
+      return kind.has(gate);
     }
 
     public Tally plus(Tally other) {

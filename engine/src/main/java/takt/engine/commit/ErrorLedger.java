@@ -6,6 +6,7 @@ import takt.engine.log.Budgets;
 import takt.engine.log.Head;
 import takt.engine.log.Totals;
 import takt.runtime.ErrorBudget;
+import takt.runtime.Errors;
 import takt.runtime.GateBudget;
 import takt.runtime.JobFailedException;
 import takt.runtime.LateBudget;
@@ -37,9 +38,9 @@ final class ErrorLedger {
     totals = head.totals();
     Budgets stored = head.budgets();
     budgets =
-        stored != null && stored.restarts() == restarts
-            ? stored
-            : Budgets.fresh(restarts, totals.records());
+        stored == null
+            ? Budgets.fresh(restarts, totals.records())
+            : stored.restarts() == restarts ? stored : stored.anew(restarts, totals.records());
     debt = totals.errorDebt();
     revision =
         head.checkpoint().batch() == head.committed()
@@ -55,17 +56,18 @@ final class ErrorLedger {
   Totals admit(long batch, Receipt receipt, boolean iteration) {
     long before = debt;
     boolean forgiven = revision != revisionAt.applyAsInt(batch);
-    long after =
-        ErrorBudget.debtAfter(
-            forgiven || iteration ? 0 : before, receipt.totals().records(), receipt.errors());
     Budgets start =
-        forgiven || iteration ? Budgets.fresh(budgets.restarts(), totals.records()) : budgets;
+        forgiven || iteration ? budgets.anew(budgets.restarts(), totals.records()) : budgets;
     GateBudget ofSteps = new GateBudget(start.gates());
     LateBudget lateness = new LateBudget(start.lateness());
+    Errors errors = ofSteps.allowingForFanOut(receipt.errors());
+    long after =
+        ErrorBudget.debtAfter(
+            forgiven || iteration ? 0 : before, receipt.totals().records(), errors);
     if (ErrorBudget.isExceeded(after)) {
       throw refusal(batch, iteration, ErrorBudget.complaint(receipt.errors()) + MEND_THROWS);
     }
-    if (ofSteps.isExceededAfter(receipt.errors())) {
+    if (ofSteps.isExceededAfter(errors)) {
       throw refusal(batch, iteration, GateBudget.complaint(receipt.errors()) + MEND_THROWS);
     }
     // A job with timers or windows ends with a batch that has no input.

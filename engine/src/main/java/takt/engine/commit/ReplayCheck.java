@@ -13,6 +13,7 @@ import takt.engine.log.Digests;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.runtime.ErrorBudget;
+import takt.runtime.Errors;
 import takt.runtime.GateBudget;
 import takt.runtime.JobFailedException;
 import takt.runtime.Program;
@@ -90,11 +91,12 @@ final class ReplayCheck {
       debt = 0;
       ofSteps = new GateBudget();
     }
-    debt = ErrorBudget.debtAfter(debt, thrown.records(), thrown.errors());
+    Errors errors = ofSteps.allowingForFanOut(thrown.errors());
+    debt = ErrorBudget.debtAfter(debt, thrown.records(), errors);
     if (ErrorBudget.isExceeded(debt)) {
       throw tooManyThrows(ErrorBudget.complaint(thrown.errors()));
     }
-    if (ofSteps.isExceededAfter(thrown.errors())) {
+    if (ofSteps.isExceededAfter(errors)) {
       throw tooManyThrows(GateBudget.complaint(thrown.errors()));
     }
   }

@@ -19,4 +19,9 @@ public record Budgets(
   public static Budgets fresh(int restarts, long recordsBefore) {
     return new Budgets(restarts, recordsBefore, List.of(), List.of());
   }
+
+  /** Without debts. */
+  public Budgets anew(int restarts, long recordsBefore) {
+    return new Budgets(restarts, recordsBefore, GateBudget.fanOuts(gates), List.of());
+  }
 }

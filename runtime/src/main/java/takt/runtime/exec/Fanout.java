@@ -23,6 +23,7 @@ public abstract class Fanout extends Relay implements Emitter<Object> {
     if (failure != null) {
       UserCode.<RuntimeException>rethrow(failure);
     }
+    frame.gates.fansOut(frame.path.array[place]);
     frame.path.size = place;
   }
 

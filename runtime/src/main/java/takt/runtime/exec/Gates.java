@@ -22,6 +22,11 @@ final class Gates {
 
   private final Frame frame;
 
+  // The frame's serial at the last fan-out, what that record has made, and the most in the batch.
+  private long serial = -1;
+  private long made;
+  private long mostMade;
+
   Gates(Frame frame) {
     this.frame = frame;
   }
@@ -69,17 +74,26 @@ final class Gates {
     }
   }
 
+  /** Notes that the current record has been made into this many more records or timers. */
+  void fansOut(long count) {
+    made = serial == frame.serial() ? made + count : count;
+    serial = frame.serial();
+    mostMade = Math.max(mostMade, made);
+  }
+
   void begin() {
+    mostMade = 0;
     for (RecordGate gate : all) {
       gate.passed = 0;
       gate.struck = 0;
-      gate.overlap = 1;
+      gate.overlap = 0;
     }
   }
 
   /** Only a record's last try counts, so a fault that passes changes no balance. */
   void beforeRetry() {
     all.forEach(RecordGate::takeBack);
+    made = 0;
   }
 
   List<Errors.Tally> tallies(int depth) {
@@ -93,6 +107,11 @@ final class Gates {
             new Errors.Tally(number, gate.passed, gate.struck, gate.overlap),
             Errors.Tally::plus);
       }
+    }
+    if (mostMade > 1) {
+      int number = Errors.Tally.Kind.FAN_OUT.gate(depth << Short.SIZE);
+      tallies.put(
+          number, new Errors.Tally(number, 0, 0, (int) Math.min(mostMade, Integer.MAX_VALUE)));
     }
     return List.copyOf(tallies.values());
   }

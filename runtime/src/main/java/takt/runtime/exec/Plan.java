@@ -18,7 +18,8 @@ import takt.runtime.state.StoreShape;
  * @param storeStages the stage that uses each of the stores
  * @param outputs the job's own, without {@code rejects}
  * @param looksUp whether it reads a broadcast table
- * @param overlap the most sliding windows that one record lies in, or 1
+ * @param overlap the most sliding windows that one record lies in, or 1, for each way that it may
+ *     come
  * @param classes the context class loader of the job's code
  */
 public record Plan(

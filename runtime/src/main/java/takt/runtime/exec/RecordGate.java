@@ -22,7 +22,7 @@ public final class RecordGate {
   long struck;
 
   /** See {@link Errors.Tally#overlap}. */
-  int overlap = 1;
+  int overlap;
 
   private final Frame frame;
 
@@ -43,6 +43,11 @@ public final class RecordGate {
       mark = passed;
     }
     passed++;
+  }
+
+  /** Notes that the current record has set a timer, which will pass here. */
+  public void expect() {
+    frame.gates.fansOut(1);
   }
 
   /** Forgets the passes since the frame entered its current record. */

@@ -339,7 +339,7 @@ public final class Definition implements Pipeline {
             new Output(Output.REJECTS, codecs.of(Output.Reject.class), true),
             feedback,
             looksUp,
-            overlap,
+            overlap * (1 + meetings),
             semantics,
             new RejectRule(semantics, List.copyOf(rejecting)),
             classes);

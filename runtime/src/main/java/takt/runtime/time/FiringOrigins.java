@@ -57,6 +57,11 @@ public final class FiringOrigins {
     return (partition - Envelope.MAX_PARTITION - 1) / 2;
   }
 
+  /** See {@link RecordGate#expect}. */
+  void expect() {
+    gate.expect();
+  }
+
   /** Starts on a new record, as {@link Frame#enter} does. */
   public void enter(Timer.Kind kind, long timeMs, Words key) {
     enter(0, kind, timeMs, key);

@@ -100,6 +100,9 @@ public final class Timers {
       throw new JobFailedException(
           "Step '" + name + "' uses a timer on event time, which needs Stream.watermarks");
     }
+    if (set) {
+      origins.expect();
+    }
     requests.add(timer.kind().ordinal());
     requests.add(timer.timeMs());
     requests.add(set ? chain : CANCELLED);

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.api.Aggregator;
 import takt.api.Job;
+import takt.api.StateSpec;
+import takt.api.Timer;
 import takt.api.Windows;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Row;
@@ -60,6 +62,37 @@ class PoisonTest {
     }
   }
 
+  /** One record, of batch 50, sets 100 timers, of as many times, which all throw. */
+  private record ManyTimers() implements Mute {
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Key.class)
+              .keyBy(key -> 0)
+              .<Long, Long>process(
+                  StateSpec.of("none", Long.class),
+                  Long.class,
+                  (record, state, key) -> {
+                    for (int i = 1; i <= 100 && key.batch() == 50; i++) {
+                      key.set(Timer.atClock(5000 + 10L * i));
+                    }
+                  },
+                  (timer, state, key) -> {
+                    throw new ArithmeticException();
+                  })
+              .output("nothing");
+    }
+
+    @Override
+    public PlainLoop newLoop(long intervalMs) {
+      return (batch, records, parameters) ->
+          LongStream.range(0, batch > 50 && batch <= 60 ? 10 : 0)
+              .mapToObj(i -> Row.reject(batch, -1, 100 * batch - 10 * i))
+              .toList();
+    }
+  }
+
   record Mark(long key, long poison) {}
 
   @Test
@@ -79,7 +112,7 @@ class PoisonTest {
     assertThat(run.finish().ledger().head().totals().rejects()).isEqualTo(30);
   }
 
-  private static long rejectsOfAQuietJob(InManyWindows work) {
+  private static long rejectsOfAQuietJob(Mute work) {
     Run run = Runs.paced(Runs.cluster(1, 3), work, Traffic.steady(1, 120, 1), Runs.ONE_ATTEMPT);
     return run.finish().ledger().head().totals().rejects();
   }
@@ -90,9 +123,13 @@ class PoisonTest {
   }
 
   @Test
-  @KnownBug(id = "N81", failsWith = "exceptions struck more than 1 in 10")
   void norWhenItLiesInTheWindowsOfSeveralKeys() {
     assertThat(rejectsOfAQuietJob(new InManyWindows(1, 2))).isEqualTo(60);
     assertThat(rejectsOfAQuietJob(new InManyWindows(2, 40))).isEqualTo(2400);
+  }
+
+  @Test
+  void norWhenItSetsManyTimers() {
+    assertThat(rejectsOfAQuietJob(new ManyTimers())).isEqualTo(100);
   }
 }

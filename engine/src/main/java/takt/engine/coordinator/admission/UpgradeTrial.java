@@ -134,12 +134,14 @@ final class UpgradeTrial {
     } catch (UncheckedIOException e) {
       throw refusal(String.valueOf(requireNonNull(e.getCause()).getMessage()));
     }
+    GateBudget ofSteps = new GateBudget();
+    errors = ofSteps.allowingForFanOut(errors);
     // Even a few records show code that is broken, if it throws on all of them.
     if (ErrorBudget.isExceeded(ErrorBudget.debtAfter(0, records, errors))
         || (errors.records() > 1 && errors.records() >= records && input.rejectedShare() < 0.5)) {
       throw refusal(ErrorBudget.complaint(errors));
     }
-    if (new GateBudget().isExceededAfter(errors)) {
+    if (ofSteps.isExceededAfter(errors)) {
       throw refusal(GateBudget.complaint(errors));
     }
     if (records >= WarmUpTuning.TRIAL_FEW_RECORDS
