@@ -135,8 +135,11 @@ class FirstRelease(ClusterTest):
                 self.require_sink(name, expected, last)
 
     def test_an_export_goes_on_in_its_jobs_sink(self) -> None:
-        self.ok("submit", "--name", "heir", "--from", str(self.scratch / "export"), "--source", SOURCE,
-                "--sink", self.new.address("heirloom"))
+        heir = ["--name", "heir", "--from", str(self.scratch / "export"), "--source", SOURCE, "--sink"]
+        refused = takt("submit", "--cluster", self.folder, *heir, self.new.address("heirloom"))
+        self.assertEqual(1, refused.returncode)
+        self.assertIn("accept=unchecked_export", refused.stderr)
+        self.ok("submit", *heir, self.new.address("heirloom", accept="unchecked_export"))
         self.require_sink("heirloom", self.expected("stopped"), self.finish("heir"))
 
     def test_a_job_on_a_topic_answers_each_record_once(self) -> None:

@@ -39,9 +39,10 @@ final class OtherBroker implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final String OUR_CLUSTER = "takt1-";
   private static final String OTHER_CLUSTER = "other-";
-  private static final int REAL_PORT = Integer.parseInt(SharedBroker.BOOTSTRAP.split(":")[1]);
+  private static final int REAL_PORT =
+      Integer.parseInt(SharedBroker.BOOTSTRAP.substring(HOST.length() + 1));
 
-  private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getByName(HOST));
+  private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Rule rule;
   private final Map<ApiKeys, Integer> newest;
 
@@ -77,7 +78,7 @@ final class OtherBroker implements AutoCloseable {
 
   private void serve(Socket client) {
     try (client;
-        Socket broker = new Socket(HOST, REAL_PORT)) {
+        Socket broker = new Socket(InetAddress.getLoopbackAddress(), REAL_PORT)) {
       while (true) {
         write(client, answer(read(client), broker));
       }
