@@ -1,11 +1,13 @@
-# N203: A poison record that a join has kept gets its partners rejected
+# N203 (K9): A poison record that a join has kept got its partners rejected
 
 **How it showed.** A tester of the engine joined 3,000 orders with 3,000 clicks. One order had no price, and no partner when it came, so the join kept it. Each later click of its key was
 rejected and lost its pairs with sound orders. After 25 of them the balance failed the job, and a resume failed at the same batch. The order was never rejected.
 
-**Cause.** `Joining` makes all of a record's pairs within that record's call. At a throw, `ProcessLoop` takes the whole call back, and rejects and strikes the record that came.
+**Cause.** `Joining` made all of a record's pairs within that record's call. At a throw, `ProcessLoop` took the whole call back, and rejected and struck the record that came.
 
-**The attempt** is e62a9283 and 13f66646. A throw was held back until it was known whether the record made any other pair. If so, only the pair was rejected, the record was kept, and its partner counted once a batch in the balance.
+## The first attempt
+
+It is e62a9283 and 13f66646. A throw was held back until it was known whether the record made any other pair. If so, only the pair was rejected, the record was kept, and its partner counted once a batch in the balance.
 
 | case | ef2796fd | the attempt |
 | --- | --- | --- |
@@ -13,12 +15,29 @@ rejected and lost its pairs with sound orders. After 25 of them the balance fail
 | poison that comes after its partners, and throws with all | one reject | one reject |
 | poison that comes after its partners, throws only with some, and is the only partner of later records | one reject | **fails, also at each resume** |
 
-Another tester found the last row. It breaks jobs that run on ef2796fd, so the attempt was taken back.
+The last row broke jobs that ran on ef2796fd, so the attempt was taken back. No rule at the throw can say which record is bad: the first row and the last look the same then.
 
-**Why no rule at the throw is right.** The first row and the last look the same when the pair throws: a record has come, makes one pair, and throws with another. In the first it must be kept, and in the last it must not.
-Only later throws show which record is bad. To use them, each kept record needs a count of its throws and its origin, so that it can be rejected then. That changes the join's stored state, and was not built.
-Even so the partners that were rejected in the meantime would stay rejected. Never counting a pair would let broken code reject every pair of a running job, as in [W8](W8-faults-as-rejects.md).
+## The fix
 
-**Cost.** None.
+Under semantics V4 nothing is guessed. Both records are always kept, and the pair alone is rejected. A join's rows are then the pairs that do not throw, in whatever order the records came.
 
-**Test.** `OverlapAndJoinTest.aKeptPoisonRecordCostsItsPartnersNoOtherPair` is expected to fail.
+`Pairs` gives each pair its own turn of the stage's frame, so the tapes take back one pair, also when a later step throws. The attempt ran the whole record again for each bad pair,
+which is quadratic and needed a cap of 16. Since a pair that has passed cannot be taken back, all that can reject the record itself comes first. A pair that holds its batch must not
+be tried again as part of its record, which would repeat the earlier pairs, so that verdict passes the record's loop as it is.
+
+That leaves the balances.
+
+| a pair that throws | why not, or why |
+| --- | --- |
+| always counts | One bad record with a dozen partners fails the job. |
+| never counts | Broken code rejects every pair of a running job, as in [W8](W8-faults-as-rejects.md). |
+| counts once a batch for its kept record | The attempt's last row. |
+| **counts unless one of its records has been in a pair that counted** | One bad record counts once: 1 of 300 rejects in the test. Broken code meets new records, and fails the job within twelve pairs of them. |
+
+The key's state has the hashes of its last 64 such records. A mark on each kept record would have changed the pages of every join. With more bad records than fit, an arriving record still counts once at most, as before.
+
+**Cost.** Poison that comes after its partners gives a reject for each pair, where it gave one. A key without suspects stores the same words as before.
+
+**What stays.** An exception that holds the batch names the later record of its pair, and a skip passes over that one. If the kept record is the bad one, each partner holds a batch again, until an upgrade mends the function or declares the exception.
+
+**Tests.** `PoisonedPairsTest`. Its first test was expected to fail until now. `poisonThatComesAfterItsPartnersCostsTheSamePairs` replaces one that demanded a single reject, with the same rows.

@@ -9,13 +9,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import takt.api.Aggregator;
 import takt.api.Job;
 import takt.api.Stream;
 import takt.api.Windows;
-import takt.knownbugs.KnownBug;
 import takt.testkit.Jobs.Event;
 
 class OverlapAndJoinTest {
@@ -104,49 +102,6 @@ class OverlapAndJoinTest {
                   after,
                   Pair.class,
                   (payment, refund) -> new Pair(payment.timeMs(), refund.timeMs()))
-              .output("pairs");
-        });
-  }
-
-  @Test
-  @KnownBug(id = "N203", failsWith = "the pairs of sound records")
-  void aKeptPoisonRecordCostsItsPartnersNoOtherPair() {
-    JobDriver<Event> job = JobDriver.start(poisonedBy(1000), Event.class);
-    job.send(Jobs.at(1000, 1002, 1003, 1004)).runBatch();
-
-    assertThat(job.take("pairs", Pair.class))
-        .as("the pairs of sound records")
-        .containsExactly(new Pair(1002, 1003), new Pair(1004, 1003));
-  }
-
-  @Test
-  void poisonThatComesAfterItsPartnersIsRejectedOnceAndNotKept() {
-    JobDriver<Event> job = JobDriver.start(poisonedBy(1004), Event.class);
-    job.send(Jobs.at(1001, 1003, 1004, 1005, 1006)).runBatch();
-
-    assertThat(job.take("pairs", Pair.class))
-        .containsExactly(new Pair(1006, 1001), new Pair(1006, 1003), new Pair(1006, 1005));
-    assertThat(job.takeRejects()).extracting(JobDriver.Reject::offset).containsExactly(2L);
-  }
-
-  private static Job poisonedBy(long paymentMs) {
-    BiFunction<Event, Event, Pair> pair =
-        (payment, refund) -> {
-          if (payment.timeMs() == paymentMs) {
-            throw new IllegalArgumentException("poison");
-          }
-          return new Pair(payment.timeMs(), refund.timeMs());
-        };
-    Duration near = Duration.ofSeconds(1);
-    return Jobs.job(
-        all -> {
-          Stream<Event> events = all.watermarks(Event::timeMs, near);
-          var refunds = events.filter(event -> event.timeMs() % 2 != 0).keyBy(Event::key);
-          events
-              .filter(event -> event.timeMs() % 2 == 0)
-              .keyBy(Event::key)
-              .connect(refunds)
-              .join("refunds", Event::timeMs, Event::timeMs, near, near, Pair.class, pair)
               .output("pairs");
         });
   }

@@ -45,6 +45,9 @@ public final class Tuple {
   public @Nullable Object read(Words tuple, int index) {
     Type.Field field = type.fields().get(numbers + index);
     long bits = field.get(tuple.array, tuple.at);
+    if (bits == 0) {
+      return null;
+    }
     return values.get(index) instanceof ChoiceCodec choice
         ? choice.constant(bits)
         : values.get(index).readField(bits, field.nullWords(), body(tuple, index));

@@ -84,6 +84,15 @@ public final class Frame implements Context {
     }
   }
 
+  /**
+   * Starts on a part of the current record, which is taken back alone and takes back nothing before
+   * it.
+   */
+  void enterPart() {
+    serial++;
+    gates.enteredPart();
+  }
+
   /** Adds an index to the path, and returns its place. */
   public int extendPath(long index) {
     if (path.size == Envelope.MAX_PATH_WORDS) {

@@ -81,6 +81,11 @@ final class Gates {
     mostMade = Math.max(mostMade, made);
   }
 
+  /** Goes on counting for the same record, whose next part has just got a serial of its own. */
+  void enteredPart() {
+    serial += serial == frame.serial() - 1 ? 1 : 0;
+  }
+
   void begin() {
     mostMade = 0;
     for (RecordGate gate : all) {

@@ -63,6 +63,27 @@ public final class Stage {
     void run() throws IOException;
   }
 
+  /** What a throw has led to, unless it has ended the batch. */
+  enum Outcome {
+    TRY_AGAIN,
+    REJECTED,
+    /** Rejected, and counted in the balances. */
+    STRUCK
+  }
+
+  /**
+   * Carries what a part's throw has led to past its record's loop, which must not judge it again.
+   */
+  static final class Judged extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private final Throwable verdict;
+
+    Judged(Throwable verdict) {
+      super(null, null, false, false);
+      this.verdict = verdict;
+    }
+  }
+
   public final Frame frame;
   public final SkipCheck skips;
   final ClassLoader classes;
@@ -303,6 +324,19 @@ public final class Stage {
   }
 
   boolean retryOrReject(Throwable failure, int retries, boolean undecodable, String record) {
+    if (failure instanceof Judged judged) {
+      UserCode.<RuntimeException>rethrow(judged.verdict);
+    }
+    return judge(failure, retries, undecodable, record, false) == Outcome.TRY_AGAIN;
+  }
+
+  /**
+   * Does {@link #retryOrReject}, for a record or for a {@linkplain Frame#enterPart part} of one.
+   *
+   * @param excused whether its cause has counted before, so that it changes no balance if it throws
+   */
+  Outcome judge(
+      Throwable failure, int retries, boolean undecodable, String record, boolean excused) {
     if (UserCode.limitMet(failure) != null) {
       throw UserCode.failed(describe(record), failure);
     }
@@ -319,14 +353,17 @@ public final class Stage {
     Verdict verdict = rule.judge(failure, frame.step().purpose(), undecodable);
     if (retries < QUICK_RETRIES && rule.triesAgain(verdict)) {
       frame.gates.beforeRetry();
-      return true;
+      return Outcome.TRY_AGAIN;
     }
     if (verdict == Verdict.UNKNOWN || verdict == Verdict.OUTAGE) {
       String message = describe(record) + " threw " + UserCode.describe(failure);
       throw new UncheckedIOException(
           new BatchHeldException(message, failure, frame.batch(), skips.current().text()));
     }
-    if (verdict == Verdict.POISON && !undecodable) {
+    boolean isPoison = verdict == Verdict.POISON && !undecodable;
+    if (isPoison && excused) {
+      frame.gates.beforeRetry();
+    } else if (isPoison) {
       String example = describe(record) + " threw " + reason + UserCode.placeOf(failure);
       errors = errors.plus(Errors.ofOne(originHash(record), example));
       if (gate != null) {
@@ -343,7 +380,7 @@ public final class Stage {
         frame.path,
         new Output.Reject(reason, record),
         rejectTape.append());
-    return false;
+    return isPoison && !excused ? Outcome.STRUCK : Outcome.REJECTED;
   }
 
   private void strike(RecordGate gate) {

@@ -3,6 +3,7 @@ package takt.runtime.plan;
 import static takt.runtime.plan.Definition.require;
 
 import java.lang.invoke.MethodType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -21,8 +22,10 @@ import takt.runtime.codec.Codec;
 import takt.runtime.codec.Tuple;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.exec.Pairs;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Relay;
+import takt.runtime.exec.Stage;
 import takt.runtime.exec.UserCode;
 import takt.runtime.plan.WindowedFlow.Late;
 import takt.runtime.time.EventTime;
@@ -49,6 +52,9 @@ final class Joining {
   private static final int SECOND = 1;
   private static final int HAS_PAGES = 2;
 
+  /** See {@link Pairs}. It is not stored before semantics V4. */
+  private static final int SUSPECTS = 3;
+
   private static final Object[] NO_RECORDS = {};
 
   private Joining() {}
@@ -63,6 +69,11 @@ final class Joining {
     /** Before semantics V3, a page has 16 records of any size, and pages of one time are joined. */
     private final boolean boundsPages;
 
+    /**
+     * Before semantics V4, a pair that throws rejects the record that has come, with all its pairs.
+     */
+    private final boolean rejectsPairs;
+
     /** How far after one of its records the other's may lie. */
     private final long reachMs;
 
@@ -72,6 +83,7 @@ final class Joining {
       this.reachMs = reachMs;
       codec = stream.input().codec();
       boundsPages = stream.input().job.semantics.atLeastV3();
+      rejectsPairs = stream.input().job.semantics.atLeastV4();
       pages =
           MapSpec.of(
               name,
@@ -84,6 +96,10 @@ final class Joining {
     @SuppressWarnings("unchecked")
     private long timeOf(Object record) {
       return timeMs.applyAsLong((T) record);
+    }
+
+    private String toJson(Object record) {
+      return WindowedFlow.toJson(codec, record, stream.input().job.semantics);
     }
 
     private <O> void take(
@@ -99,21 +115,35 @@ final class Joining {
       }
       long closedMs = EventTime.of(((Relay) key).step()).closedMs();
       if (time < closedMs) {
-        key.emit(new Late(time, WindowedFlow.toJson(codec, record, stream.input().job.semantics)));
+        key.emit(new Late(time, toJson(record)));
       }
-      Object[] value = state.orElse(new Object[] {NO_RECORDS, NO_RECORDS, false});
+      Object[] value =
+          state.orElse(
+              rejectsPairs
+                  ? new Object[] {NO_RECORDS, NO_RECORDS, false, null}
+                  : new Object[] {NO_RECORDS, NO_RECORDS, false});
       keep(record, part, value, state, key);
       key.set(Timer.atEventTime(time + reachMs + 1));
 
+      List<O> partners = new ArrayList<>();
+      Consumer<O> found = rejectsPairs ? partners::add : pair;
       // A page may still hold records whose time to be kept is over.
       long fromMs = Math.max(time, closedMs) - other.reachMs;
       if ((Boolean) value[HAS_PAGES]) {
         for (Object[] page : state.map(other.pages).toMap().values()) {
-          other.forEachBetween(page, fromMs, time + reachMs, pair);
+          other.forEachBetween(page, fromMs, time + reachMs, found);
         }
       }
       Object[] newest = (Object[]) value[part == FIRST ? SECOND : FIRST];
-      other.forEachBetween(newest, fromMs, time + reachMs, pair);
+      other.forEachBetween(newest, fromMs, time + reachMs, found);
+      if (!partners.isEmpty()) {
+        var match = new Pairs.Match(record, part == FIRST, partners, (long[]) value[SUSPECTS]);
+        key.emit(match);
+        if (!Arrays.equals(match.suspects(), (long[]) value[SUSPECTS])) {
+          value[SUSPECTS] = match.suspects();
+          state.set(value);
+        }
+      }
     }
 
     private void keep(
@@ -209,10 +239,22 @@ final class Joining {
     Object[] firsts = first.stillKept((Object[]) value[FIRST], timer);
     Object[] seconds = second.stillKept((Object[]) value[SECOND], timer);
     if (hasPages || firsts.length + seconds.length > 0) {
-      state.set(new Object[] {firsts, seconds, hasPages});
+      value[FIRST] = firsts;
+      value[SECOND] = seconds;
+      value[HAS_PAGES] = hasPages;
+      state.set(value);
     } else {
       state.clear();
     }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Receiver oneByOne(
+      Stage lane, Side<?, ?> first, Side<?, ?> second, BiFunction<?, ?, ?> result, Receiver next) {
+    var functions =
+        new Pairs.Functions((BiFunction<Object, Object, ?>) result, first::toJson, second::toJson);
+    Pairs pairs = new Pairs(lane, functions, next);
+    return match -> pairs.make((Pairs.Match) match);
   }
 
   static <K, A, B, R> Flow<R> add(
@@ -244,12 +286,17 @@ final class Joining {
     job.addFixed(
         name + BOUNDS,
         "a join from %d ms before to %d ms after".formatted(second.reachMs, first.reachMs));
+    Codec[] parts = {
+      job.codecs.of(first.pages.valueType()),
+      job.codecs.of(second.pages.valueType()),
+      job.codecs.of(Boolean.class),
+      job.codecs.of(long[].class)
+    };
+    int stored = first.rejectsPairs ? parts.length : SUSPECTS;
     Tuple value =
         new Tuple(
-            List.of("first", "second", "has_pages"),
-            job.codecs.of(first.pages.valueType()),
-            job.codecs.of(second.pages.valueType()),
-            job.codecs.of(Boolean.class));
+            List.of("first", "second", "has_pages", "suspects").subList(0, stored),
+            Arrays.copyOf(parts, stored));
     Flow<Object> both =
         Processing.add(
             List.of(first.stream, second.stream),
@@ -267,7 +314,9 @@ final class Joining {
         lane -> {
           Receiver toPairs = pairs.open(lane);
           Receiver toLate = lateness.counting(lane, late);
-          return record -> (record instanceof Late ? toLate : toPairs).accept(record);
+          Receiver toResults =
+              first.rejectsPairs ? oneByOne(lane, first, second, result, toPairs) : toPairs;
+          return record -> (record instanceof Late ? toLate : toResults).accept(record);
         });
     job.atEnd(
         () -> {

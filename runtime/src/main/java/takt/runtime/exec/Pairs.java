@@ -1,0 +1,133 @@
+package takt.runtime.exec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import takt.runtime.codec.Hashes;
+
+/**
+ * Makes the pairs of a join's record, each as a record of its own: a throw from the join's function
+ * or from a later step rejects that pair alone.
+ *
+ * <p>Nothing tells which of the two records is bad, so both become <em>suspects</em>, and a
+ * suspect's further pairs count for nothing in the balances if they throw. One bad record so counts
+ * once, whatever its partners, while broken code keeps finding new suspects.
+ */
+public final class Pairs {
+  /** For each key. Beyond it the one that threw longest ago is forgotten, and may count again. */
+  private static final int MAX_SUSPECTS = 64;
+
+  /** A record that has come to a join, with the kept ones that it pairs with. */
+  public static final class Match {
+    private final Object record;
+    private final boolean isFirst;
+    private final List<?> partners;
+    private long @Nullable [] suspects;
+
+    /**
+     * @param suspects the hashes of the key's, the latest last
+     */
+    public Match(Object record, boolean isFirst, List<?> partners, long @Nullable [] suspects) {
+      this.record = record;
+      this.isFirst = isFirst;
+      this.partners = partners;
+      this.suspects = suspects;
+    }
+
+    /** After the pairs have been made, another array if they have changed. */
+    public long @Nullable [] suspects() {
+      return suspects;
+    }
+
+    private boolean isSuspect(long hash) {
+      return suspects != null && Arrays.stream(suspects).anyMatch(each -> each == hash);
+    }
+
+    private void suspect(long hash) {
+      long[] others = suspects == null ? new long[0] : suspects;
+      others = Arrays.stream(others).filter(each -> each != hash).toArray();
+      suspects =
+          LongStream.concat(Arrays.stream(others), LongStream.of(hash))
+              .skip(Math.max(0, others.length + 1 - MAX_SUSPECTS))
+              .toArray();
+    }
+  }
+
+  /** What a join does with the records of its first and its second stream. */
+  public record Functions(
+      BiFunction<Object, Object, ?> result,
+      Function<Object, String> firstAsJson,
+      Function<Object, String> secondAsJson) {}
+
+  private final Stage stage;
+  private final Frame frame;
+  private final RecordGate gate;
+  private final Functions join;
+  private final Receiver next;
+
+  public Pairs(Stage stage, Functions join, Receiver next) {
+    this.stage = stage;
+    this.frame = stage.frame;
+    this.gate = frame.newGate();
+    this.join = join;
+    this.next = next;
+  }
+
+  /**
+   * Takes what a {@link Fanout} emits, and numbers the pairs in its place. What the record has sent
+   * so far, and each pair, can then no longer be taken back, so no step of it that may throw may
+   * follow.
+   */
+  public void make(Match match) {
+    int place = frame.path.size - 1;
+    for (Object partner : match.partners) {
+      Object first = match.isFirst ? match.record : partner;
+      Object second = match.isFirst ? partner : match.record;
+      frame.enterPart();
+      for (int retries = 0; !isSettled(match, first, second, retries); retries++) {
+        frame.path.size = place + 1;
+      }
+      frame.path.size = place + 1;
+      frame.path.array[place]++;
+    }
+  }
+
+  /** Tries a pair, and returns false if it is to be tried again. */
+  private boolean isSettled(Match match, Object first, Object second, int retries) {
+    gate.pass();
+    try {
+      next.accept(UserCode.result(join.result.apply(first, second)));
+      return true;
+    } catch (Throwable failure) {
+      frame.blame(gate);
+      try {
+        return reject(match, first, second, failure, retries);
+      } catch (RuntimeException | Error verdict) {
+        throw new Stage.Judged(verdict);
+      }
+    }
+  }
+
+  private boolean reject(Match match, Object first, Object second, Throwable failure, int retries) {
+    String firstJson = join.firstAsJson.apply(first);
+    String secondJson = join.secondAsJson.apply(second);
+    long[] both = {hash(1, firstJson), hash(2, secondJson)};
+    long[] known = Arrays.stream(both).filter(match::isSuspect).toArray();
+    String pair = "{\"first\":" + firstJson + ",\"second\":" + secondJson + "}";
+    Stage.Outcome outcome = stage.judge(failure, retries, false, pair, known.length > 0);
+    if (outcome != Stage.Outcome.TRY_AGAIN) {
+      Arrays.stream(outcome == Stage.Outcome.STRUCK ? both : known).forEach(match::suspect);
+    }
+    return outcome != Stage.Outcome.TRY_AGAIN;
+  }
+
+  private static long hash(int side, String json) {
+    byte[] bytes = json.getBytes(UTF_8);
+    return Hashes.of(side, bytes, 0, bytes.length);
+  }
+}

@@ -1,0 +1,247 @@
+package takt.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.Job;
+import takt.api.Stream;
+import takt.api.connector.Semantics;
+import takt.runtime.ErrorBudget;
+import takt.runtime.GateBudget;
+import takt.runtime.LocalRun;
+import takt.runtime.Program;
+import takt.runtime.Programs;
+import takt.testkit.Jobs.Event;
+
+/** Joins whose function throws for some pairs. Payments have even times, and refunds odd ones. */
+class PoisonedPairsTest {
+  record Pair(long paymentMs, long refundMs) {}
+
+  private static Job join(BiFunction<Event, Event, Pair> pair, UnaryOperator<Stream<Pair>> then) {
+    Duration near = Duration.ofSeconds(1);
+    return Jobs.job(
+        all -> {
+          Stream<Event> events = all.watermarks(Event::timeMs, near);
+          var refunds = events.filter(event -> event.timeMs() % 2 != 0).keyBy(Event::key);
+          then.apply(
+                  events
+                      .filter(event -> event.timeMs() % 2 == 0)
+                      .keyBy(Event::key)
+                      .connect(refunds)
+                      .join("refunds", Event::timeMs, Event::timeMs, near, near, Pair.class, pair))
+              .output("pairs");
+        });
+  }
+
+  private static Pair pair(Event payment, Event refund) {
+    return new Pair(payment.timeMs(), refund.timeMs());
+  }
+
+  private static Job throwingFor(BiPredicate<Long, Long> isBad) {
+    return join(
+        (payment, refund) -> {
+          if (isBad.test(payment.timeMs(), refund.timeMs())) {
+            throw new IllegalArgumentException("poison");
+          }
+          return pair(payment, refund);
+        },
+        pairs -> pairs);
+  }
+
+  private static Job poisonedBy(long badMs) {
+    return throwingFor((paymentMs, refundMs) -> paymentMs == badMs);
+  }
+
+  @Test
+  void aKeptPoisonRecordCostsItsPartnersNoOtherPair() {
+    JobDriver<Event> job = JobDriver.start(poisonedBy(1000), Event.class);
+    job.send(Jobs.at(1000, 1002, 1003, 1004)).runBatch();
+
+    assertThat(job.take("pairs", Pair.class))
+        .containsExactly(new Pair(1002, 1003), new Pair(1004, 1003));
+    assertThat(job.takeRejects())
+        .extracting(JobDriver.Reject::offset, JobDriver.Reject::record)
+        .containsExactly(
+            tuple(
+                2L,
+                "{\"first\":{\"key\":1,\"time_ms\":1000},\"second\":{\"key\":1,\"time_ms\":1003}}"));
+  }
+
+  @Test
+  void poisonThatComesAfterItsPartnersCostsTheSamePairs() {
+    JobDriver<Event> job = JobDriver.start(poisonedBy(1004), Event.class);
+    job.send(Jobs.at(1001, 1003, 1004, 1005, 1006)).runBatch();
+
+    assertThat(job.take("pairs", Pair.class))
+        .containsExactly(new Pair(1006, 1001), new Pair(1006, 1003), new Pair(1006, 1005));
+    assertThat(job.takeRejects()).extracting(JobDriver.Reject::offset).containsExactly(2L, 2L, 3L);
+  }
+
+  /** The step has emitted, and another has written a row, before the throw. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aThrowInALaterStepTakesBackAllOfItsPairAndNoMore(int seed) {
+    BiPredicate<Long, Long> isBad = (paymentMs, refundMs) -> (paymentMs + refundMs) % 7 == 0;
+    UnaryOperator<Stream<Pair>> steps =
+        pairs -> {
+          pairs.output("before");
+          return pairs.flatMap(
+              Pair.class,
+              (pair, out) -> {
+                out.emit(pair);
+                if (isBad.test(pair.paymentMs, pair.refundMs)) {
+                  throw new ArithmeticException();
+                }
+              });
+        };
+    JobDriver<Event> job = JobDriver.start(join(PoisonedPairsTest::pair, steps), Event.class);
+    long[] times = new Random(seed).longs(0, 900).distinct().limit(70).toArray();
+    List<Pair> sound = new ArrayList<>();
+    int bad = 0;
+    for (int i = 0; i < times.length; i++) {
+      job.send(Jobs.at(times[i]));
+      if (i % 20 == 0) {
+        job.runBatch();
+      }
+      for (long refundMs : times) {
+        if (times[i] % 2 == 0 && refundMs % 2 != 0 && isBad.test(times[i], refundMs)) {
+          bad++;
+        } else if (times[i] % 2 == 0 && refundMs % 2 != 0) {
+          sound.add(new Pair(times[i], refundMs));
+        }
+      }
+    }
+    job.endInput();
+
+    assertThat(job.take("pairs", Pair.class)).containsExactlyInAnyOrderElementsOf(sound);
+    assertThat(job.take("before", Pair.class)).containsExactlyInAnyOrderElementsOf(sound);
+    assertThat(job.takeRejects()).hasSize(bad).isNotEmpty();
+  }
+
+  /** The second pair throws this often, with an exception that says nothing of values. */
+  private static JobDriver<Event> withOutage(int throwsLeft) {
+    AtomicInteger left = new AtomicInteger(throwsLeft);
+    Job job =
+        join(
+            (payment, refund) -> {
+              if (payment.timeMs() == 1002 && left.getAndDecrement() > 0) {
+                throw new RuntimeException("the service is down");
+              }
+              return pair(payment, refund);
+            },
+            pairs -> pairs);
+    return JobDriver.start(job, Event.class).send(Jobs.at(1000, 1002, 1003));
+  }
+
+  @Test
+  void aPairThatIsTriedAgainRepeatsNoOther() {
+    assertThat(withOutage(1).runBatch().take("pairs", Pair.class))
+        .containsExactly(new Pair(1000, 1003), new Pair(1002, 1003));
+  }
+
+  @Test
+  void aPairThatHoldsItsBatchIsNotTriedAgainWithItsRecord() {
+    JobDriver<Event> job = withOutage(7);
+
+    assertThatThrownBy(job::runBatch)
+        .isInstanceOf(JobDriver.HeldException.class)
+        .hasMessageContainingAll("\"time_ms\":1002", "the service is down");
+    assertThat(job.runBatch().take("pairs", Pair.class))
+        .containsExactly(new Pair(1000, 1003), new Pair(1002, 1003));
+  }
+
+  /** Keeps the balances as a cluster's committer does. */
+  private static final class Run {
+    final Program program;
+    final SentRecords input = new SentRecords(Event.class);
+    final LocalRun local;
+    final GateBudget gates = new GateBudget();
+    long debt;
+    long struck;
+    long rejects;
+    boolean failed;
+
+    Run(Job job, Semantics semantics) {
+      program = Programs.compile(job, Map.of(), semantics, System::nanoTime);
+      local = new LocalRun(program, input, 100, 16, 2);
+    }
+
+    void batch(Event... events) throws IOException {
+      List.of(events).forEach(event -> input.add(0, event));
+      LocalRun.Batch batch = local.run(input, false);
+      input.clear();
+      debt = ErrorBudget.debtAfter(debt, batch.records(), batch.errors());
+      failed |= gates.isExceededAfter(batch.errors()) || ErrorBudget.isExceeded(debt);
+      struck += batch.errors().count();
+      rejects += batch.rejects();
+    }
+
+    Run refunds(long fromMs, int count) throws IOException {
+      for (int i = 0; i < count; i++) {
+        batch(Jobs.at(fromMs + 2L * i));
+      }
+      return this;
+    }
+  }
+
+  @Test
+  void oneBadRecordCountsOnceWhateverItsPartners() throws IOException {
+    Run run = new Run(poisonedBy(1000), Semantics.LATEST).refunds(801, 100);
+    run.batch(Jobs.at(1000));
+    run.refunds(1001, 200);
+
+    assertThat(List.of(run.rejects, run.struck)).containsExactly(300L, 1L);
+    assertThat(run.failed).isFalse();
+  }
+
+  /** An earlier fix failed this job. */
+  @Test
+  void soDoesOneThatThrowsOnlyWithSome() throws IOException {
+    Job job = throwingFor((paymentMs, refundMs) -> refundMs != 901);
+    Run run = new Run(job, Semantics.LATEST).refunds(901, 2);
+    run.batch(Jobs.at(1000));
+
+    assertThat(run.refunds(1001, 100).struck).isOne();
+    assertThat(run.failed).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void brokenCodeStillFailsTheJob(int keys) throws IOException {
+    Run run = new Run(throwingFor((paymentMs, refundMs) -> true), Semantics.LATEST);
+    for (long i = 0; i < 12; i++) {
+      run.batch(new Event(i % keys, 2 * i), new Event(i % keys, 2 * i + 1));
+    }
+
+    assertThat(run.failed).isTrue();
+  }
+
+  @Test
+  void batchesOfV3ReplayAsTheyRanAndTheirKeptPoisonThenCostsOnlyItsPairs() throws IOException {
+    Run old = new Run(poisonedBy(1000), Semantics.V3);
+    old.batch(Jobs.at(1000, 1002));
+    assertThat(old.refunds(1001, 3).struck).isEqualTo(3);
+
+    Run next = new Run(poisonedBy(1000), Semantics.LATEST);
+    next.program.checkUpgrade(old.program.shape());
+    next.local.restore(old.local.fullCheckpoint());
+    next.input.add(0, new Event(1, 1011));
+
+    assertThat(next.local.run(next.input, false).read(next.program.outputs().get(0)))
+        .containsExactly(List.of(1002L, 1011L));
+  }
+}
