@@ -16,7 +16,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | L9 | `retire` ended too early, or hung | [retire](L9-retire.md) | `RetireTest` | fixed |
 | L10 | brokers lost topics | [brokers lose topics](L10-brokers-lose-topics.md) | `LostMetadataTest`, `ClusterIdChoiceTest` | fixed |
 | L11 | a new secret stopped the brokers | [new secret stops brokers](L11-new-secret-stops-brokers.md) | `ClusterIdChoiceTest` | fixed |
-| L12 | the sink missed lost rows | [inherited rows](L12-inherited-rows.md), [lost sink rows](L12-lost-sink-rows.md) | `SinkTipsTest`, `SinkLossTest`, `SinkOnFailingBrokersTest`, `EarlierJobsTest` | fixed; exports of earlier releases are impossible |
+| L12 | the sink missed lost rows | [inherited rows](L12-inherited-rows.md), [lost sink rows](L12-lost-sink-rows.md) | `SinkTipsTest`, `SinkLossTest`, `SinkOnFailingBrokersTest`, `EarlierJobsTest` | fixed; exports of earlier releases are [refused until that is accepted](K11-unchecked-sinks.md) |
 | L13 | offsets were trusted for content | [ingest into new topic](L13-ingest-into-new-topic.md), [other records at known offsets](L13-other-records-at-known-offsets.md) | `OtherRecordsTest`, `ExportsTest`, `AppenderTest` | fixed |
 | L14 | `delete` erased a shared group | [shared group](L14-shared-group.md) | `HoldsAndGroupsTest` | fixed |
 | L15 | a cut read looked whole in HTTP/1.0 | [http10 cut read](L15-http10-cut-read.md) | `GuardsTest` | fixed |
@@ -25,7 +25,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | W2 | emitted records were reordered | [emitted order](W2-emitted-order.md) | `EmittedOrderTest`, `RandomJobsTest` | fixed |
 | W3 | an export scored the past with later code | [export after upgrade](W3-export-after-upgrade.md) | `HeirsTest`, `ExportsTest` | fixed |
 | W4 | a dropped state came back | [dropped state returns](W4-dropped-state-returns.md) | `CommandsTest`, `UnknownDropsTest` | fixed |
-| W5 | jobs from exports repeated rows or swapped topics | [same sink by name](W5-same-sink-by-name.md), [sink topics and rivals](W5-sink-topics-and-rivals.md) | `SinkAcrossRevisionsTest`, `SinkSuccessionTest`, `SinkUsersTest` | fixed within a cluster for one pinned sink; beyond that impossible |
+| W5 | jobs from exports repeated rows or swapped topics | [same sink by name](W5-same-sink-by-name.md), [sink topics and rivals](W5-sink-topics-and-rivals.md) | `SinkAcrossRevisionsTest`, `SinkSuccessionTest` | fixed, [also across clusters](K10-a-sink-stores-its-writer.md) |
 | W6 | shards broke batch order | [order across shards](W6-order-across-shards.md) | `OwnSinkTest` | fixed |
 | W7 | a cut-off broker led | [cut off broker leads](W7-cut-off-broker-leads.md), [quiet leader](W7-quiet-leader.md) | `CutOffTest`, `PartitionEndsTest` | fixed |
 | W8 | passing faults became rejects | [faults as rejects](W8-faults-as-rejects.md) | `PassingFaultsTest`, `BrokenWindowsTest`, `PoisonTest` | fixed; an outage that is long, or just like known poison, is open and has no fix |
@@ -161,7 +161,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N117 | `set` or an upgrade applied to a part of an iterative job's batch 0 | [set during a load](N117-set-during-a-load.md) | `ModelTest` | fixed |
 | N118 | `takt state` named a wrong batch of an iterative job | [state named another batch](N118-state-named-another-batch.md) | `ModelTest` | fixed |
 | N119 | `takt state` showed an expired key after an upgrade | [state showed an expired key](N119-state-showed-an-expired-key.md) | `UpgradeTest` | fixed |
-| N120 | after a restore a Kafka sink dropped rows of new batches | [sink after a restore](N120-sink-after-a-restore.md) | `SinkLossTest`, `SinkTipsTest`, `SinkOnFailingBrokersTest`, `SinkSuccessionTest` | fixed, the job fails by name; open for a forgotten opening that neither claimed nor listed |
+| N120 | after a restore a Kafka sink dropped rows of new batches | [sink after a restore](N120-sink-after-a-restore.md) | `SinkLossTest`, `SinkTipsTest`, `SinkOnFailingBrokersTest`, `SinkSuccessionTest` | fixed, the job fails by name; [no row is written without a claim](K10-no-row-without-a-claim.md) |
 | N121 | ingest stood still while a broker was out of the leader's reach | [ingest out of reach](N121-ingest-out-of-reach.md) | `LeaderOutOfReachTest`, `StrandingTest`, `HandOverTest`, `GroupOutOfReachTest`, `InputProgressTest`, `KafkaJobsTest` | fixed |
 | N122 | a Java reader that had been interrupted ended early | [interrupted reader](N122-interrupted-reader.md) | `ModelTest` | fixed |
 | N123 | an upgrade deleted the output of a job that 0dc1a56 left stopped | [upgrade expired old output](N123-upgrade-expired-old-output.md) | `StoredFormatsTest` | fixed |
@@ -232,7 +232,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N220 | `retire` gave up the last copy when the other holders had lost their disks | [retire after emptied disks](N220-retire-after-emptied-disks.md) | `RetireTest` | fixed |
 | N221 | after a restore of the metastore, a reader got the rows of a batch's first run | [stale substitute](N221-stale-substitute.md) | `RestoredMetastoreTest`, `SubstitutesTest` | fixed |
 | N222 | a job from an export dropped its imported checkpoint | [imported checkpoint dropped](N222-imported-checkpoint-dropped.md) | `AnchorsTest` | fixed |
-| N223 | a job that fails just after a live upgrade can be neither resumed nor exported | [no export after an upgrade](N223-no-export-after-an-upgrade.md) | `SinkLossTest` | open |
+| N223 | a job that fails just after a live upgrade can be neither resumed nor exported | [no export after an upgrade](N223-no-export-after-an-upgrade.md) | `SinkLossTest` | fixed |
 | N230 | adding a source to one job moved another job's waiting records | [added source moves records](N230-added-source-moves-records.md) | `AddedSourceTest`, `SealsTest` | fixed |
 | N231 | an added source, or a range beside a live topic, was empty for up to a minute | [added source empty for a minute](N231-added-source-empty-for-a-minute.md) | `AddedSourceTest` | fixed |
 | N232 | a range from a live job's export ignored the stored cuts | [range from an export](N232-range-from-an-export.md) | `ExportsTest` | fixed |
@@ -261,3 +261,8 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K11 | old exports lack what the source's checks need (N128, N170) | [unchecked exports](K11-unchecked-exports.md) | `TopicReadingTest`, `IngestUpgradesTest` | refused until it is accepted |
 | K1 | three lost disks took both sides of an old job | [three disks took both sides](K1-three-disks-took-both-sides.md) | `SidesTest`, `ThreeDisksTest` | fixed |
 | K10 | `retire` could give up a last copy (N220) | [retire after emptied disks](N220-retire-after-emptied-disks.md#the-census-that-replaced-it) | `RetireTest` | fixed |
+| K10 | a restore without claims repeated rows (N120) | [no row without a claim](K10-no-row-without-a-claim.md) | `SinkSuccessionTest`, `SinkOfVersion1Test` | fixed; open for a sink of 0dc1a56 that others write to |
+| K10 | two clusters could fill one `Sink` (W5) | [a sink stores its writer](K10-a-sink-stores-its-writer.md) | `SinkAcrossRevisionsTest`, `ConnectorsTest` | fixed; a sink without a writer is refused until it is accepted |
+| K11 | old exports say nothing of their sinks' rows (L12) | [unchecked sinks](K11-unchecked-sinks.md) | `SinkSuccessionTest` | refused until it is accepted |
+| K14 | the sink stood still on Redpanda and on Kafka 4.5 | [other brokers](K14-other-brokers.md) | `SinkOnOtherBrokersTest`, `ProducerIdsTest` | fixed, and shown with stand-ins |
+| K16 | no export after a refusal just after an upgrade (N223) | [no export after an upgrade](N223-no-export-after-an-upgrade.md) | `SinkLossTest` | fixed |
