@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.ColumnPacker;
@@ -58,7 +57,7 @@ final class RowColumn {
   static void write(List<RowBlock.Row> rows, int column, ColumnPacker packer, ByteWriter out) {
     long[] values = new long[rows.size()];
     long[] nulls = new long[rows.size()];
-    Map<byte[], Integer> ids = new IdentityHashMap<>();
+    IdentityHashMap<byte[], Integer> ids = new IdentityHashMap<>();
     List<byte[]> texts = new ArrayList<>();
     int flags = 0;
     for (int i = 0; i < values.length; i++) {
