@@ -39,6 +39,7 @@ public final class AccountJob implements Job {
   public void define(Pipeline pipeline, Options options) {
     long code = options.integer("code", 1, 0, 1000);
     String trap = options.text("trap", "none");
+    String outage = options.text("outage", "");
     boolean windows = options.text("windows", "no").equals("yes");
     Parameter<Long> model = pipeline.fileParameter("model", () -> 0L, AccountJob::open);
     Parameter<Long> bonus =
@@ -60,6 +61,9 @@ public final class AccountJob implements Job {
                       total.orElse(0L) + code * pay.cents() + pay.fee() + extra + spring(trap, pay));
                   if (pay.cents() < 0) {
                     throw new RejectedException("a negative sum");
+                  }
+                  if (extra < 0 || (!outage.isEmpty() && Files.exists(Path.of(outage)))) {
+                    throw new IllegalStateException(extra < 0 ? "a bad model" : "an outage");
                   }
                   return new Row(pay.id(), pay.account(), pay.ref(), code, total.get(), 0);
                 });
@@ -151,6 +155,7 @@ public final class AccountJob implements Job {
     while (!trap.equals("none")) {
       switch (trap) {
         case "exit" -> System.exit(3);
+        case "throw" -> throw new IllegalStateException("a trap");
         case "hoard" -> hoard.add(new long[1 << 26]);
         default -> LockSupport.parkNanos(10_000_000);
       }

@@ -43,10 +43,10 @@ def rollback(site: Site, findings: Findings) -> None:
         job.must_move((35,), "after a rollback")
         job.must_change("upgrade", code=3, seen="long")
         job.must_move((35,), "after an upgrade")
-    _look_back(job, job.finish((33, 35)))
+    look_back(job, job.finish((33, 35)))
 
 
-def _look_back(job: Account, due: list[Row]) -> None:
+def look_back(job: Account, due: list[Row]) -> None:
     for account in (0, due[len(due) // 2].account):
         shown = json.loads(job.must("state", "total", str(account), promises=(38,)))
         total = [row.total for row in due if row.account == account and row.batch <= shown["batch"]][-1]
@@ -65,7 +65,7 @@ def export_after_upgrade(site: Site, findings: Findings) -> None:
     with job.feeder.feeding():
         _checkpoint_and_go_on(job)
         job.must_change("upgrade", code=2)
-        _compare_with_heir(job, *_export(job, "upgraded.export"))
+        compare_with_heir(job, *exported(job, "upgraded.export"))
 
 
 def export_after_file(site: Site, findings: Findings) -> None:
@@ -79,11 +79,11 @@ def export_after_file(site: Site, findings: Findings) -> None:
             checkpoint = job.status()["checkpoint_batch"]
             job.must_move((33,), "after a file was set")
             job.set("model", model)
-            export, first = _export(job, f"modelled{model}.export")
+            export, first = exported(job, f"modelled{model}.export")
             if first == checkpoint + 1:
                 break
         arrange(first == checkpoint + 1, "an export from before the change")
-        _compare_with_heir(job, export, first)
+        compare_with_heir(job, export, first)
 
 
 def _checkpoint_and_go_on(job: Account) -> None:
@@ -93,7 +93,7 @@ def _checkpoint_and_go_on(job: Account) -> None:
     job.must_move((34,), "after it was resumed")
 
 
-def _export(job: Account, name: str) -> tuple[Path, int]:
+def exported(job: Account, name: str) -> tuple[Path, int]:
     """Returns the folder and its first batch. The export may be refused for a while."""
     export = job.site.folder / name
     first = until(lambda: job.call("export", "--to", export).stdout, pause_s=3)
@@ -101,7 +101,7 @@ def _export(job: Account, name: str) -> tuple[Path, int]:
     return export, int(first)
 
 
-def _compare_with_heir(job: Account, export: Path, first: int) -> None:
+def compare_with_heir(job: Account, export: Path, first: int) -> list[Row]:
     heir = f"{job.name}-heir"
     job.must("submit", "--from", export, *job.source(), *job.option_words(), name=heir, promises=(37,))
     job.must_move((37,), "beside its heir")
@@ -111,7 +111,7 @@ def _compare_with_heir(job: Account, export: Path, first: int) -> None:
     job.findings.insist((37,), job.reaches("committed_batch", last, heir),
                         f"the job from the export stands still: {job.standing(heir)}")
     job.must("cancel", name=heir)
-    job.finish((), View("the job from the export", job.rows(heir), (37,), first))
+    return job.finish((), View("the job from the export", job.rows(heir), (37,), first))
 
 
 def export_into_a_used_sink(site: Site, findings: Findings) -> None:

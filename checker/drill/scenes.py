@@ -4,7 +4,7 @@ import signal
 import time
 from typing import Callable, NamedTuple
 
-from . import access, changes, disks, folders, guards, ingest, limits, links, order, pauses, releases, topics
+from . import access, changes, disks, folders, guards, holds, ingest, limits, links, order, pauses, releases, topics
 from .findings import Findings
 from .site import Site
 
@@ -27,6 +27,7 @@ SCENES = {
                      topics.lost_cuts, topics.no_cuts, topics.windows, order.keyed_order), workers=4, storm=True),
     "changes": Scene((changes.dropped_state, changes.rollback, changes.export_after_upgrade, changes.export_after_file,
                       changes.export_into_a_used_sink, changes.rivals_from_one_export), workers=4, storm=True),
+    "holds": Scene((holds.outage_in_the_code, holds.model_that_throws, holds.skipped_record), workers=4, storm=True),
     "ingest": Scene((ingest.new_columns, ingest.swapped_columns, ingest.broken_bodies, topics.purged_input,
                      topics.topic_made_anew), workers=4, storm=True),
     "leaders": Scene((changes.two_upgrades, changes.file_set_once, changes.reused_name, ingest.repeat_without_a_key),

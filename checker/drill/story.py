@@ -85,6 +85,7 @@ class Story:
     settings: list[Setting] = field(default_factory=list)
     rejects: list[tuple[int, int, int]] = field(default_factory=list)
     views: list[View] = field(default_factory=list)
+    skipped: list[Place] = field(default_factory=list)
 
 
 def judge(findings: Findings, story: Story, promises: tuple[int, ...]) -> list[Row]:
@@ -170,7 +171,7 @@ def _loop(story: Story, inputs: list[tuple[int, int, int, Pay]],
     seen: Counter[int] = Counter()
     rows, rejects, index = [], [], 0
     for batch, partition, offset, pay in inputs:
-        if pay.cents < 0:
+        if pay.cents < 0 or (partition, offset) in story.skipped:
             rejects.append((batch, partition, offset))
             continue
         passed, index = index, revision_of.get(batch, index)

@@ -112,6 +112,10 @@ class DoctoredStories(unittest.TestCase):
         self.story.rejects *= 2
         self.expect(15)
 
+    def test_a_skipped_record_that_has_its_row(self) -> None:
+        self.story.skipped.append((0, 3))
+        self.expect(1, 15, 17, 37, OWN)
+
 
 class DoctoredWindows(unittest.TestCase):
     closed = [Closed(7, 0, 4, 2, 5), Closed(7, 2000, 1, 6, 6)]
