@@ -7,7 +7,6 @@ import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
 import takt.engine.log.Head;
 import takt.runtime.OutputSchema;
-import takt.runtime.Skip;
 
 /**
  * A job at one moment. Batches are as users count them.
@@ -89,7 +88,6 @@ public record JobStatus(
         head.totals().outputBytes(),
         job.traits().submittedAtMs(),
         Parameter.notDropped(job.parameters()).stream()
-            .filter(p -> !Skip.isParameter(p.name()))
             .map(p -> new Parameter(p.name(), p.json(), Math.max(0, p.fromBatch() - zero)))
             .toList());
   }
