@@ -1,5 +1,7 @@
 # N52: a record that names an unknown class still failed a job
 
+[K5](K5-outages-became-rejects.md) has since replaced the guessing that this entry describes.
+
 **How it showed.** A function calls `Class.forName` with a field of its record, or an object stream reads a proxy with a damaged interface name. One such record failed the job, also after `resume`. ef2796fd rejected it.
 
 **Cause.** A `ClassNotFoundException` was put down to the record only behind a parser's complaint, or from an object stream's plain class.

@@ -8,8 +8,15 @@
 
 **Cost.** A strike behind a filter of a window's results counts at two gates. It may so lighten one other strike of its batch. The steps' own balances are as strict as before.
 
-**What stays open.** One record that fans out to several keys can make more windows throw than a step has to spare: ten, and the overlap. If that step has few sound windows, the job fails, before any wrong row. An upgrade that
-throws `RejectedException` goes on. A window's value does not say which record made it bad, so broken code gives the very same strikes. Counting all windows of one time as one would pass the test. But broken code with hourly
-windows would then reject every result for ten hours, which is what [W8](W8-faults-as-rejects.md) was. That was not built.
+**Several keys.** One record that fanned out to several keys still made more windows throw than a step had to spare. A window's value does not say which record made it bad, so broken code gives the very same strikes.
 
-**Tests.** `PoisonTest.norWhenItLiesInTheWindowsOfSeveralSteps`. `norWhenItLiesInTheWindowsOfSeveralKeys` is expected to fail.
+| option | result |
+| --- | --- |
+| count all windows of one time as one | Built first. Broken code then rejected 11 times' results for every key: 33 windows in `manyRecordsDoNotPayForWindowsThatThrow`, which allows 10, and 11 million with a million keys. It also failed with 2 steps of 40 keys. |
+| hold the batch in place of failing | One bad value would still stop the job. |
+| allow for as many keys as any record has reached | It won. Each stage reports the most records and timers that one record made, and the log's head keeps that. A job without a one-to-many step is as strict as before. |
+
+The price: where one record has ever become 1,000, broken window code rejects about 1,000 results for each overlapping window before the job fails. A job from an export, or of an earlier release, knows only the fan-outs since then.
+A record that does not fan out pays nothing, and a call that emits pays three stores.
+
+**Tests.** `PoisonTest.norWhenItLiesInTheWindowsOfSeveralSteps`, `norWhenItLiesInTheWindowsOfSeveralKeys` and `norWhenItSetsManyTimers`.

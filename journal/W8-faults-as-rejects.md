@@ -1,5 +1,7 @@
 # W8: passing faults became rejects, and broken windows never failed a job
 
+[K5](K5-outages-became-rejects.md) has since replaced the guessing that this entry describes.
+
 **How it showed.** A resource failed to open once, inside the usual `catch (Exception e) { throw new RuntimeException(e); }`. The job
 finished with 999 of 1,000 rows, and its replay then differed. A wrapped `ClassNotFoundException`, a missing native library behind a future
 and PostgreSQL's closed connection were rejects too. A job whose result function always threw finished with all 150 windows in `rejects`.

@@ -28,7 +28,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | W5 | jobs from exports repeated rows or swapped topics | [same sink by name](W5-same-sink-by-name.md), [sink topics and rivals](W5-sink-topics-and-rivals.md) | `SinkAcrossRevisionsTest`, `SinkSuccessionTest` | fixed, [also across clusters](K10-a-sink-stores-its-writer.md) |
 | W6 | shards broke batch order | [order across shards](W6-order-across-shards.md) | `OwnSinkTest` | fixed |
 | W7 | a cut-off broker led | [cut off broker leads](W7-cut-off-broker-leads.md), [quiet leader](W7-quiet-leader.md) | `CutOffTest`, `PartitionEndsTest` | fixed |
-| W8 | passing faults became rejects | [faults as rejects](W8-faults-as-rejects.md) | `PassingFaultsTest`, `BrokenWindowsTest`, `PoisonTest` | fixed; an outage that is long, or just like known poison, is open and has no fix |
+| W8 | passing faults became rejects | [faults as rejects](W8-faults-as-rejects.md) | `PassingFaultsTest`, `BrokenWindowsTest`, `PoisonTest` | fixed, the rest by [K5](K5-outages-became-rejects.md) |
 | W9 | lags were ignored, and wrong times made all late | [watermarks](W9-watermarks.md) | `OwnLagAndIdleTimeTest`, `WrongTimesInOldDataTest` | fixed; times that look true are impossible |
 | W10 | jobs on one topic differed | [jobs on one topic](W10-jobs-on-one-topic.md) | `AgreementTest` | fixed |
 | W11 | a change was not made exactly once | [changes made once](W11-changes-made-once.md) | `CommandsTest` | fixed |
@@ -114,7 +114,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N45 | `takt load` stalled itself | [load](N45-load-stalls-itself.md) | `StartScriptTest` | fixed |
 | N50 | a decoder that works in place gave wrong rows | [decoders in place](N50-decoders-in-place.md) | `RetriesTest` | fixed |
 | N51 | one poison record in sliding windows stopped a quiet job | [poison in sliding windows](N51-poison-in-sliding-windows.md) | `PoisonTest` | fixed |
-| N52 | a record that names an unknown class failed a job | [class named by a record](N52-class-named-by-a-record.md) | `ErrorsTest` | fixed where the record shows the name; open otherwise |
+| N52 | a record that names an unknown class failed a job | [class named by a record](N52-class-named-by-a-record.md) | `RejectRuleTest` | fixed by [K5](K5-outages-became-rejects.md): the batch is held |
 | N53 | rejected records counted as late | [rejected and late](N53-rejected-and-late.md) | `BrokenWindowsTest` | fixed |
 | N54 | the watermark began wrongly, or never | [before the watermark begins](N54-before-the-watermark-begins.md) | `WrongTimesInOldDataTest` | fixed |
 | N55 | a jump of the time overflowed the longest retention, and removed the output | [clock jumps](N55-clock-jumps.md) | `CorrectedClockTest`, `ClockJumpsTest` | fixed |
@@ -135,8 +135,8 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N77 | an earlier release's job failed on a file that nobody had touched | [untouched file refused](N77-untouched-file-refused.md) | `ChangedFilesTest` | fixed |
 | N78 | a batch that took over 4 s to fetch was begun anew for ever | [large batch begun anew](N78-large-batch-begun-anew.md) | `BacklogFetchesTest`, `FetchesTest` | narrowed; a broker that answers no fetch in time is open |
 | N80 | a front went back to wrong times | [way back to wrong times](N80-way-back-to-wrong-times.md) | `WrongTimesInOldDataTest` | fixed |
-| N81 | one poison record in many windows stopped a job | [poison in many windows](N81-poison-in-many-windows.md) | `PoisonTest` | fixed for several steps; open for several keys |
-| N82 | a batch kept an outage's rejects | [batch not taken back](N82-batch-not-taken-back.md) | `PassingFaultsTest` | fixed |
+| N81 | one poison record in many windows stopped a job | [poison in many windows](N81-poison-in-many-windows.md) | `PoisonTest` | fixed |
+| N82 | a batch kept an outage's rejects | [batch not taken back](N82-batch-not-taken-back.md) | `PassingFaultsTest` | gone with the pauses, by [K5](K5-outages-became-rejects.md) |
 | N83 | whether a job failed depended on split keys | [balances of split keys](N83-balances-of-split-keys.md) | `ScanTest` | fixed |
 | N84 | a fault that passed changed a step's balance | [retries in balances](N84-retries-in-balances.md) | `PassingFaultsTest` | fixed |
 | N85 | an outage let a job end workers without limit | [outage excused a killer](N85-outage-excused-a-killer.md) | `UntracedEndsTest` | fixed |
@@ -266,3 +266,6 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K11 | old exports say nothing of their sinks' rows (L12) | [unchecked sinks](K11-unchecked-sinks.md) | `SinkSuccessionTest` | refused until it is accepted |
 | K14 | the sink stood still on Redpanda and on Kafka 4.5 | [other brokers](K14-other-brokers.md) | `SinkOnOtherBrokersTest`, `ProducerIdsTest` | fixed, and shown with stand-ins |
 | K16 | no export after a refusal just after an upgrade (N223) | [no export after an upgrade](N223-no-export-after-an-upgrade.md) | `SinkLossTest` | fixed |
+| K5 | an outage with an unknown exception turned sound records into rejects (W8, N52) | [outages became rejects](K5-outages-became-rejects.md) | `RejectRuleTest`, `HeldBatchTest`, `SkipTest` | fixed |
+| K5 | one poison record in the windows of many keys failed a job (N81) | [poison in many windows](N81-poison-in-many-windows.md) | `PoisonTest` | fixed |
+| K16 | a parameter that made the code throw stalled the job, and `waiting_for` blamed the workers | [outages became rejects](K5-outages-became-rejects.md#a-parameter-that-makes-the-code-throw-k16) | `HeldBatchTest` | fixed |
