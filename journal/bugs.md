@@ -219,7 +219,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N200 | a job with `start=TIME` can skip all existing input | [look up past a trimmed record](N200-look-up-past-a-trimmed-record.md) | `TimeSearchTest`, `GuardsTest` | fixed |
 | N201 | a damaged time index can name a later batch of the same time | [time index names a later batch](N201-time-index-names-a-later-batch.md) | `GuardsTest` | fixed |
 | N202 | a fetch during a compaction made a sound broker restart Kafka | [fetch races a compaction](N202-fetch-races-a-compaction.md) | `GuardsTest` | fixed |
-| N203 | a poison record that a join has kept gets its partners rejected | [poison kept by a join](N203-poison-kept-by-a-join.md) | `OverlapAndJoinTest` | open; an attempt failed other jobs, and was taken back |
+| N203 | a poison record that a join has kept gets its partners rejected | [poison kept by a join](N203-poison-kept-by-a-join.md) | `PoisonedPairsTest` | fixed, as K9 |
 | N210 | a submit timed out while one of three brokers was frozen | [submit beside a silent broker](N210-submit-beside-a-silent-broker.md) | `AskAnyBrokerTest`, `GroupsTest`, `SilentBrokerTest` | fixed |
 | N211 | HTTP ingest into a compacted topic got 503 for ever | [ingest into a compacted topic](N211-ingest-into-a-compacted-topic.md) | `RefusalsTest` | fixed |
 | N212 | a job from an export of an export repeated rows in the first job's sink | [sink of a grandparent](N212-sink-of-a-grandparent.md) | `SinkAcrossRevisionsTest` | fixed |
@@ -269,3 +269,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K5 | an outage with an unknown exception turned sound records into rejects (W8, N52) | [outages became rejects](K5-outages-became-rejects.md) | `RejectRuleTest`, `HeldBatchTest`, `SkipTest` | fixed |
 | K5 | one poison record in the windows of many keys failed a job (N81) | [poison in many windows](N81-poison-in-many-windows.md) | `PoisonTest` | fixed |
 | K16 | a parameter that made the code throw stalled the job, and `waiting_for` blamed the workers | [outages became rejects](K5-outages-became-rejects.md#a-parameter-that-makes-the-code-throw-k16) | `HeldBatchTest` | fixed |
+| K3 | the first partition to resume made the others' records late | [first to resume](K3-first-to-resume-moved-the-watermark.md) | `PausesTest` | fixed; open for a first long pause beside a steady partition |
+| K8 | JSON in which no key matched read as all nulls | [JSON without any field](K8-json-without-any-field.md) | `StrangeKeysTest`, `BodiesTest` | fixed |
+| K9 | a bad record that a join had kept got its partners rejected (N203) | [poison kept by a join](N203-poison-kept-by-a-join.md) | `PoisonedPairsTest` | fixed |
+| K15 | an enum that was a key could not gain a constant | [enum keys](K15-enum-keys-could-not-grow.md) | `EnumKeysTest`, `EnumKeyUpgradeTest` | fixed |
