@@ -34,6 +34,7 @@ def parse() -> argparse.Namespace:
     add("--made-by", help="an earlier build's takt command, which starts the cluster and the jobs")
     add("--stock-kafka", type=Path, metavar="JARS", help="a folder with Kafka's jars, to run instead of Takt's brokers")
     add("--twin", choices=("on", "off"), help="for the jobs that are submitted; by default Takt chooses")
+    add("--timestamps", choices=("brokers", "producers"), help="of the input topic; by default Takt chooses")
     # Gains a third of the rounds, of which one took 55 s on three cores. Off because it strikes no
     # role alone. Turn it on with under six cores. See journal/outside-check.md.
     add("--short", action="store_true", help="a third of the rounds, each on all roles at once")
@@ -88,7 +89,7 @@ def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Nam
     recorder = Recorder(cluster, record, options.seed, options.kafka_rate, options.store_rate)
     ledger = Ledger(record / "faults")
     try:
-        recorder.start(options.backlog)
+        recorder.start(options.backlog, options.timestamps)
         time.sleep(options.calm)
         faults.timed_outages(ledger)
         recorder.start_side_jobs()
@@ -124,7 +125,7 @@ def record_only(cluster: Cluster, options: argparse.Namespace) -> None:
     recorder = Recorder(cluster, options.record, options.seed, options.kafka_rate, options.store_rate)
     (options.record / "faults").touch()
     try:
-        recorder.start(options.backlog)
+        recorder.start(options.backlog, options.timestamps)
         deadline = time.monotonic() + options.seconds
         wait_for(options.record / "side-jobs", time.monotonic() + options.calm)
         recorder.start_side_jobs()

@@ -63,10 +63,11 @@ class Recorder:
         self.side_jobs = SideJobs(cluster, folder, seed)
         self.retention = Retention(cluster, folder, seed)
 
-    def start(self, backlog_s: int) -> None:
+    def start(self, backlog_s: int, timestamps: str | None) -> None:
         cluster = self.cluster
+        stamped_by = {"timestamps": timestamps} if timestamps else {}
         source = cluster.address(INPUT_TOPIC, partitions=PARTITIONS, backlog=backlog_s * self.kafka_rate,
-                                 accept="requests_without_key")
+                                 accept="requests_without_key", **stamped_by)
         cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", source,
                     "--sink", cluster.address(SINK_TOPICS["decisions"]))
         cluster.run("submit", "--name", STORE_JOB, "fraud", "--source", log_of(self.folder, "profile"))

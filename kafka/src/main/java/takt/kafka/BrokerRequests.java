@@ -31,6 +31,8 @@ import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -63,6 +65,7 @@ public final class BrokerRequests implements Closeable {
   private final KafkaConnection connection;
   private final String topic;
   private final int timeoutMs;
+  private final SlowAnswers slowAnswers;
   private final Metrics metrics = new Metrics();
   private final Metadata metadata;
   private final NetworkClient client;
@@ -90,6 +93,7 @@ public final class BrokerRequests implements Closeable {
       LogContext log = new LogContext("[" + topic + "] ");
       List<String> bootstrap = config.getList("bootstrap.servers");
       timeoutMs = config.getInt("request.timeout.ms");
+      slowAnswers = new SlowAnswers(timeoutMs);
       metadata = new TopicMetadata(config, log, topic);
       ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrap, metadata);
       client =
@@ -212,7 +216,7 @@ public final class BrokerRequests implements Closeable {
 
   private boolean isOutOfReach(Node broker) {
     long nowMs = TIME.milliseconds();
-    if (isReady(broker) || isThrottled(broker)) {
+    if (isReady(broker) || isThrottled(broker) || isExcused(broker)) {
       return false;
     }
     if (nowMs - silentSinceMs.getOrDefault(broker, nowMs) > OUT_OF_REACH_MS) {
@@ -271,6 +275,66 @@ public final class BrokerRequests implements Closeable {
       int waitMs,
       Class<T> answerType,
       Consumer<@Nullable T> answered) {
+    send(broker, request, waitMs, timeoutMs, answerType, answered);
+  }
+
+  /** Sends a fetch, for which a broker gets as long as it has {@linkplain SlowAnswers needed}. */
+  public void fetch(
+      Node broker,
+      FetchRequest.Builder request,
+      int waitMs,
+      Consumer<@Nullable FetchResponse> answered) {
+    long dueMs = TIME.milliseconds() + waitMs;
+    int limitMs = slowAnswers.begin(broker, dueMs);
+    send(
+        broker,
+        request,
+        waitMs,
+        limitMs,
+        FetchResponse.class,
+        answer -> {
+          long nowMs = TIME.milliseconds();
+          if (answer == null) {
+            slowAnswers.unanswered(broker, nowMs - dueMs, limitMs);
+          } else {
+            slowAnswers.answered(broker, nowMs - dueMs, recordBytes(answer), nowMs);
+          }
+          answered.accept(answer);
+        });
+  }
+
+  private static long recordBytes(FetchResponse answer) {
+    long bytes = 0;
+    for (var topic : answer.data().responses()) {
+      for (var part : topic.partitions()) {
+        bytes += FetchResponse.recordsSize(part);
+      }
+    }
+    return bytes;
+  }
+
+  /** Whether a broker has been given more time for a fetch, so that its silence means nothing. */
+  public boolean isExcused(Node broker) {
+    return slowAnswers.isExcused(broker, TIME.milliseconds());
+  }
+
+  /** Whether a broker is at work on a fetch, and has lately answered one after as long. */
+  public boolean isSlow(Node broker) {
+    return slowAnswers.isExpected(broker, TIME.milliseconds());
+  }
+
+  /** Whether any broker {@link #isSlow}. */
+  public boolean awaitsSlowBroker() {
+    return overdueAtMs.keySet().stream().anyMatch(this::isSlow);
+  }
+
+  private <T extends AbstractResponse> void send(
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      int waitMs,
+      int limitMs,
+      Class<T> answerType,
+      Consumer<@Nullable T> answered) {
     long nowMs = TIME.milliseconds();
     overdueAtMs.put(broker, nowMs + waitMs + OVERDUE_MS);
     client.send(
@@ -279,7 +343,7 @@ public final class BrokerRequests implements Closeable {
             request,
             nowMs,
             true,
-            waitMs + timeoutMs,
+            waitMs + limitMs,
             answer -> {
               overdueAtMs.remove(broker);
               if (answer.hasResponse()) {
@@ -374,6 +438,10 @@ public final class BrokerRequests implements Closeable {
     Node leader = leader(partition);
     if (leader == null && knowsTopic()) {
       return "partition %d of %s, which has no leader".formatted(partition, this);
+    }
+    if (leader != null && isSlow(leader)) {
+      return "the broker at %s:%d, which takes seconds over each fetch from topic '%s'"
+          .formatted(leader.host(), leader.port(), topic);
     }
     return leader == null
         ? "the brokers at %s, which it cannot reach".formatted(connection)

@@ -260,6 +260,11 @@ final class Beginning implements Fetches.Subject {
   public void doubted() {}
 
   @Override
+  public IOException gapped(int partition, Cursor.Gap gap, String flaws) {
+    return OffsetGaps.refusal(gap, partition, topic.name());
+  }
+
+  @Override
   public IOException unreadable(int partition, long offset, String flaws) {
     return new IOException(
         "cannot read partition %d of topic '%s': %s".formatted(partition, topic.name(), flaws));

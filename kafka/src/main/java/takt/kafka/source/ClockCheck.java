@@ -18,7 +18,8 @@ import takt.kafka.Topics;
  * Keeps a job whose cluster's clock is fast from closing batches for the other jobs of its topic,
  * which would then wait for that time to come. If the brokers agree on an earlier time with another
  * running job or with the topic's producers, the job's readers follow the brokers' clock. Two
- * clocks alone cannot show which is wrong. Thread-safe.
+ * clocks alone cannot show which is wrong, but where the brokers stamp the records, theirs is the
+ * topic's clock. Thread-safe.
  */
 final class ClockCheck {
   /** Clocks that differ by less than this agree. */
@@ -52,6 +53,20 @@ final class ClockCheck {
     this.jobId = jobId;
   }
 
+  /** The clock of a submit, which opens the first batch of an empty topic. */
+  static LongSupplier ofSubmit(Topics topics, Timestamps timestamps, LongSupplier clockMs)
+      throws IOException {
+    OptionalLong brokersMs = OptionalLong.empty();
+    try {
+      brokersMs = timestamps == Timestamps.BROKERS ? brokersTimeMs(topics) : brokersMs;
+    } catch (KafkaFailure e) {
+      LOG.debug("The brokers' time is not known: {}", e.getMessage());
+    }
+    long ownMs = clockMs.getAsLong();
+    long aheadMs = ownMs - brokersMs.orElse(ownMs);
+    return aheadMs > TOLERANCE_MS ? () -> clockMs.getAsLong() - aheadMs : clockMs;
+  }
+
   /** The clock by which readers close batches. */
   LongSupplier limited(LongSupplier clockMs) {
     return () -> Math.min(clockMs.getAsLong(), limitMs());
@@ -71,7 +86,7 @@ final class ClockCheck {
       last = new Finding(steadyMs(), ownOffsetMs, find(ownOffsetMs, reachedMs));
       if (isLimiting() && before.limitOffsetMs().isEmpty()) {
         throw new IOException(
-            "this cluster's clock is %d s ahead of the brokers' and of another job's or the producers' on %s, so batches are closed by the brokers' clock"
+            "this cluster's clock is %d s ahead of the brokers', which the records or another job of %s follow, so batches are closed by the brokers' clock"
                 .formatted((clockMs.getAsLong() - limitMs()) / 1_000, input.pinned));
       }
     }
@@ -96,21 +111,29 @@ final class ClockCheck {
       if (brokersMs.isEmpty() || ownOffsetMs - offsetMs <= TOLERANCE_MS) {
         return OptionalLong.empty();
       }
-      Map<Long, Long> others =
-          JobProgress.aliveAtMs(Groups.all(topics), input.pinned.topic(), home);
-      others.remove(jobId);
+      if (isLimiting()) {
+        // Its cuts are final, so it would stand still if it followed a clock that has gone back.
+        return OptionalLong.of(Math.max(offsetMs, last.limitOffsetMs().getAsLong()));
+      }
       long nowMs = brokersMs.getAsLong();
-      long oldestMs = nowMs - 3 * JobProgress.ALIVE_EVERY.toMillis();
-      // Producers hold back no job that has passed their time, since its cuts are final.
+      // For that reason, records hold back no job that has passed their time.
+      boolean hasPassed = reachedMs >= nowMs + TOLERANCE_MS;
       boolean outvoted =
-          isLimiting()
-              || others.values().stream().anyMatch(ms -> ms > oldestMs && ms < nowMs + TOLERANCE_MS)
-              || (reachedMs < nowMs + TOLERANCE_MS && producersAgree(topics, offsetMs));
+          (!hasPassed && Timestamps.of(topics, input.pinned.topic()) == Timestamps.BROKERS)
+              || anotherJobAgrees(topics, nowMs)
+              || (!hasPassed && producersAgree(topics, offsetMs));
       return outvoted ? OptionalLong.of(offsetMs) : OptionalLong.empty();
     } catch (KafkaFailure e) {
       LOG.debug("The brokers' time is not known: {}", e.getMessage());
       return last.limitOffsetMs();
     }
+  }
+
+  private boolean anotherJobAgrees(Topics topics, long brokersMs) throws IOException {
+    Map<Long, Long> others = JobProgress.aliveAtMs(Groups.all(topics), input.pinned.topic(), home);
+    others.remove(jobId);
+    long oldestMs = brokersMs - 3 * JobProgress.ALIVE_EVERY.toMillis();
+    return others.values().stream().anyMatch(ms -> ms > oldestMs && ms < brokersMs + TOLERANCE_MS);
   }
 
   /** Only a record that is seen to come counts, since an old one can agree with slow brokers. */

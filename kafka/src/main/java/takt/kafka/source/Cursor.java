@@ -1,7 +1,6 @@
 package takt.kafka.source;
 
 import static java.util.Objects.requireNonNull;
-import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -44,11 +43,22 @@ final class Cursor {
     /** False if a healthy broker could give the same answer for a while. */
     final boolean certain;
 
+    /** Null unless all that is wrong is that offsets are missing. */
+    final transient @Nullable Gap gap;
+
     Flaw(String what, boolean certain) {
+      this(what, certain, null);
+    }
+
+    private Flaw(String what, boolean certain, @Nullable Gap gap) {
       super(what, null, false, false);
       this.certain = certain;
+      this.gap = gap;
     }
   }
+
+  /** Offsets that a log passes over. */
+  record Gap(long first, long last) {}
 
   final int partition;
   final FetchSize size;
@@ -81,15 +91,14 @@ final class Cursor {
 
   private long firstTimeMs = Long.MIN_VALUE;
   private int firstEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
-  private boolean sawBrokersTime;
-  private boolean sawEarlierTime;
+  private boolean sawBatch;
   private long logStart;
   private long highWatermark;
 
   /**
    * Starts at any offset.
    *
-   * @param gaps whether offsets may be missing, as in a compacted topic
+   * @param gaps whether offsets may be missing; see {@link OffsetGaps}
    */
   Cursor(int partition, long offset, boolean gaps, int limitBytes) {
     this.partition = partition;
@@ -139,16 +148,8 @@ final class Cursor {
     return firstEpoch >= 0 && firstEpoch < epoch;
   }
 
-  /**
-   * Whether all records that it has seen bear the time at which they could first be read. A
-   * producer that is held up then makes none late. Those of a transaction wait for its commit.
-   */
-  boolean isStampedOnArrival() {
-    return sawBrokersTime && !sawEarlierTime;
-  }
-
   boolean hasSeenBatch() {
-    return sawBrokersTime || sawEarlierTime;
+    return sawBatch;
   }
 
   /** As of the last answer. */
@@ -356,9 +357,9 @@ final class Cursor {
     RecordBatch first = batches.get(0);
     first.ensureValid();
     if (first.lastOffset() < next
-        || (first.baseOffset() > next && !gaps)
+        || (first.baseOffset() > next && !(gaps && isInLog(first, answer)))
         || (first.baseOffset() < next && atBoundary)) {
-      throw jump(next, first);
+      throw jump(next, batches, answer);
     }
     if (followed) {
       return batches;
@@ -372,11 +373,13 @@ final class Cursor {
       return List.of();
     }
     int count = 0;
-    while (count < batches.size() && isVouchedFor(batches, count, cutShort)) {
+    while (count < batches.size()
+        && isVouchedFor(batches, count, cutShort)
+        && (!gaps || count == 0 || isInLog(batches.get(count), answer))) {
       count++;
     }
     if (count == 0) {
-      throw jump(first.nextOffset(), batches.get(1));
+      throw jump(first.nextOffset(), batches.subList(1, batches.size()), answer);
     }
     return batches.subList(0, count);
   }
@@ -423,9 +426,20 @@ final class Cursor {
     }
   }
 
-  private static Flaw jump(long expected, RecordBatch found) {
+  /** Where gaps are allowed, only this shows that the last batch's offset is far too high. */
+  private static boolean isInLog(RecordBatch batch, PartitionData answer) {
+    return batch.baseOffset() < answer.lastStableOffset();
+  }
+
+  /** A damaged offset that is too high makes its batch overlap the next, or the log's end. */
+  private static Flaw jump(long expected, List<RecordBatch> rest, PartitionData answer) {
+    RecordBatch found = rest.get(0);
+    long bound = rest.size() > 1 ? rest.get(1).baseOffset() : answer.lastStableOffset();
+    boolean isGap = found.baseOffset() > expected && found.nextOffset() <= bound;
     return new Flaw(
-        "has offset %d where %d should be".formatted(found.baseOffset(), expected), true);
+        "has offset %d where %d should be".formatted(found.baseOffset(), expected),
+        true,
+        isGap ? new Gap(expected, found.baseOffset() - 1) : null);
   }
 
   /** Changes the cursor only once nothing more can fail. */
@@ -464,10 +478,7 @@ final class Cursor {
       unfinished.writeTo(copy);
       rest = unpacker.open(MemoryRecords.readableRecords(copy.flip()).batches().iterator().next());
     }
-    for (RecordBatch batch : batches) {
-      sawBrokersTime |= batch.timestampType() == LOG_APPEND_TIME;
-      sawEarlierTime |= batch.timestampType() != LOG_APPEND_TIME || batch.isTransactional();
-    }
+    sawBatch = true;
     next = end;
     atBoundary = unfinished == null;
     lastEpoch = epoch;

@@ -157,16 +157,15 @@ final class CutTopic implements Closeable {
    * Lets entries be stamped ahead of the brokers' clocks by as much as a wrong time zone explains.
    * Beyond that the refusal stands, since a seal in the far future could never be taken back.
    */
-  void allowEarlyEntries() throws IOException {
+  static void allowEarlyEntries(Topics topics, String topic) throws IOException {
     var limit = new ConfigEntry("message.timestamp.after.max.ms", "" + MAX_AHEAD.toMillis());
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, pin.topic());
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     var change = List.of(new AlterConfigOp(limit, AlterConfigOp.OpType.SET));
-    Topics topics = links.topics();
     try {
-      if (!limit.value().equals(topics.settings(pin.topic()).get(limit.name()))) {
-        LOG.warn("This cluster's clock is far ahead of the brokers' at {}", pin.connection());
+      if (!limit.value().equals(topics.settings(topic).get(limit.name()))) {
+        LOG.warn("This cluster's clock is far ahead of the brokers' at {}", topics.connection());
         topics.askAnyBroker(
-            "set %s of topic '%s'".formatted(limit.name(), pin.topic()),
+            "set %s of topic '%s'".formatted(limit.name(), topic),
             any -> any.incrementalAlterConfigs(Map.of(resource, change)).all());
       }
     } catch (KafkaFailure e) {

@@ -26,6 +26,7 @@ final class Fetcher implements FetchThread.Work {
   /** Enough to be worth unpacking before the batch closes, and less than a fetch's usual limit. */
   private static final int GATHER_BYTES = 48 << 10;
 
+  private final BrokerRequests wire;
   private final InputTopic topic;
   private final ReaderPartitions partitions;
   private final LongSupplier clockMs;
@@ -53,6 +54,7 @@ final class Fetcher implements FetchThread.Work {
       LongSupplier clockMs,
       int jobPartitions)
       throws IOException {
+    this.wire = wire;
     this.topic = topic;
     this.partitions = partitions;
     this.clockMs = clockMs;
@@ -63,7 +65,7 @@ final class Fetcher implements FetchThread.Work {
       cursors.add(topic.cursor(at, from.size()));
       fetchedTo.put(at.partition(), at.offset());
     }
-    ends = new PartitionEnds(wire, topic.history, pauses, cursors, clockMs);
+    ends = new PartitionEnds(wire, topic, pauses, cursors, clockMs);
     for (Position at : from) {
       if (!Marks.isUncut(at)) {
         ends.resumes(at.partition(), partitions.sealedMs(List.of(at.partition())));
@@ -86,6 +88,7 @@ final class Fetcher implements FetchThread.Work {
       open.forEach(cursor -> fetches.rest(cursor.partition));
       open.clear();
     }
+    topic.timestamps.ask(wire, open, pauses, clockMs);
     ends.ask(partitions.quietBy(open, clockMs.getAsLong())::contains);
     List<Fetches.Fetched> answers = fetches.poll(open, this::hold);
     for (Fetches.Fetched each : answers) {
@@ -113,7 +116,9 @@ final class Fetcher implements FetchThread.Work {
 
   @Override
   public boolean isPatient() {
-    return count.isOutgrown() || (ends.waitsForProducers() && fetches.waitingFor().isEmpty());
+    return count.isOutgrown()
+        || fetches.awaitsOnlySlowBrokers()
+        || (ends.waitsForProducers() && fetches.waitingFor().isEmpty());
   }
 
   @Override

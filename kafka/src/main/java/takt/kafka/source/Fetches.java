@@ -1,5 +1,7 @@
 package takt.kafka.source;
 
+import static java.util.Comparator.comparingLong;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -16,6 +18,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -59,6 +63,11 @@ final class Fetches implements AutoCloseable {
 
     /** The exception to throw if every copy of a partition has a flaw at this offset. */
     IOException unreadable(int partition, long offset, String flaws) throws IOException;
+
+    /** As {@link #unreadable}, if the flaw of every copy is that it has this gap. */
+    default IOException gapped(int partition, Cursor.Gap gap, String flaws) throws IOException {
+      return unreadable(partition, gap.first(), flaws);
+    }
   }
 
   /**
@@ -92,7 +101,7 @@ final class Fetches implements AutoCloseable {
   /** The search for a sound copy of one offset. */
   private static final class Search {
     /** By broker. */
-    final Map<Integer, String> flaws = new TreeMap<>();
+    final Map<Integer, Cursor.Flaw> flaws = new TreeMap<>();
 
     int turn;
     long turnSinceNanos;
@@ -141,6 +150,16 @@ final class Fetches implements AutoCloseable {
   /** Empty unless a partition has not answered for a while. */
   String waitingFor() {
     return delays.describe();
+  }
+
+  /** Whether it waits for a broker that is known to be slow, and for none that is not. */
+  boolean awaitsOnlySlowBrokers() {
+    return wire.awaitsSlowBroker() && delays.areAllOf(this::isOfSlowBroker);
+  }
+
+  private boolean isOfSlowBroker(int partition) {
+    Node broker = servedBy.getOrDefault(partition, wire.leader(partition));
+    return broker != null && wire.isSlow(broker);
   }
 
   /** Stops counting a partition as awaited, since nothing of it is wanted for now. */
@@ -201,7 +220,8 @@ final class Fetches implements AutoCloseable {
       throw new InterruptedIOException("interrupted while reading " + wire);
     }
     // A quota can silence a broker for as long as it likes, so only time without one counts.
-    if (System.nanoTime() - Math.max(startNanos, throttledUntilNanos) >= PATIENCE.toNanos()) {
+    if (System.nanoTime() - Math.max(startNanos, throttledUntilNanos) >= PATIENCE.toNanos()
+        && !wire.awaitsSlowBroker()) {
       String reason = waitingFor();
       throw new IOException(
           "no broker serves offset %d of partition %d of %s%s"
@@ -271,8 +291,10 @@ final class Fetches implements AutoCloseable {
     if (search == null || copies.isEmpty()) {
       return usualBroker(wire, cursor);
     }
-    if (copies.get(search.turn % copies.size()).isEmpty()
-        || System.nanoTime() - search.turnSinceNanos > wire.timeoutMs() * 1_000_000L) {
+    Node copy = copies.get(search.turn % copies.size());
+    if (copy.isEmpty()
+        || (System.nanoTime() - search.turnSinceNanos > wire.timeoutMs() * 1_000_000L
+            && !wire.isExcused(copy))) {
       nextCopy(cursor, search);
     }
     return copies.get(search.turn % copies.size());
@@ -301,12 +323,11 @@ final class Fetches implements AutoCloseable {
       underWay.put(cursor, request);
     }
     short version = id.equals(Uuid.ZERO_UUID) ? BY_NAME : ApiKeys.FETCH.latestVersion();
-    wire.send(
+    wire.fetch(
         broker,
         FetchRequest.Builder.forConsumer(version, hold.ms(), hold.bytes(), wanted)
             .isolationLevel(IsolationLevel.READ_COMMITTED),
         hold.ms(),
-        FetchResponse.class,
         body -> {
           if (pauses != null && body != null) {
             pauses.answered(broker, request.askedAtMs(), hold.ms(), clockMs.getAsLong());
@@ -406,14 +427,13 @@ final class Fetches implements AutoCloseable {
   private void flawed(Cursor cursor, Node broker, Cursor.Flaw flaw) throws IOException {
     cursor.doubt();
     Search search = searches.computeIfAbsent(cursor, unused -> new Search());
-    String said = "the copy on broker %d %s".formatted(broker.id(), flaw.getMessage());
+    String said = describe(broker.id(), flaw);
     if (flaw.certain) {
-      search.flaws.put(broker.id(), said);
+      search.flaws.put(broker.id(), flaw);
     }
     List<Node> copies = wire.copies(cursor.partition);
     if (!copies.isEmpty() && copies.stream().allMatch(at -> search.flaws.containsKey(at.id()))) {
-      throw subject.unreadable(
-          cursor.partition, cursor.offset(), String.join(", ", search.flaws.values()));
+      throw verdict(cursor, search.flaws);
     }
     search.reason =
         "a sound copy of partition %d of %s, since %s".formatted(cursor.partition, wire, said);
@@ -423,6 +443,24 @@ final class Fetches implements AutoCloseable {
     }
     search.turn = Math.max(0, copies.indexOf(broker));
     nextCopy(cursor, search);
+  }
+
+  private IOException verdict(Cursor cursor, Map<Integer, Cursor.Flaw> flaws) throws IOException {
+    String said =
+        flaws.entrySet().stream()
+            .map(each -> describe(each.getKey(), each.getValue()))
+            .collect(Collectors.joining(", "));
+    List<Cursor.Gap> gaps =
+        flaws.values().stream().flatMap(flaw -> Stream.ofNullable(flaw.gap)).toList();
+    // Each copy is compacted by itself, so their gaps may end at different offsets.
+    return gaps.size() < flaws.size()
+        ? subject.unreadable(cursor.partition, cursor.offset(), said)
+        : subject.gapped(
+            cursor.partition, Collections.min(gaps, comparingLong(Cursor.Gap::last)), said);
+  }
+
+  private static String describe(int broker, Cursor.Flaw flaw) {
+    return "the copy on broker %d %s".formatted(broker, flaw.getMessage());
   }
 
   private void nextCopy(Cursor cursor, Search search) {

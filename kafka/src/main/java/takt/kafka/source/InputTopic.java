@@ -27,6 +27,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
   final Links links;
   final TopicHistory history;
   final PartitionCount count;
+  final TimestampsWatch timestamps = new TimestampsWatch();
   private final AtomicInteger fetchesShrunk = new AtomicInteger(1);
   private volatile @Nullable Boolean gaps;
   private volatile long flowsUntilMs;
@@ -103,10 +104,26 @@ final class InputTopic implements Closeable, Fetches.Subject {
   }
 
   @Override
+  public InputLostException gapped(int partition, Cursor.Gap gap, String flaws) throws IOException {
+    if (gap.first() < firstOffset(partition)) {
+      return unreadable(partition, gap.first(), flaws);
+    }
+    return new InputLostException(
+        "%s To pass over all gaps, give 'takt reconnect' the source's address with accept=%s, and resume the job."
+            .formatted(OffsetGaps.explain(gap, partition, pinned.topic()), OffsetGaps.RISK));
+  }
+
+  private long firstOffset(int partition) throws IOException {
+    return topics()
+        .offsets(pinned.topic(), verify(), OffsetSpec.earliest())
+        .get(partition)
+        .offset();
+  }
+
+  @Override
   public InputLostException unreadable(int partition, long offset, String flaws)
       throws IOException {
-    long first =
-        topics().offsets(pinned.topic(), verify(), OffsetSpec.earliest()).get(partition).offset();
+    long first = firstOffset(partition);
     String place = "partition " + partition + " of " + pinned;
     return new InputLostException(
         offset < first

@@ -101,9 +101,11 @@ final class KafkaReader implements SourceReader, ReaderPartitions.Listener {
   @Override
   public boolean isPatient() {
     SharedKeeper joined = keeper;
-    boolean busy = partitions.takeTurns() || topic.backlogFlows(clockMs.getAsLong());
+    boolean sealsAreSlow = joined != null && joined.isPatient();
+    boolean busy =
+        sealsAreSlow || partitions.takeTurns() || topic.backlogFlows(clockMs.getAsLong());
     boolean byChoice = fetcher.isPatient() || (busy && fetcher.waitingFor().isEmpty());
-    return byChoice && (joined == null || joined.waitingFor().isEmpty());
+    return byChoice && (joined == null || sealsAreSlow || joined.waitingFor().isEmpty());
   }
 
   @Override

@@ -88,6 +88,13 @@ final class KafkaSource implements Source {
   }
 
   @Override
+  public List<String> notices() throws IOException {
+    return bounded() || Timestamps.of(topic.topics(), pinned.topic()) == Timestamps.BROKERS
+        ? List.of()
+        : List.of(Timestamps.costOfWaits(pinned.topic()));
+  }
+
+  @Override
   public OptionalLong origin(long nowMs) throws IOException {
     hold().confirm();
     progress.announce();

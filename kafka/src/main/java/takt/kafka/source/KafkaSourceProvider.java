@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Source;
@@ -24,6 +25,7 @@ public final class KafkaSourceProvider implements SourceProvider {
           "config",
           "accept",
           "partitions",
+          Timestamps.OPTION,
           "group",
           "backlog",
           "keep_hours",
@@ -90,19 +92,23 @@ public final class KafkaSourceProvider implements SourceProvider {
     if (endMs.isPresent() && address.option("cut_logs").isPresent()) {
       throw new IllegalArgumentException("a range with end= stores no cuts; remove cut_logs");
     }
+    Optional<Timestamps> asked = Timestamps.askedBy(address);
     try (Topics topics = new Topics(address.connection())) {
-      TopicDescription topic = find(address, topics);
+      TopicDescription topic = find(address, topics, asked.orElse(Timestamps.BROKERS));
+      Timestamps timestamps = Timestamps.of(topics, topic.name());
+      asked.ifPresent(wanted -> wanted.require(timestamps, topic.name()));
       new TopicRisks(topics, topic).asInput().refuseUnless(address.accepted());
       String usualGroup = JobProgress.usualGroup(job.jobName());
       String group = address.option("group").orElse(usualGroup);
-      boolean gaps = address.accepted().contains("cleanup.policy");
+      boolean gaps = OffsetGaps.areAcceptedBy(address);
       boolean ours = topics.copiesIfOurs().isPresent();
       if (ours) {
         InputHold.takeOnTrial(topics, topic.name(), job.jobName(), job.jobId());
       }
-      Beginning beginning = new Beginning(topics, topic, gaps, System.currentTimeMillis());
+      LongSupplier clockMs = ClockCheck.ofSubmit(topics, timestamps, System::currentTimeMillis);
+      Beginning beginning = new Beginning(topics, topic, gaps, clockMs.getAsLong());
       List<Long> offsets = exported == null ? beginning.offsets(start, group) : List.of();
-      OriginChoice origins = new OriginChoice(topics, topic, gaps, System.currentTimeMillis());
+      OriginChoice origins = new OriginChoice(topics, topic, gaps, clockMs.getAsLong());
       TopicRange range = endMs.isPresent() ? beginning.rangeUntil(endMs.get()) : null;
       CutTopic.Pin cuts = null;
       if (range == null) {
@@ -163,10 +169,11 @@ public final class KafkaSourceProvider implements SourceProvider {
     return new KafkaSource(PinnedTopic.read(pinned), job);
   }
 
-  private static TopicDescription find(KafkaAddress address, Topics topics) throws IOException {
+  private static TopicDescription find(KafkaAddress address, Topics topics, Timestamps ifNew)
+      throws IOException {
     int partitions = (int) address.number("partitions", 1, 10_000, 0);
     if (partitions > 0) {
-      return topics.createIfMissing(address.topic(), partitions, Map.of());
+      return topics.createIfMissing(address.topic(), partitions, ifNew.settings());
     }
     return topics
         .describe(address.topic())

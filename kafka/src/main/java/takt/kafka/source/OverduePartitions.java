@@ -3,6 +3,7 @@ package takt.kafka.source;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,14 @@ final class OverduePartitions {
 
   void end(int partition) {
     oldestFirst.remove(partition);
+  }
+
+  /** Whether each partition that has been awaited for a while is one of these. */
+  boolean areAllOf(IntPredicate partitions) {
+    long nowNanos = System.nanoTime();
+    return oldestFirst.entrySet().stream()
+        .takeWhile(each -> nowNanos - each.getValue().sinceNanos >= WORTH_TELLING.toNanos())
+        .allMatch(each -> partitions.test(each.getKey()));
   }
 
   /** What has been waited for longest, as a noun phrase; empty if nothing for long. */

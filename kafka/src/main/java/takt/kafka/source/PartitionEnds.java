@@ -27,6 +27,9 @@ import takt.kafka.TopicEnds;
  * empty fetch does not show that. The leader may hold records that a stalled follower keeps from
  * being committed, so it is asked for the end of its log. Or it may have been replaced without
  * knowing, so the other copies are asked whether its epoch still stands. For one thread.
+ *
+ * <p>Where producers stamp the records, it also waits for those that a broker has held up. A record
+ * that its broker stamps belongs in no batch before its arrival, so none is waited for.
  */
 final class PartitionEnds implements AutoCloseable {
   private static final long CONFIRM_EVERY_MS = 250;
@@ -86,18 +89,20 @@ final class PartitionEnds implements AutoCloseable {
   private final Map<Integer, Watch> watches = new LinkedHashMap<>();
   private final Map<Node, Long> confirmAtMs = new HashMap<>();
   private final TopicHistory history;
+  private final TimestampsWatch timestamps;
   private final FormerLeaders formerLeaders;
   private final BrokerPauses pauses;
 
   PartitionEnds(
       BrokerRequests wire,
-      TopicHistory history,
+      InputTopic topic,
       BrokerPauses pauses,
       List<Cursor> cursors,
       LongSupplier clockMs) {
     this.pauses = pauses;
     this.wire = wire;
-    this.history = history;
+    history = topic.history;
+    timestamps = topic.timestamps;
     formerLeaders = new FormerLeaders(history);
     this.clockMs = clockMs;
     cursors.forEach(cursor -> watches.put(cursor.partition, new Watch(cursor)));
@@ -183,7 +188,7 @@ final class PartitionEnds implements AutoCloseable {
           takeOver(watch, nowMs);
         }
         if (!isPatient(watch, nowMs)
-            && !formerLeaders.isInDoubt(watch.patience)
+            && (timestamps.areBrokers() || !formerLeaders.isInDoubt(watch.patience))
             && !defers(watch, end, nowMs)) {
           Cursor cursor = watch.cursor;
           vouched.add(
@@ -197,14 +202,15 @@ final class PartitionEnds implements AutoCloseable {
   /** Whether an end was asked for too soon after a pause, and must be asked for again. */
   private boolean defers(Watch watch, End end, long nowMs) {
     watch.deferredSinceMs = Math.min(watch.deferredSinceMs, nowMs);
-    if (history.isStampedOnArrival(watch.cursor) || !isDeferred(watch, end.atMs())) {
+    if (!isDeferred(watch, end.atMs())) {
       watch.deferredSinceMs = NEVER;
     }
     return watch.deferredSinceMs != NEVER;
   }
 
   private boolean isDeferred(Watch watch, long atMs) {
-    return watch.leader != null
+    return !timestamps.areBrokers()
+        && watch.leader != null
         && watch.deferredSinceMs != NEVER
         && atMs < pauses.settledAtMs(watch.leader)
         && atMs < watch.deferredSinceMs + pauses.maxWaitMs();
@@ -214,9 +220,8 @@ final class PartitionEnds implements AutoCloseable {
     return isPatient(watch, nowMs) || isDeferred(watch, nowMs);
   }
 
-  /** A record that its broker stamps cannot be late, however long it was held up. */
   private boolean isPatient(Watch watch, long nowMs) {
-    return watch.patience.waits(nowMs) && !history.isStampedOnArrival(watch.cursor);
+    return !timestamps.areBrokers() && watch.patience.waits(nowMs);
   }
 
   /** A noun phrase; empty unless an end has been in doubt for a while. */
@@ -265,7 +270,6 @@ final class PartitionEnds implements AutoCloseable {
     watch.highWatermark = watch.cursor.highWatermark();
     watch.fetchedAtMs = fetched.askedAtMs();
     watch.atEnd = fetched.atEnd();
-    history.noteStamps(watch.cursor);
     if (!fetched.messages().isEmpty()) {
       watch.dueSinceMs = NEVER;
       hear(watch, fetched.messages(), nowMs);
@@ -281,9 +285,7 @@ final class PartitionEnds implements AutoCloseable {
   }
 
   private void hear(Watch watch, List<TopicRecord> messages, long nowMs) {
-    if (!history.isStampedOnArrival(watch.cursor)) {
-      watch.patience.answered(nowMs);
-    }
+    watch.patience.answered(nowMs);
     watch.patience.heard(messages, nowMs);
   }
 
@@ -299,7 +301,7 @@ final class PartitionEnds implements AutoCloseable {
       watch.patience.takeOver(watch.resumedAtMs, cursor.firstTimeMs(), flows, nowMs);
     }
     boolean moved = cursor.hasSeenBatch() ? cursor.beganBefore(watch.epoch) : watch.epoch > 0;
-    if (moved && !history.isStampedOnArrival(cursor)) {
+    if (moved && !timestamps.areBrokers()) {
       long movedMs = history.sinceMs(cursor.partition, watch.epoch, nowMs);
       List<Node> outOfSync = wire.copiesOutOfSync(cursor.partition);
       for (Node copy : wire.copies(cursor.partition)) {
@@ -321,7 +323,7 @@ final class PartitionEnds implements AutoCloseable {
       }
       if (watch.leader != null
           && !watch.leader.equals(wire.leader(watch.cursor.partition))
-          && !history.isStampedOnArrival(watch.cursor)) {
+          && !timestamps.areBrokers()) {
         formerLeaders.add(watch.patience, watch.leader, nowMs);
         watch.leader = null;
       }

@@ -14,6 +14,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaConnection;
+import takt.kafka.Topics;
 
 /** Appends records that do no harm if they are written twice, and so need no producer id. */
 final class PlainWrites {
@@ -52,6 +53,7 @@ final class PlainWrites {
       BrokerRequests wire, KafkaConnection connection, int partition, SimpleRecord... records)
       throws IOException {
     long startNanos = System.nanoTime();
+    boolean limitRaised = false;
     while (true) {
       while (!hasReadyLeader(wire, partition)
           && System.nanoTime() - startNanos < PATIENCE.toNanos()) {
@@ -71,7 +73,13 @@ final class PlainWrites {
       if (error == Errors.NONE) {
         return;
       }
-      if (!(error.exception() instanceof RetriableException)
+      if (error == Errors.INVALID_TIMESTAMP && !limitRaised) {
+        try (Topics topics = new Topics(connection)) {
+          CutTopic.allowEarlyEntries(topics, wire.topic());
+        }
+        limitRaised = true;
+      }
+      if (!(error.exception() instanceof RetriableException || error == Errors.INVALID_TIMESTAMP)
           || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
         throw connection.failure("write to topic '" + wire.topic() + "'", error.exception());
       }

@@ -29,6 +29,14 @@ final class Relogin {
     if (takesKeyless != old.takesKeyless()) {
       next = Pins.with(next, "", "takes_keyless", takesKeyless);
     }
+    if (address.accepted().contains(OffsetGaps.RISK) && old.isVersion1()) {
+      throw new IllegalArgumentException(
+          "a job that 0dc1a56 submitted cannot take accept=%s; export it, and give that to 'submit --from'"
+              .formatted(OffsetGaps.RISK));
+    }
+    if (OffsetGaps.areAcceptedBy(address) && !old.isVersion1()) {
+      next = Pins.with(next, "", "gaps", true);
+    }
     try (InputTopic topic = new InputTopic(PinnedTopic.read(next))) {
       var unused = topic.verify();
     } catch (InputLostException e) {

@@ -181,6 +181,11 @@ final class SealKeeper {
     return reason.isEmpty() ? fetches.waitingFor() : reason;
   }
 
+  /** Whether all that it waits for is brokers that are known to be slow. */
+  boolean isPatient() {
+    return fetches.awaitsOnlySlowBrokers() && delays.describe().isEmpty();
+  }
+
   /** Which logs the readers need depends on how many there are, which the brokers must say. */
   private void findLogs() {
     int count = wire.partitions();
@@ -307,7 +312,7 @@ final class SealKeeper {
       if (outcome.error() != Errors.NONE) {
         delays.refused(log.partition, outcome.error(), outcome.message());
         if (outcome.error() == Errors.INVALID_TIMESTAMP && isTimeToMend()) {
-          cuts.topic.allowEarlyEntries();
+          CutTopic.allowEarlyEntries(cuts.topic.links.topics(), wire.topic());
         }
         continue;
       }

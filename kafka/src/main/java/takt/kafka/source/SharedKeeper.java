@@ -56,6 +56,10 @@ final class SharedKeeper {
     return fetchThread.waitingFor();
   }
 
+  boolean isPatient() {
+    return fetchThread.isPatient();
+  }
+
   private synchronized void fail(IOException cause) {
     failure = cause;
     if (writer.exact()) {
@@ -93,6 +97,11 @@ final class SharedKeeper {
     @Override
     public String waitingFor() {
       return keeper.waitingFor();
+    }
+
+    @Override
+    public boolean isPatient() {
+      return keeper.isPatient();
     }
   }
 }

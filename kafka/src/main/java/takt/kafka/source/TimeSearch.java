@@ -164,6 +164,11 @@ final class TimeSearch {
   private static Fetches.Subject subject(BrokerRequests wire) {
     return new CutTopic.Incarnation(wire) {
       @Override
+      public IOException gapped(int partition, Cursor.Gap gap, String flaws) {
+        return OffsetGaps.refusal(gap, partition, wire.topic());
+      }
+
+      @Override
       public IOException unreadable(int partition, long offset, String flaws) {
         return new IOException(
             "cannot search partition %d of %s by time: %s".formatted(partition, wire, flaws));

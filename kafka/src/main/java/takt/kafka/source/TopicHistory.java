@@ -24,8 +24,6 @@ final class TopicHistory {
   private @Nullable KafkaFuture<?> lookup;
   private long lookedUpMs;
   private volatile long notedMs;
-  private volatile boolean sawStampsOnArrival;
-  private volatile boolean sawOtherStamps;
 
   TopicHistory(Links links) {
     this.links = links;
@@ -48,24 +46,6 @@ final class TopicHistory {
     return terms
         .merge(partition, new Term(epoch, nowMs), (old, now) -> old.epoch() < epoch ? now : old)
         .sinceMs();
-  }
-
-  /**
-   * Whether a partition's records bear the time of their arrival. One that has shown none is taken
-   * to be like the others.
-   */
-  boolean isStampedOnArrival(Cursor cursor) {
-    return cursor.hasSeenBatch()
-        ? cursor.isStampedOnArrival()
-        : sawStampsOnArrival && !sawOtherStamps;
-  }
-
-  void noteStamps(Cursor cursor) {
-    if (cursor.isStampedOnArrival()) {
-      sawStampsOnArrival = true;
-    } else if (cursor.hasSeenBatch()) {
-      sawOtherStamps = true;
-    }
   }
 
   /**

@@ -204,13 +204,14 @@ class AgreementTest {
   }
 
   @Test
-  @KnownBug(id = "C13", failsWith = "ms until a later job scores a record")
   void aJobThatRanAloneWithAFastClockHoldsNoLaterJobUp() throws Exception {
-    String topic = newTopic(1);
-    try (ReaderRun fast = new ReaderRun(topic, "").ahead(Duration.ofMinutes(10))) {
-      while (fast.nextBatch() < 5_000) {
-        fast.step();
-      }
+    String topic = SharedBroker.newName();
+    try (ReaderRun fast = new ReaderRun(topic, "partitions=1").ahead(Duration.ofMinutes(10))) {
+      assertThatIOException()
+          .isThrownBy(() -> fast.untilNow().untilNow().untilNow().untilNow().untilNow())
+          .withMessageContaining("ahead of the brokers'");
+      fast.reopen();
+      fast.untilNow().untilNow();
     }
     send(topic, 0, System.currentTimeMillis(), "a");
     try (ReaderRun later = new ReaderRun(topic, "")) {
@@ -219,15 +220,32 @@ class AgreementTest {
       assertThat(dueAtMs - System.currentTimeMillis())
           .as("ms until a later job scores a record")
           .isLessThan(10_000);
+      assertThat(later.until(1).values()).containsExactly("a");
     }
   }
 
-  /** Kafka does not keep the time at which a record came, unless that is its timestamp. */
+  /** It looks like a right job on slow brokers, and its cuts are final. */
   @Test
-  @KnownBug(id = "W16", failsWith = "the batches of a job that was away")
-  void aReaderThatIsAwayChangesNoBatch() throws Exception {
+  void withProducersTimestampsTheLaterJobFollowsItsCuts() throws Exception {
     String topic = newTopic(1);
-    try (ReaderRun struck = new ReaderRun(topic, "cuts=none").untilNow()) {
+    try (ReaderRun fast = new ReaderRun(topic, "").ahead(Duration.ofMinutes(10))) {
+      while (fast.nextBatch() < 5_000) {
+        fast.step();
+      }
+      fast.pause();
+      send(topic, 0, System.currentTimeMillis(), "a");
+      try (ReaderRun later = new ReaderRun(topic, "")) {
+        later.step();
+        assertThat(later.records).isEmpty();
+        assertThat(later.nextBatch()).isGreaterThanOrEqualTo(fast.nextBatch());
+      }
+    }
+  }
+
+  @Test
+  void aReaderThatIsAwayChangesNoBatch() throws Exception {
+    String topic = SharedBroker.newName();
+    try (ReaderRun struck = new ReaderRun(topic, "partitions=1&cuts=none").untilNow()) {
       struck.pause();
       try (ReaderRun calm = withALateRecord(topic, "cuts=none")) {
         struck.reopen();
@@ -238,21 +256,49 @@ class AgreementTest {
     }
   }
 
-  /** A reader that is there ignores the wrong time, and has both records in one batch. */
   @Test
-  @KnownBug(id = "N242", failsWith = "batches by which a wrong time has moved a record")
   void norDoesItBelieveATimeThatWasInTheFutureWhenItCame() throws Exception {
-    String topic = newTopic(1);
-    try (ReaderRun struck = new ReaderRun(topic, "cuts=none").untilNow()) {
+    String topic = SharedBroker.newName();
+    try (ReaderRun struck = new ReaderRun(topic, "partitions=1&cuts=none").untilNow()) {
       struck.pause();
       long nowMs = System.currentTimeMillis();
       send(topic, 0, nowMs, "right");
       send(topic, 0, nowMs + 1_000, "ahead");
+      long storedByMs = System.currentTimeMillis();
       Thread.sleep(1_000);
       struck.reopen();
-      assertThat(gapBatches(struck.until(2)))
-          .as("batches by which a wrong time has moved a record")
-          .isZero();
+      assertThat(struck.until(2).records)
+          .isEqualTo(
+              SharedBroker.consume(topic).stream()
+                  .map(
+                      stored ->
+                          (stored.timestamp() - struck.originMs) / ReaderRun.INTERVAL_MS
+                              + (stored.offset() == 0 ? " 0 right" : " 0 ahead"))
+                  .toList());
+      assertThat(SharedBroker.consume(topic).get(1).timestamp()).isBetween(nowMs, storedByMs);
+    }
+  }
+
+  /** Kafka does not keep the time at which they came, so the first job to cut them decides. */
+  @Test
+  void withProducersTimestampsEveryJobCutsSuchRecordsAsTheOneThatWasAway() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun struck = new ReaderRun(topic, "").untilNow();
+        ReaderRun twin = new ReaderRun(topic, "").untilNow()) {
+      struck.pause();
+      twin.pause();
+      long nowMs = System.currentTimeMillis();
+      send(topic, 0, nowMs - 5_000, "late");
+      send(topic, 0, nowMs + 1_000, "ahead");
+      send(topic, 0, nowMs, "right");
+      Thread.sleep(1_000);
+      struck.recoverUntil(3);
+      try (ReaderRun backfill = new ReaderRun(topic, "").until(3)) {
+        assertThat(struck.values()).containsExactly("late", "ahead", "right");
+        assertThat(struck.records)
+            .isEqualTo(backfill.records)
+            .isEqualTo(twin.recoverUntil(3).records);
+      }
     }
   }
 

@@ -36,6 +36,7 @@ class BacklogFetchesTest extends ScriptedPartition {
     pause();
     cutUntil(() -> askedBytes < Fetches.limitBytes(1), 0);
     reader.close();
+    paused = false;
     // The old reader never fetched from this offset.
     at = new Position(0, 5, at.mark() % (1L << 41));
     reader = source.open(List.of(at), new ReaderContext(ORIGIN_MS, clock::get, () -> {}, 1));

@@ -97,6 +97,37 @@ class CursorTest {
     }
   }
 
+  @Test
+  void aGapIsNamedAsOneAndIsNeverPassedUnlessAccepted() {
+    Copy copy = new Copy(0, true);
+    long missing =
+        LongStream.range(0, copy.end).filter(at -> !copy.offsets.contains(at)).min().orElseThrow();
+    long after = copy.offsets.stream().filter(at -> at > missing).findFirst().orElseThrow();
+    assertThat(firstFlaw(copy, false).gap).isEqualTo(new Cursor.Gap(missing, after - 1));
+  }
+
+  @Test
+  void anOffsetThatIsFarTooHighIsNoGapEvenWhereGapsAreAccepted() {
+    for (int index = 0; index < 3 * BATCHES_A_SEGMENT; index++) {
+      Copy damaged = new Copy(0, false);
+      damaged.batches.get(index)[5] ^= 1;
+      assertThat(firstFlaw(damaged, false).gap).isNull();
+      assertThat(firstFlaw(damaged, true).gap).isNull();
+    }
+  }
+
+  private static Cursor.Flaw firstFlaw(Copy copy, boolean gaps) {
+    Cursor cursor = new Cursor(0, 0, gaps, 1 << 10);
+    try {
+      while (cursor.offset() < copy.end) {
+        cursor.advance(copy.fetch(cursor.fetchOffset(), cursor.limitBytes()), 0, new Unpacker());
+      }
+    } catch (Cursor.Flaw flaw) {
+      return flaw;
+    }
+    throw new AssertionError("the cursor has passed the end, at " + cursor.offset());
+  }
+
   /** Reads the second copy only after a flaw in the first, and counts those. */
   private static int assertReadsAll(Cursor cursor, Copy first, Copy second) {
     long from = cursor.offset();

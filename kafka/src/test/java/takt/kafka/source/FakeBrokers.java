@@ -16,6 +16,9 @@ import org.apache.kafka.common.message.ApiMessageType.ListenerType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -31,6 +34,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -63,6 +67,11 @@ abstract class FakeBrokers implements Closeable {
 
   ListOffsetsPartitionResponse end(int id, int epoch, boolean ofLog) {
     throw new AssertionError("broker " + id + " was asked for its end");
+  }
+
+  /** Who stamps the topic's next records. */
+  TimestampType timestamps() {
+    return TimestampType.CREATE_TIME;
   }
 
   /** Hears that a client has hung up. The broker does so too once this returns. */
@@ -131,6 +140,7 @@ abstract class FakeBrokers implements Closeable {
           new ApiVersionsResponseData()
               .setApiKeys(ApiVersionsResponse.filterApis(ListenerType.BROKER, true, false));
       case METADATA -> metadata(epoch(id));
+      case DESCRIBE_CONFIGS -> settings();
       case DESCRIBE_CLUSTER -> allBrokers();
       case FETCH -> {
         var asked = new FetchRequestData(in, request.apiVersion()).topics().get(0).partitions();
@@ -147,6 +157,13 @@ abstract class FakeBrokers implements Closeable {
       }
       default -> throw new AssertionError(request);
     };
+  }
+
+  private DescribeConfigsResponseData settings() {
+    var setting =
+        new DescribeConfigsResourceResult().setName(Timestamps.SETTING).setValue(timestamps().name);
+    var result = new DescribeConfigsResult().setResourceName(TOPIC).setConfigs(List.of(setting));
+    return new DescribeConfigsResponseData().setResults(List.of(result));
   }
 
   private DescribeClusterResponseData allBrokers() {

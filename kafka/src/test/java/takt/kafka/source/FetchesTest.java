@@ -21,13 +21,15 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.InputLostException;
 import takt.kafka.BrokerRequests;
-import takt.knownbugs.KnownBug;
 
 /** Reads a partition of which three fake brokers each have a copy. Broker 0 leads it. */
 class FetchesTest {
   private static final List<Integer> COPIES = FakeBrokers.COPIES;
   private static final long OFFSET = 5;
   private static final Errors LACKS = Errors.OFFSET_OUT_OF_RANGE;
+
+  /** Stands for a copy whose log passes over two offsets. */
+  private static final Errors SKIPS = Errors.OFFSET_NOT_AVAILABLE;
 
   @Test
   void oneStaleBrokersWordDoesNotFailTheJob() throws Exception {
@@ -68,6 +70,19 @@ class FetchesTest {
   }
 
   @Test
+  void aGapCountsAsOneOnlyIfEveryCopyHasIt() throws Exception {
+    try (Brokers brokers = new Brokers(SKIPS, SKIPS, Errors.NONE)) {
+      assertThat(brokers.read()).containsExactly(OFFSET, OFFSET + 1);
+    }
+    try (Brokers brokers = new Brokers(SKIPS, LACKS, SKIPS)) {
+      assertThatThrownBy(brokers::read).hasMessageContaining("partition 0 at 5");
+    }
+    try (Brokers brokers = new Brokers(SKIPS, SKIPS, SKIPS)) {
+      assertThatThrownBy(brokers::read).hasMessage("Gap[first=5, last=6]");
+    }
+  }
+
+  @Test
   void aCopyInSyncIsReadIfTheLeaderIsOutOfReach() throws Exception {
     try (Brokers brokers = new Brokers(Errors.NONE, Errors.NONE, Errors.NONE)) {
       brokers.servers.get(0).close();
@@ -99,7 +114,6 @@ class FetchesTest {
   }
 
   @Test
-  @KnownBug(id = "N78", failsWith = "the records of a slow broker")
   void aBrokerThatAnswersNoFetchInTimeIsStillRead() throws Exception {
     try (Brokers brokers = new Brokers(Errors.NONE, Errors.NONE, Errors.NONE)) {
       brokers.timelyBytes = 0;
@@ -116,6 +130,11 @@ class FetchesTest {
 
     @Override
     public void doubted() {}
+
+    @Override
+    public IOException gapped(int partition, Cursor.Gap gap, String flaws) {
+      return new InputLostException(gap.toString());
+    }
 
     @Override
     public IOException unreadable(int partition, long offset, String flaws) {
@@ -170,13 +189,14 @@ class FetchesTest {
       boolean first = asked.add(id);
       PartitionData part = new PartitionData().setRecords(MemoryRecords.EMPTY);
       Errors error = errors.get(id);
-      if (error == LACKS || (first && error != Errors.NONE)) {
+      if (error == LACKS || (first && error != Errors.NONE && error != SKIPS)) {
         part.setErrorCode(error.code());
       } else {
         SimpleRecord record = new SimpleRecord(0, new byte[1]);
+        long base = error == SKIPS ? OFFSET + 2 : OFFSET;
         part.setLogStartOffset(OFFSET)
-            .setLastStableOffset(OFFSET + 2)
-            .setRecords(MemoryRecords.withRecords(OFFSET, Compression.NONE, record, record));
+            .setLastStableOffset(base + 2)
+            .setRecords(MemoryRecords.withRecords(base, Compression.NONE, record, record));
       }
       return part;
     }

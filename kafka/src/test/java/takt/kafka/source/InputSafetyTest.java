@@ -118,7 +118,15 @@ class InputSafetyTest {
       run.reopen();
       assertThatThrownBy(() -> run.until(3))
           .isInstanceOf(InputLostException.class)
-          .hasMessageContainingAll(topic, "up to offset 2", "where 2 should be");
+          .hasMessageContainingAll(topic, "no copy of partition 0", "takt reconnect")
+          .hasMessageFindingMatch("has offsets? 2[, ].*accept=offset_gaps");
+      String address = SharedBroker.address(topic, "accept=offset_gaps,cleanup.policy");
+      String repinned =
+          new KafkaSourceProvider()
+              .repin(run.pinned, SharedBroker.address(topic, "accept=offset_gaps"), run.job);
+      try (ReaderRun resumed = new ReaderRun(address, unused -> repinned).untilNow()) {
+        assertThat(resumed.values()).startsWith("0", "1").endsWith("" + (sent - 1));
+      }
       try (ReaderRun accepting = new ReaderRun(topic, "accept=cleanup.policy").untilNow()) {
         assertThat(accepting.values()).startsWith("0", "1").endsWith("" + (sent - 1));
       }

@@ -46,6 +46,7 @@ abstract class ScriptedPartition {
   final AtomicLong clock = new AtomicLong(ORIGIN_MS);
   final Set<Integer> askedForEnd = ConcurrentHashMap.newKeySet();
   final AtomicInteger fetchesAtEnd = new AtomicInteger();
+  final AtomicInteger askedForSettings = new AtomicInteger();
   volatile int epoch = 1;
   volatile boolean probed;
   volatile boolean pausesAll;
@@ -66,6 +67,9 @@ abstract class ScriptedPartition {
 
   /** By how much the reader's clock leaps during each fetch. */
   volatile long fetchLeapMs;
+
+  /** How long each fetch takes, on the true clock. */
+  volatile long fetchTakesMs = 2;
 
   volatile boolean holdsRequest;
   volatile TimestampType stamps = TimestampType.CREATE_TIME;
@@ -222,6 +226,13 @@ abstract class ScriptedPartition {
     }
 
     @Override
+    TimestampType timestamps() {
+      TimestampType answer = stamps;
+      askedForSettings.incrementAndGet();
+      return answer;
+    }
+
+    @Override
     boolean isFenced(int id) {
       return id == 0 && fenced;
     }
@@ -242,7 +253,7 @@ abstract class ScriptedPartition {
       if (asked.fetchOffset() == 5 && firstAskedBytesAtFive == 0) {
         firstAskedBytesAtFive = asked.partitionMaxBytes();
       }
-      LockSupport.parkNanos(2_000_000);
+      LockSupport.parkNanos(fetchTakesMs * 1_000_000);
       sitOutPause(id);
       clock.addAndGet(fetchLeapMs);
       int end = highWatermark(id);

@@ -1,0 +1,24 @@
+package takt.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The brokers need longer than the request's timeout of 2 s for every fetch. */
+@Timeout(60)
+class SlowBrokerTest extends ScriptedPartition {
+  /** Its worker would otherwise be left out, and the next would begin the same batch anew. */
+  @Test
+  void aReaderGetsItsRecordsAndIsPatientOnceALateAnswerHasCome() throws Exception {
+    fetchTakesMs = 2_200;
+    cutUntil(() -> reader.waitingFor().contains("cannot reach"), 0);
+    assertThat(reader.isPatient()).as("while the broker may be cut off").isFalse();
+    timesMs.add(clock.get());
+    timesMs.add(clock.addAndGet(100));
+    cutUntil(() -> reader.waitingFor().contains("takes seconds over each fetch"), 0);
+    assertThat(reader.isPatient()).isTrue();
+    cutUntil(() -> batches.size() == 2, 0);
+    assertThat(batches).containsExactly(0L, 2L);
+  }
+}
