@@ -24,7 +24,7 @@ public interface ShardWriter extends Closeable {
 
   /**
    * Adds rows to the open transaction, or to a new one. Batches come in order, each in any number
-   * of calls.
+   * of calls. An output's rows of one batch come in the order in which a keyed step would see them.
    *
    * @param output an index into {@link SinkContext#outputs}
    * @param rows valid only during the call

@@ -9,7 +9,10 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -197,7 +200,7 @@ class OwnSinkTest {
 
     assertThat(Files.readAllLines(sink.resolve("0")))
         .isNotEmpty()
-        .containsExactlyInAnyOrderElementsOf(takt("read", "--name=logs", "--output=all").rows());
+        .isEqualTo(byOrigin("logs", "all"));
     assertThat(sink.resolve("threw-append")).exists();
     assertThat(sink.resolve("misplaced")).doesNotExist();
     takt("delete", "--name=logs").ok();
@@ -237,8 +240,11 @@ class OwnSinkTest {
   }
 
   @Test
-  void aSinkInAUsersJarGetsEachRowOnceThoughItsCommitsFail() throws IOException {
-    Path jar = jar("pipeline.source(Txn.class).outputWithOrigin(\"all\");");
+  void aSinkInAUsersJarGetsEachRowOnceAndInOrderThoughItsCommitsFail() throws IOException {
+    // The shuffle deals each partition's records to all lanes.
+    Path jar =
+        jar(
+            "pipeline.source(Txn.class).keyBy(Txn::card).map(StateSpec.of(\"seen\", Long.class), Txn.class, (r, s, c) -> r).outputWithOrigin(\"all\");");
     Path sink = Files.createDirectory(folder.resolve("sink"));
     String source = "synthetic:" + new SampleTraffic(3, 2).profile().strip();
     takt(
@@ -251,9 +257,7 @@ class OwnSinkTest {
             "--wait")
         .ok();
 
-    assertThat(rowsIn(sink))
-        .isNotEmpty()
-        .isEqualTo(takt("read", "--name=own", "--output=all").rows());
+    assertThat(rowsIn(sink)).isNotEmpty().isEqualTo(byOrigin("own", "all"));
   }
 
   @Test
@@ -265,9 +269,7 @@ class OwnSinkTest {
     takt("submit", "--name=cut", jar.toString(), source, "--sink=folder:" + sink, "--wait").ok();
 
     assertThat(sink.resolve("cut")).isNotEmptyFile();
-    assertThat(rowsIn(sink))
-        .isNotEmpty()
-        .isEqualTo(takt("read", "--name=cut", "--output=all").rows());
+    assertThat(rowsIn(sink)).isNotEmpty().isEqualTo(byOrigin("cut", "all"));
     takt("delete", "--name=cut").ok();
   }
 
@@ -289,13 +291,18 @@ class OwnSinkTest {
     submit(jar, "--sink=odd=nowhere:x").failsWith("the sink of output 'odd'", "no connector");
     submit(jar, "--sink=kept=store", "--sink=even=folder:" + even, "--sink=folder:" + odd).ok();
 
-    assertThat(rowsIn(even))
-        .isNotEmpty()
-        .isEqualTo(takt("read", "--name=routed", "--output=even").rows());
-    assertThat(rowsIn(odd))
-        .isNotEmpty()
-        .isEqualTo(takt("read", "--name=routed", "--output=odd").rows());
+    assertThat(rowsIn(even)).isNotEmpty().isEqualTo(byOrigin("routed", "even"));
+    assertThat(rowsIn(odd)).isNotEmpty().isEqualTo(byOrigin("routed", "odd"));
     takt("delete", "--name=routed").ok();
+  }
+
+  /** The store's rows, which start with their batch, partition and offset, in that order. */
+  private static List<String> byOrigin(String job, String output) {
+    Function<String, long[]> origin =
+        row -> Stream.of(row.split(",", 4)).limit(3).mapToLong(Long::parseLong).toArray();
+    return takt("read", "--name=" + job, "--output=" + output).rows().stream()
+        .sorted(Comparator.comparing(origin, Arrays::compare))
+        .toList();
   }
 
   private static Shared.Result submit(Path jar, String... sinks) {

@@ -66,8 +66,9 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier) imp
       int total = described.stream().mapToInt(topic -> topic.partitions().size()).sum();
       for (TopicDescription topic : described) {
         String name = topic.name();
-        int partitions = name.equals(pinned.markers()) ? 1 : topic.partitions().size();
         long identity = SinkPartition.identity(topic.topicId());
+        int present = name.equals(pinned.markers()) ? 1 : topic.partitions().size();
+        int partitions = KeyedPartitions.of(pinned, job, name, identity, present);
         List<Long> ends = TopicEnds.of(pinned.connection(), name, partitions);
         if (!name.equals(pinned.markers())) {
           unclaimed.refuseIn(name, ends);

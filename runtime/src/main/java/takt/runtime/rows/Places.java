@@ -42,8 +42,8 @@ public final class Places {
     reserve(count + 1);
     partitions[count] = partition;
     offsets[count] = offset;
-    if (pathWords > 0) {
-      paths.add(words, pathAt, pathWords);
+    for (int i = 0; i < pathWords; i++) {
+      paths.add(words[pathAt + i]);
     }
     starts[++count] = paths.size;
   }

@@ -56,8 +56,9 @@ public final class RowEncoder {
 
   /** Ends the record whose {@link #HEADER_WORDS} start here, and gives it its origin. */
   public static void end(int start, int partition, long offset, Words path, Words records) {
-    if (path.size > 0) {
-      records.add(path.array, 0, path.size);
+    // A path has a word or two as a rule, which a bulk copy would take longer to set out on.
+    for (int i = 0; i < path.size; i++) {
+      records.add(path.array[i]);
     }
     records.array[start] = offset;
     records.array[start + 1] =

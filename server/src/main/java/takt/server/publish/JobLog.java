@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
+import takt.base.Disk;
 import takt.base.Metastore;
 import takt.base.World;
 import takt.client.JobReader;
@@ -73,6 +74,10 @@ final class JobLog {
 
   JobReader read(Reading reading) {
     return new JobReader(world, blocks, job, reading);
+  }
+
+  Disk disk() {
+    return world.disk();
   }
 
   Head head() {

@@ -28,20 +28,24 @@ final class LogFiller {
     this.publishing = publishing;
   }
 
+  /** What each of a job's sinks, of either kind, may take to sort a batch. */
+  static long memoryBytes(JobRecord job) {
+    return Math.min(MOST_BYTES, Runtime.getRuntime().maxMemory() / 16) / SinkRoute.of(job).size();
+  }
+
   /** For a sink of another kind. */
   SinkStalls newStalls() {
     return new SinkStalls(loop, publishing);
   }
 
   void place(JobRecord job, Place place, SinkRoute route, LogSink sink, LongConsumer wholeBefore) {
-    Runtime jvm = Runtime.getRuntime();
     PublisherContext outlet =
         new PublisherContext(
             route,
             sink,
             SinkRows::new,
-            Math.min(MOST_THREADS, jvm.availableProcessors()),
-            Math.min(MOST_BYTES, jvm.maxMemory() / 16) / SinkRoute.of(job).size(),
+            Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors()),
+            memoryBytes(job),
             wholeBefore);
     loop.execute(
         () -> {

@@ -96,8 +96,10 @@ final class ShardPublisher implements RepeatingTask.Work {
           shard,
           log.job().spec().name(),
           writer.claimedAt().nextBatch());
-      new ShardPump(
-              reader, route.outputs(), writer, permit, shard, sink.shards(), this::wholeBefore)
+      var order =
+          new BatchOrder(
+              route.outputs(), log.disk(), LogFiller.memoryBytes(log.job()) / sink.shards());
+      new ShardPump(reader, order, writer, permit, shard, sink.shards(), this::wholeBefore)
           .run(isFirstOfSeveral() ? title::won : () -> {});
     }
   }

@@ -30,6 +30,7 @@ final class ShardPump {
   private static final Duration WHOLE_POLL = Duration.ofMillis(100);
 
   private final JobReader reader;
+  private final BatchOrder order;
   private final ShardWriter writer;
   private final ShardPermit permit;
   private final boolean tellsWhole;
@@ -52,19 +53,20 @@ final class ShardPump {
   /** The reader starts at the claimed progress's {@code nextWhole}. */
   ShardPump(
       JobReader reader,
-      List<OutputSchema> taken,
+      BatchOrder order,
       ShardWriter writer,
       ShardPermit permit,
       int shard,
       int shards,
       LongConsumer wholeBefore) {
     this.reader = reader;
+    this.order = order;
     this.writer = writer;
     this.permit = permit;
     tellsWhole = shard == 0;
     isAlone = shards == 1;
     this.wholeBefore = wholeBefore;
-    for (OutputSchema output : taken) {
+    for (OutputSchema output : order.outputs()) {
       outputs.add(new SinkRows(output));
     }
     committed = writer.claimedAt();
@@ -113,10 +115,11 @@ final class ShardPump {
 
   private void write(Batch batch) throws IOException {
     boolean fresh = batch.number() >= nextBatch;
-    for (byte[] rows = reader.nextRows(); rows != null; rows = reader.nextRows()) {
-      for (int output = 0; fresh && output < outputs.size(); output++) {
-        writer.write(batch.number(), output, outputs.get(output).open(rows));
-        afterRows = outputs.get(output).hadRows() ? batch.number() + 1 : afterRows;
+    if (fresh) {
+      order.read(reader, rows -> write(batch.number(), rows));
+    } else {
+      while (reader.nextRows() != null) {
+        // The shard has these rows already.
       }
     }
     // The digest tells of rows in other shards. It is a sum of 64-bit hashes.
@@ -127,6 +130,13 @@ final class ShardPump {
     nextBatch = Math.max(nextBatch, last + 1);
     if (tellsWhole) {
       keep(new WholeBatch(batch.number(), last, batch.records(), batch.digest()));
+    }
+  }
+
+  private void write(long batch, byte[] rows) throws IOException {
+    for (int output = 0; output < outputs.size(); output++) {
+      writer.write(batch, output, outputs.get(output).open(rows));
+      afterRows = outputs.get(output).hadRows() ? batch + 1 : afterRows;
     }
   }
 

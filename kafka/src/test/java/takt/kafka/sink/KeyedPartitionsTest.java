@@ -1,0 +1,63 @@
+package takt.kafka.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static takt.kafka.SharedBroker.address;
+import static takt.kafka.SharedBroker.newName;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import takt.api.connector.LogSink;
+import takt.api.connector.Logs;
+import takt.kafka.SharedBroker;
+import takt.kafka.Topics;
+
+/** A job from an export, whose topic has gained partitions since the exported job began. */
+@Timeout(120)
+class KeyedPartitionsTest {
+  private final KafkaSinkProvider provider = new KafkaSinkProvider();
+  private final String topic = newName();
+
+  @Test
+  void keysStayInTheirPartitionsAndRowsWithoutKeysUseAll() throws Exception {
+    List<Integer> before;
+    String facts;
+    try (OpenSink sink = OpenSink.begin(topic, "key=word&partitions=2")) {
+      before = logsOfKeys(sink.logs());
+      facts = provider.facts(sink.pinned(), OpenSink.JOB, sink.opening());
+    }
+    assertThat(before).containsOnly(0, 1);
+    PinnedSink keyed =
+        PinnedSink.read(provider.pinFrom(address(topic, "key=word"), facts, OpenSink.JOB));
+    try (Topics topics = new Topics(keyed.connection())) {
+      SharedBroker.ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(5))).all().get();
+      while (topics.describe(topic).orElseThrow().partitions().size() < 5) {
+        Thread.sleep(20);
+      }
+      var content = new EarlierPage.Content(keyed.watchedJobs(), null);
+      PinnedSink paged = keyed.after(List.of(), EarlierPage.write(topics, keyed.pages(), content));
+      for (PinnedSink heir : List.of(keyed, paged)) {
+        try (Logs logs = open(heir.write())) {
+          assertThat(logsOfKeys(logs)).isEqualTo(before);
+        }
+      }
+    }
+    try (Logs keyless = open(provider.pinFrom(address(topic, ""), facts, OpenSink.JOB))) {
+      assertThat(keyless.width()).isEqualTo(5);
+    }
+  }
+
+  private Logs open(String pinned) throws Exception {
+    LogSink sink = provider.open(pinned, OpenSink.JOB);
+    return sink.open(OpenSink.patiently(sink::begin).plan());
+  }
+
+  private static List<Integer> logsOfKeys(Logs logs) {
+    return IntStream.range(0, 50)
+        .mapToObj(key -> logs.logOf(0, new Word("key" + key), new Logs.Spread(0, 1), 0))
+        .toList();
+  }
+}
