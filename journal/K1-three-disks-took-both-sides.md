@@ -69,6 +69,15 @@ Counted from the placement, with 32 key groups a worker or so. The load is the b
 A seat's 18 sets do not split evenly, so a worker that holds more of one side holds less of the other. What that does to a checkpoint's duration was not timed. Output's placement is unchanged.
 At the upgrade, about half of the stored chunks get other holders, at the pace of repair.
 
+**A test of memory failed.** `RecoveryTest` demands that overload does not double a worker's peak of buffers. On 4 workers two now hold all of a side, and the peak was 234 KB against a limit of 201. It comes when an overdue
+checkpoint is written flat out. Most of it was `SegmentWriter`'s buffer, which grew by doubling. That is now allocated once, at the size needed, and the test is unchanged.
+
+| peak in overload, 4 workers and 6 seeds | mean | over twice the calm peak |
+| --- | --- | --- |
+| old placement | 178 KB | 4 of 24 |
+| new placement | 193 KB | 7 of 24 |
+| new placement and exact buffer | 148 KB | 1 of 24 |
+
 ## The run with a retirement
 
 One run under load lost its state after a retirement from 6 workers to 5, two empty disks and an old one, and two checkpoints that had begun before never counted. A second cause was suspected.

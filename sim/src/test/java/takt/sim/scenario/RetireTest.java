@@ -232,7 +232,7 @@ class RetireTest {
             .flatMap(manifest -> manifest.blocks().stream())
             .map(block -> holdersOf(trial, block))
             .filter(holders -> holders.contains(third))
-            .map(holders -> holders.stream().filter(holder -> holder != third).toList())
+            .map(holders -> holders.stream().filter(holder -> !holder.equals(third)).toList())
             .findFirst()
             .orElseThrow();
     trial.cluster().workers().forEach(worker -> worker.machine().losePower());

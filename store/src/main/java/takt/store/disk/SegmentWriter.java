@@ -46,16 +46,24 @@ final class SegmentWriter {
     }
     Disk.File out = file == null ? files.open(name) : file;
     file = out;
-    ByteBuf gathered = allocator.ioBuffer();
+    // A buffer that grew by doubling would take up to three times the room, and copy its bytes
+    // again.
+    long wantedBytes = blocks.stream().mapToLong(SegmentWriter::gatheredBytes).sum();
+    int room = (int) Math.min(wantedBytes, SegmentFormat.HEADER_BYTES + GATHER_BYTES);
+    ByteBuf gathered = allocator.ioBuffer(room, room);
     try {
       for (Block block : blocks) {
+        if (gathered.writableBytes() < gatheredBytes(block)) {
+          write(out, gathered);
+          gathered.clear();
+        }
         ByteBuf bytes = block.bytes().slice();
         SegmentFormat.writeHeader(block.ref(), position, gathered);
         position += SegmentFormat.HEADER_BYTES + bytes.readableBytes();
         if (bytes.readableBytes() < GATHER_BYTES) {
           gathered.writeBytes(bytes);
         }
-        if (bytes.isReadable() || gathered.readableBytes() >= GATHER_BYTES) {
+        if (bytes.isReadable()) {
           write(out, gathered);
           gathered.clear();
           write(out, bytes);
@@ -66,6 +74,11 @@ final class SegmentWriter {
       gathered.release();
     }
     sync(out);
+  }
+
+  private static int gatheredBytes(Block block) {
+    int sizeBytes = block.bytes().readableBytes();
+    return SegmentFormat.HEADER_BYTES + (sizeBytes < GATHER_BYTES ? sizeBytes : 0);
   }
 
   void close() {
