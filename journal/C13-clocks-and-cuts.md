@@ -18,3 +18,5 @@ Letting the brokers alone outvote a job on a quiet topic was tried too. It stopp
 **Cost.** A reader that has been away for 3 s asks one more question, for at most 500 ms, before its first seal, and listens for a second more if the clocks differ. The fast job recovers once. A lone fast job can now seal 27 hours ahead instead of one.
 
 **Test.** `ClockCheckTest`, `AgreementTest.aJobWithAFastClockFollowsTheBrokersAndHoldsNoOtherJobUp` and `aJobRunsIfTheBrokersClocksAreTwoHoursBehind`.
+
+**Since then.** [K6](K6-the-brokers-clock.md) has a job follow the brokers' clock where they stamp the records. What is open remains only on other topics.

@@ -14,3 +14,5 @@ It did so for the whole freeze of 25 s, before the fix and after it.
 **Cost.** None. A transaction's records count as stamped earlier, so a partition that has shown one still waits.
 
 **Test.** `FormerLeadersTest.norForTheProducersOfAnActivePartitionThen`.
+
+**Since then.** [K6](K6-the-brokers-clock.md) reads the topic's setting instead, which ends the waits for empty and transactional partitions too. The test is in `BrokersTimestampsTest`.

@@ -14,3 +14,5 @@ a future time might not; that was not tried, and it would need a stored and repl
 **Cost.** None.
 
 **Test.** `AgreementTest.norDoesItBelieveATimeThatWasInTheFutureWhenItCame` is expected to fail.
+
+**Since then.** [K6](K6-the-brokers-clock.md) has the brokers stamp the topics that a submit creates, and that test passes on one.

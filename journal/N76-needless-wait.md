@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `FormerLeadersTest.nobodyWaitsForAFrozenLeaderIfTheBrokersStampTheRecords`.
+
+**Since then.** [K6](K6-the-brokers-clock.md) reads the topic's setting instead. The test is in `BrokersTimestampsTest`.

@@ -11,11 +11,32 @@ In both runs a worker was left out once more, with no reason from its reader, so
 
 Two more ways to the same end have been found since, and fixed: [a fetch that is too large to arrive](N97-fetch-too-large-to-arrive.md), and [a backlog of aborted records](N98-aborted-backlog.md). Those runs were not repeated.
 
-**Still open.** If even the smallest fetch takes longer than `request.timeout.ms`, the reader gets nothing, and its worker is left out. Until such an answer comes, the broker looks exactly like one that is cut off from this worker,
-which must cost the worker its place within seconds. A fetch holds at least one of the producer's batches for each partition, so large batches in many partitions reach that point sooner.
-A longer timeout alone would not end it. After 2.5 s without an answer a wire takes the broker for out of reach, so the reader drops the fetch for another copy's, and sinks in the process move their leads. After 4 s the worker is left out. All three would have to learn that
-this broker is slow. That was not tried.
-
 **Cost.** A worker that loses the brokers while it catches up is left out up to 1 s later. One that fetches a backlog slowly is kept.
 
-**Test.** `BacklogFetchesTest.aReaderIsPatientWhileItFetchesABacklog`. What is open is marked in `FetchesTest`.
+**Test.** `BacklogFetchesTest.aReaderIsPatientWhileItFetchesABacklog`.
+
+## Brokers that are always slow
+
+If even the smallest fetch took longer than `request.timeout.ms`, the reader got nothing. A fetch holds at least one of the producer's batches, so it cannot shrink further. Three things gave up on the broker: the request
+after 2 s, the wire after 2.5 s, which turned to another copy, and the job after 4 s, which left the worker out. Until an answer comes, such a broker looks exactly like one that is cut off from this worker.
+
+| option | verdict |
+| --- | --- |
+| A longer timeout for all | The other two still give up, and a dead connection lasts that much longer. |
+| Count the bytes that arrive | It helps on a slow link, but a starved broker sends none until it is done. |
+| Keep the worker as soon as the broker takes a new connection | A path that carries small packets and drops large ones would then stop the job, where leaving the worker out costs 4 s. |
+| **More time on that evidence, and patience only after a late answer** | A cut costs what it did. A slow broker can cost one recovery. |
+
+`SlowAnswers` gives a fetch eight times the timeout that the last one on its wire missed, up to 5 minutes, and the wire turns to no other copy meanwhile. That is kept for each wire, since only its new connection shows that the broker is there: another
+wire's old connection may be cut. An answer that took 2 s marks the broker as slow for the whole process, also if its reader has been closed by then. While a later fetch is within three times that, the readers are patient. The mark ends after a minute, or with a
+quick answer of at least half the size, since an empty answer over a slow link is quick too.
+
+A proxy held back the answer to every fetch, for three workers on one stock broker, in one run each. Three bursts of 300 records were sent, each once the last was scored.
+
+With 3 s a fetch, they were scored after 15, 30 and 47 s, and the job began its third attempt meanwhile.
+
+**Cost.** For a minute after a slow answer, a worker that is then cut off is left out later, by up to three times that answer's time. A new reader that takes over a wire waits for the long fetch that is on it.
+
+**Left.** Only fetches get more time. A broker that cannot answer a new connection or store a cut within `request.timeout.ms` counts as away, and needs a longer one in the `config` file.
+
+**Test.** `FetchesTest.aBrokerThatAnswersNoFetchInTimeIsStillRead`, `SlowBrokerTest` and `SlowAnswersTest`.

@@ -99,3 +99,5 @@ At first a worker that waited for over 4 s was left out of the job, as if it cou
 choice (`SourceReader.isPatient`), and that time does not count against its worker.
 
 **Test.** `PartitionEndsTest`, `FormerLeadersTest`, `PausedLeaderTest`, `BrokerPausesTest`, `ProducerPatienceTest`, `StandstillTest` and `AddedPartitionsTest`. What is left is marked in `FormerLeadersTest` and `AgreementTest`.
+
+**Since then.** [K6](K6-the-brokers-clock.md) has the brokers stamp the topics that a submit creates. All of this applies only to other topics now, and no test is marked for it.

@@ -36,7 +36,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | W13 | input was changed in silence | [input changed in silence](W13-input-changed-in-silence.md) | `MisfitsTest`, `FilesTest`, `ChangedFilesTest`, `TimeUnitsTest` | fixed; nothing can vouch for a large file that was copied before an earlier release's job began |
 | W14 | joins, sums, maps and the test kit | [joins sums maps and the test kit](W14-joins-sums-maps-and-the-test-kit.md) | `OneEntryForManyTest`, `LargeSumsTest`, `SmallPromisesTest` | fixed |
 | W15 | a repeat without a key is scored twice | [resend without key](W15-resend-without-key.md) | `KafkaJobsTest` | fixed, the request is refused (K7) |
-| W16 | a fault moves records to other batches | [faults move records](W16-faults-move-records.md) | `FormerLeadersTest`, `PausedLeaderTest`, `AgreementTest` | narrowed; two cases are impossible; a late record while the job is down is open, since notes of arrival moved other records instead |
+| W16 | a fault moves records to other batches | [faults move records](W16-faults-move-records.md) | `FormerLeadersTest`, `PausedLeaderTest`, `AgreementTest` | fixed by [K6](K6-the-brokers-clock.md) where the brokers stamp the records; elsewhere the rest is an assumption, and the waits stay |
 | C1 | an expiring list ended every worker | [expiring list](C1-expiring-list.md) | `ExpiringListTest` | fixed |
 | C2 | an oversized record ended every coordinator | [oversized record](C2-oversized-record.md) | `ContainmentTest` | fixed |
 | C3 | a job's code stopped the cluster | [error from a sink](C3-error-from-a-sink.md), [job ends nodes](C3-job-ends-nodes.md), [ends without a trace](C3-ends-without-a-trace.md) | `ContainmentTest`, `UnrulyCodeTest`, `OwnSinkTest`, `UntracedEndsTest` | fixed; a failure at the first end without a trace is impossible; such a job may first end every worker, and ends that are tied to no record are open |
@@ -49,7 +49,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | C10 | dead ends in releases | [dead ends in releases](C10-dead-ends-in-releases.md) | `CommandsTest`, `SinkAcrossRevisionsTest` | fixed |
 | C11 | a leader out of reach stalled the sink | [leader out of reach](C11-leader-out-of-reach.md) | `SinkOnFailingBrokersTest`, `PublishingTest`, `TunnelsTest` | fixed |
 | C12 | remakes starved or crawled | [remakes wait](C12-remakes-wait.md) | `StoreLimitsTest`, `LostCheckpointTest` | fixed |
-| C13 | other clocks stalled cuts and writes | [clocks and cuts](C13-clocks-and-cuts.md) | `AgreementTest`, `SinkLimitsTest`, `ClockCheckTest` | fixed; a lone fast job on a quiet topic is open |
+| C13 | other clocks stalled cuts and writes | [clocks and cuts](C13-clocks-and-cuts.md) | `AgreementTest`, `SinkLimitsTest`, `ClockCheckTest` | fixed; a lone fast job on a quiet topic is open only with producers' timestamps ([K6](K6-the-brokers-clock.md)) |
 | C14 | many sessions, a split scan and long decimals | [avro decimal](C14-avro-decimal.md), [sessions and the split scan](C14-sessions-and-the-split-scan.md) | `OneEntryForManyTest`, `SmallPromisesTest`, `MisfitsTest` | fixed |
 | C15 | the metastore ended for good | [large tail](C15-large-tail.md), [many jobs and workers](C15-many-jobs-and-workers.md) | `StoreLimitsTest`, `FullMetastoreTest` | fixed |
 | C16 | a reader hung on remade output | [remade size](C16-remade-size.md) | `RemadeBlocksTest` | fixed |
@@ -131,9 +131,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N73 | `resume` reported success for a job that was still stopping | [resumed but stopping](N73-resumed-but-stopping.md) | `UserCodeTest` | fixed |
 | N74 | kills during an outage failed a sound jar | [kills during an outage](N74-kills-during-an-outage.md) | `UntracedEndsTest` | fixed |
 | N75 | two waits for producers added up to 70 s | [waits added up](N75-waits-added-up.md) | `ProducerPatienceTest` | fixed |
-| N76 | a job waited for producers whose records could not be late | [needless wait](N76-needless-wait.md) | `FormerLeadersTest` | fixed |
+| N76 | a job waited for producers whose records could not be late | [needless wait](N76-needless-wait.md) | `BrokersTimestampsTest` | fixed |
 | N77 | an earlier release's job failed on a file that nobody had touched | [untouched file refused](N77-untouched-file-refused.md) | `ChangedFilesTest` | fixed |
-| N78 | a batch that took over 4 s to fetch was begun anew for ever | [large batch begun anew](N78-large-batch-begun-anew.md) | `BacklogFetchesTest`, `FetchesTest` | narrowed; a broker that answers no fetch in time is open |
+| N78 | a batch that took over 4 s to fetch was begun anew for ever | [large batch begun anew](N78-large-batch-begun-anew.md) | `BacklogFetchesTest`, `FetchesTest`, `SlowBrokerTest`, `SlowAnswersTest` | fixed |
 | N80 | a front went back to wrong times | [way back to wrong times](N80-way-back-to-wrong-times.md) | `WrongTimesInOldDataTest` | fixed |
 | N81 | one poison record in many windows stopped a job | [poison in many windows](N81-poison-in-many-windows.md) | `PoisonTest` | fixed |
 | N82 | a batch kept an outage's rejects | [batch not taken back](N82-batch-not-taken-back.md) | `PassingFaultsTest` | gone with the pauses, by [K5](K5-outages-became-rejects.md) |
@@ -237,11 +237,11 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N231 | an added source, or a range beside a live topic, was empty for up to a minute | [added source empty for a minute](N231-added-source-empty-for-a-minute.md) | `AddedSourceTest` | fixed |
 | N232 | a range from a live job's export ignored the stored cuts | [range from an export](N232-range-from-an-export.md) | `ExportsTest` | fixed |
 | N233 | after a coordinator outage, a job ran its backlog without a new partition | [backlog without a new partition](N233-backlog-without-a-new-partition.md) | `CutsTest` | fixed |
-| N234 | on a LogAppendTime topic, a frozen broker stopped the job for 30 s | [wait for stamped records](N234-wait-for-stamped-records.md) | `FormerLeadersTest` | fixed; an empty partition still has W16's wait |
+| N234 | on a LogAppendTime topic, a frozen broker stopped the job for 30 s | [wait for stamped records](N234-wait-for-stamped-records.md) | `BrokersTimestampsTest` | fixed, and by [K6](K6-the-brokers-clock.md) for an empty partition too |
 | N235 | a range over a transactional topic read records from before its start | [range before its start](N235-range-before-its-start.md) | `SealedRangeTest` | fixed |
 | N240 | a range closed its windows in other batches than the live job | [range held the watermark](N240-range-held-the-watermark.md) | `KafkaJobsTest`, `SealedRangeTest` | fixed |
 | N241 | a deposed leader acknowledged HTTP input that was then lost or cut short | [deposed leader took input](N241-deposed-leader-took-input.md) | `GuardsTest`, `MetastorePulseTest` | fixed |
-| N242 | a timestamp in the future is believed if the job is down meanwhile | [future time while down](N242-future-time-while-down.md) | `AgreementTest` | open; impossible from what Kafka stores |
+| N242 | a timestamp in the future is believed if the job is down meanwhile | [future time while down](N242-future-time-while-down.md) | `AgreementTest` | fixed by [K6](K6-the-brokers-clock.md) where the brokers stamp the records; elsewhere an assumption |
 | N243 | Kafka clients without TLS fill the heap when their brokers get it | [plain clients meet tls](N243-plain-clients-meet-tls.md) | `TlsAlertTest` | fixed |
 | N244 | a deposed leader slowed every Kafka producer for good | [deposed leader slowed producers](N244-deposed-leader-slowed-producers.md) | `KafkaJobsTest` | fixed |
 | N245 | a deposed leader called itself the leader in its metrics | [deposed leader in metrics](N245-deposed-leader-in-metrics.md) | `GuardsTest` | fixed |
@@ -273,3 +273,6 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K8 | JSON in which no key matched read as all nulls | [JSON without any field](K8-json-without-any-field.md) | `StrangeKeysTest`, `BodiesTest` | fixed |
 | K9 | a bad record that a join had kept got its partners rejected (N203) | [poison kept by a join](N203-poison-kept-by-a-join.md) | `PoisonedPairsTest` | fixed |
 | K15 | an enum that was a key could not gain a constant | [enum keys](K15-enum-keys-could-not-grow.md) | `EnumKeysTest`, `EnumKeyUpgradeTest` | fixed |
+| K6 | a fault moved records, and a frozen broker stopped every decision for 35 s | [the brokers' clock](K6-the-brokers-clock.md) | `BrokersTimestampsTest`, `TimestampsTest`, `AgreementTest` | fixed where the brokers stamp the records, as on a submit's topics |
+| K13 | harmless gaps in offsets failed a job as lost records | [gaps in offsets](K13-gaps-in-offsets.md) | `CursorTest`, `FetchesTest`, `InputSafetyTest` | the job names them, and goes on once they are accepted |
+| K16 | a broker that answered no fetch in time was never read (N78) | [large batch begun anew](N78-large-batch-begun-anew.md#brokers-that-are-always-slow) | `FetchesTest`, `SlowBrokerTest`, `SlowAnswersTest` | fixed |
