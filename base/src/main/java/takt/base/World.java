@@ -41,6 +41,14 @@ public interface World {
     return 0;
   }
 
+  /**
+   * How many records each one stands for. It is 1 but in the simulator's drills, which stay true
+   * only if a limit that counts records, or their bytes, is divided by it.
+   */
+  default int recordScale() {
+    return 1;
+  }
+
   /** From now on, the network refuses nodes of other clusters. */
   default void joined(ClusterId cluster) {}
 

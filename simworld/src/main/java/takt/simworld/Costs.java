@@ -40,8 +40,8 @@ public record Costs(
       of(
           // Fitted to two earlier runs on 600 VMs; see journal/shuffle-routing.md.
           200_000,
-          // Fitted: what is left of the 19 µs that a record cost a worker among 600.
-          4);
+          // Fitted: the busiest of 600 VMs then takes 19 µs more for each record of the mean.
+          2.5);
 
   /** Processes on one machine, over loopback and without TLS. */
   public static final Costs LOCAL =

@@ -131,8 +131,8 @@ final class SimPort implements Network {
     private long lostAfterNanos = Long.MAX_VALUE;
 
     private final long upAtNanos;
-    private long sentInTurn = -1;
-    private long receivedInTurn = -1;
+    private final LinkEnd sending = new LinkEnd(process);
+    private @Nullable LinkEnd receiving;
 
     Link(SimMachine to) {
       this.to = to;
@@ -144,24 +144,13 @@ final class SimPort implements Network {
     }
 
     void send(Sent message) {
-      sentInTurn = charge(process, sentInTurn, message);
-      process.onceReached(
-          givenNanos -> {
-            long arrivalNanos = network.arrivalNanos(from(), givenNanos, message.realBytes());
-            lastArrivalNanos = Math.max(lastArrivalNanos, arrivalNanos);
-            sim.at(lastArrivalNanos + network.stragglingNanos(), () -> arrive(message));
-          });
+      sending.pass(message.realBytes(), () -> process.onceReached(at -> leave(message, at)));
     }
 
-    /** Returns the turn. A message that shares its packet with an earlier one costs a tenth. */
-    private long charge(SimProcess end, long lastTurn, Sent message) {
-      SimThread loop = end.loopThread;
-      if (loop == null) {
-        return lastTurn;
-      }
-      loop.compute(Work.PACKETS, loop.costs().packetNanos() / (lastTurn == loop.turn() ? 10 : 1));
-      loop.compute(Work.BYTES, (long) (message.realBytes() * loop.costs().wireByteNanos()));
-      return loop.turn();
+    private void leave(Sent message, long givenNanos) {
+      long arrivalNanos = network.arrivalNanos(from(), givenNanos, message.realBytes());
+      lastArrivalNanos = Math.max(lastArrivalNanos, arrivalNanos);
+      sim.at(lastArrivalNanos + network.stragglingNanos(), () -> arrive(message));
     }
 
     private boolean passes() {
@@ -209,11 +198,10 @@ final class SimPort implements Network {
       if (target == null || !target.isAlive()) {
         fail(target == null);
       } else if (message != GREETING) {
-        target.runNow(
-            () -> {
-              receivedInTurn = charge(target, receivedInTurn, message);
-              target.port.receive(address(), message.bytes());
-            });
+        LinkEnd end = receiving == null ? new LinkEnd(target) : receiving;
+        receiving = end;
+        Runnable receive = () -> target.port.receive(address(), message.bytes());
+        target.runNow(() -> end.pass(message.realBytes(), receive));
       }
     }
 

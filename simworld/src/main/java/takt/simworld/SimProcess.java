@@ -136,6 +136,11 @@ public final class SimProcess implements World {
   }
 
   @Override
+  public int recordScale() {
+    return sim.scale.factor();
+  }
+
+  @Override
   public void refuseToRun(String reason) {
     machine.refuse(reason);
   }

@@ -38,7 +38,8 @@ final class FrameAssembly {
     this.self = self;
     this.offer = offer;
     pieces = offer.pieces();
-    long windowBytes = (long) ShuffleTuning.PIECES_UNDER_WAY * offer.pieceBytes();
+    long windowBytes =
+        (long) ShuffleTuning.PIECES_UNDER_WAY * offer.pieceBytes() * scope.world().recordScale();
     patienceMs = ShuffleTuning.WAY_MS + windowBytes / ShuffleTuning.SLOW_LINK_BYTES_A_MS;
     longestPatienceMs = ShuffleTuning.PIECE_PATIENCE_GROWTH * patienceMs;
     try {

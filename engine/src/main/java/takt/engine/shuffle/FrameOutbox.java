@@ -19,7 +19,7 @@ import takt.engine.policy.ShuffleTuning;
 final class FrameOutbox {
   private record Held(int rank, ShuffleFrame frame) {}
 
-  private static final class Sent {
+  private final class Sent {
     final ShuffleFrame frame;
 
     /** What is sent in place of a large frame. */
@@ -29,7 +29,7 @@ final class FrameOutbox {
     long atMs;
     boolean detoured;
 
-    Sent(ShuffleFrame frame, int wholeBytes, long nowMs) {
+    Sent(ShuffleFrame frame, long nowMs) {
       this.frame = frame;
       boolean isLarge = Parcels.sizeBytes(frame.parcels()) > wholeBytes;
       offer = isLarge ? LargeFrame.Offer.of(frame, wholeBytes) : null;
@@ -46,7 +46,7 @@ final class FrameOutbox {
 
     /** Of its {@link #message}. */
     long sizeBytes() {
-      return (offer == null ? frame : offer.head()).sizeBytes();
+      return bytesOf(offer == null ? frame : offer.head());
     }
 
     /**
@@ -77,7 +77,7 @@ final class FrameOutbox {
   }
 
   void send(int rank, ShuffleFrame frame) {
-    if (!holding || frame.key() == FrameKeys.NEWS || frame.sizeBytes() > ShuffleTuning.HELD_BYTES) {
+    if (!holding || frame.key() == FrameKeys.NEWS || bytesOf(frame) > ShuffleTuning.HELD_BYTES) {
       dispatch(rank, frame);
       return;
     }
@@ -145,6 +145,10 @@ final class FrameOutbox {
     held.removeIf(each -> firstKey <= each.frame().key() && each.frame().key() <= lastKey);
   }
 
+  private long bytesOf(ShuffleFrame frame) {
+    return frame.body().length + Parcels.sizeBytes(frame.parcels()) * scope.world().recordScale();
+  }
+
   private void sendHeld() {
     holdLimit.cancel();
     held.forEach(each -> dispatch(each.rank(), each.frame()));
@@ -153,7 +157,7 @@ final class FrameOutbox {
 
   private void dispatch(int rank, ShuffleFrame frame) {
     long nowMs = scope.millis();
-    Sent first = new Sent(frame, wholeBytes, nowMs);
+    Sent first = new Sent(frame, nowMs);
     sent.computeIfAbsent(frame.key(), key -> new HashMap<>()).put(rank, first);
     messenger.send(peers[rank].address, first.message(false));
     Messenger.Route detour = peers[rank].detour(frame.key(), nowMs);

@@ -51,8 +51,4 @@ public record ShuffleFrame(
   ShuffleFrame with(boolean isDetoured, List<Parcel> others) {
     return new ShuffleFrame(job, fence, key, sender, sentAtMs, isDetoured, others, body);
   }
-
-  public long sizeBytes() {
-    return body.length + Parcels.sizeBytes(parcels);
-  }
 }

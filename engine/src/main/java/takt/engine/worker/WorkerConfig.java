@@ -1,6 +1,5 @@
 package takt.engine.worker;
 
-import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.Machine;
 import takt.runtime.Splitting;
@@ -14,7 +13,6 @@ import takt.runtime.Splitting;
  * @param keptBytes the most that a job keeps of sent parcels, off the heap, for a quick recovery
  * @param hotRecordsPerMs see {@link Splitting}
  * @param wholeFrameBytes see {@link ShuffleTuning#WHOLE_FRAME_BYTES}
- * @param leastCheckpointBytesAMs see {@link CheckpointTuning#MIN_BYTES_A_MS}
  * @param formerIncarnation of the last process that ran on its folder, or 0
  */
 public record WorkerConfig(
@@ -25,7 +23,6 @@ public record WorkerConfig(
     Machine machine,
     int hotRecordsPerMs,
     int wholeFrameBytes,
-    long leastCheckpointBytesAMs,
     long formerIncarnation) {
   public WorkerConfig(String id, String host, int lanes, long keptBytes, Machine machine) {
     this(
@@ -36,7 +33,6 @@ public record WorkerConfig(
         machine,
         Splitting.USUAL_RECORDS_PER_MS,
         ShuffleTuning.WHOLE_FRAME_BYTES,
-        CheckpointTuning.MIN_BYTES_A_MS,
         0);
   }
 
@@ -46,14 +42,6 @@ public record WorkerConfig(
 
   public WorkerConfig after(long incarnation) {
     return new WorkerConfig(
-        id,
-        host,
-        lanes,
-        keptBytes,
-        machine,
-        hotRecordsPerMs,
-        wholeFrameBytes,
-        leastCheckpointBytesAMs,
-        incarnation);
+        id, host, lanes, keptBytes, machine, hotRecordsPerMs, wholeFrameBytes, incarnation);
   }
 }

@@ -24,7 +24,6 @@ import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.meta.Leader;
 import takt.engine.meta.MetastorePaths;
-import takt.engine.policy.CheckpointTuning;
 import takt.engine.protocol.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
@@ -87,7 +86,6 @@ public final class SimCluster {
             machine,
             hotRecordsPerMs,
             wholeFrameBytes,
-            Math.max(1, CheckpointTuning.MIN_BYTES_A_MS / sim.scale().factor()),
             0);
     SimNode node =
         add(

@@ -91,17 +91,17 @@ public final class RecordScale implements Scale {
     if (value instanceof List<?> list) {
       return list.stream().mapToLong(this::extraBytes).sum();
     }
+    if (value instanceof ByteBuf bytes) {
+      return extraBytes(blocks.get(Checksum.of(bytes)), bytes.readableBytes());
+    }
     long extra = 0;
     boolean relays = value.getClass().getEnclosingClass() == Messenger.class;
     for (Method accessor : PARTS.get(value.getClass())) {
       Object part = read(accessor, value);
       if (part instanceof BlockRef ref) {
         note(ref);
-      } else if (part instanceof ByteBuf bytes) {
-        extra +=
-            relays
-                ? ofMessage(ByteBufUtil.getBytes(bytes)) - bytes.readableBytes()
-                : extraBytes(blocks.get(Checksum.of(bytes)), bytes.readableBytes());
+      } else if (relays && part instanceof ByteBuf inner) {
+        extra += ofMessage(ByteBufUtil.getBytes(inner)) - inner.readableBytes();
       } else if (part != null) {
         extra += extraBytes(part);
       }

@@ -147,7 +147,7 @@ public final class Drill {
     report("start");
     for (Event event : options.events) {
       strike(event);
-      report(event.toString());
+      report("after " + event);
     }
     return List.copyOf(stretches);
   }
@@ -163,7 +163,7 @@ public final class Drill {
               usual.keptBytes() * options.cores / scale,
               usual.machine(),
               Math.max(1, Splitting.USUAL_RECORDS_PER_MS / scale),
-              usual.wholeFrameBytes());
+              usual.wholeFrameBytes() / scale);
       node.machine().kill();
       node.machine().skewClock(Hardware.isOneMachine(options) ? 0 : random.nextLong(-50, 51));
       sim.after(random.nextLong(options.startWithinMs + 1), node::start);
@@ -212,7 +212,7 @@ public final class Drill {
         for (Event fault : List.of(Event.KILL, Event.FREEZE, Event.FREEZE_TEN)) {
           strike(fault);
           sim.runFor(FAULT_EVERY_MS);
-          note(fault.toString(), meter.onTimeForMs() >= ON_TIME_FOR_MS);
+          note("after " + fault, meter.onTimeForMs() >= ON_TIME_FOR_MS);
         }
         strike(Event.KILL);
       }

@@ -174,7 +174,7 @@ public final class Recovery {
     rebuildLineage.whenRead(
         (indexes, manifests) -> {
           fenced.fallback().loads(indexes);
-          starts.rebuildFrom(indexes, manifests, rebuildPlanner);
+          starts.rebuildFrom(indexes, manifests, rebuildPlanner, scope.world().recordScale());
           finish(placement, starts);
         });
   }

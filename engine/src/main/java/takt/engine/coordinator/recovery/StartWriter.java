@@ -91,9 +91,13 @@ final class StartWriter {
    * Adds what the rebuild needs: the checkpoint's chunks, and the batches since in stretches.
    *
    * @param manifests from the one that covers the checkpoint's batch, if there is a checkpoint
+   * @param recordScale see {@link takt.base.World#recordScale}
    */
   void rebuildFrom(
-      List<Checkpoint.Index> layers, List<Manifest> manifests, RebuildPlanner rebuildPlanner) {
+      List<Checkpoint.Index> layers,
+      List<Manifest> manifests,
+      RebuildPlanner rebuildPlanner,
+      int recordScale) {
     long from = fenced.base().batch();
     IntPredicate rebuilt = layout.rebuilt()::get;
     Map<Integer, List<BlockRef>> chunks =
@@ -114,7 +118,7 @@ final class StartWriter {
     double bytes = 0;
     int revision = -1;
     for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isSkipped()).toList()) {
-      double itsBytes = m.bytesOfAWorker(workersShare);
+      double itsBytes = m.bytesOfAWorker(workersShare) * recordScale;
       if (stretches.isEmpty()
           || m.revision() != revision
           || bytes + itsBytes > ShuffleTuning.JOINED_BYTES_A_WORKER
@@ -128,7 +132,7 @@ final class StartWriter {
       Lineage lineage = lineage(m.batch(), m, rebuilt);
       lineage.cuts().keySet().forEach(rereadingSeats::set);
       open.add(lineage);
-      records += lanesShare * m.totals().records();
+      records += lanesShare * m.totals().records() * recordScale;
       bytes += itsBytes;
       revision = m.revision();
     }

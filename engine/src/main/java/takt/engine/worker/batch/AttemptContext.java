@@ -192,7 +192,7 @@ public final class AttemptContext {
   }
 
   public boolean isTooMuch(long openBytes) {
-    return openBytes > CommitTuning.OPEN_BYTES_A_LANE * lanes.count();
+    return openBytes * scope.world().recordScale() > CommitTuning.OPEN_BYTES_A_LANE * lanes.count();
   }
 
   /**

@@ -175,7 +175,7 @@ public final class CheckpointTaker {
       report(now);
     } else if (!idleLanes.isEmpty()
         && open.values().stream().mapToLong(Put::sizeBytes).sum()
-            < CheckpointTuning.OPEN_BYTES_A_LANE * lanes.count()) {
+            < CheckpointTuning.OPEN_BYTES_A_LANE * lanes.count() / scope.world().recordScale()) {
       sliceIfDue(now);
     }
   }
@@ -258,9 +258,8 @@ public final class CheckpointTaker {
     if (order.spreadMs() > 0 && sizeBytes > 0) {
       long expectedBytes = expectedBytes(context);
       dueMs +=
-          (double) sizeBytes
-              / bytesAMs(context, expectedBytes, Math.min(order.spreadMs(), slowestSpreadMs));
-      givingWayDueMs += sizeBytes / bytesAMs(context, expectedBytes, slowestSpreadMs);
+          (double) sizeBytes / bytesAMs(expectedBytes, Math.min(order.spreadMs(), slowestSpreadMs));
+      givingWayDueMs += sizeBytes / bytesAMs(expectedBytes, slowestSpreadMs);
     }
   }
 
@@ -274,8 +273,9 @@ public final class CheckpointTaker {
     return isDelta() && lastDeltaBytes > 0 ? Math.min(wholeBytes, 2 * lastDeltaBytes) : wholeBytes;
   }
 
-  private static long bytesAMs(AttemptContext context, long expectedBytes, long spreadMs) {
-    return Math.max(context.node.config().leastCheckpointBytesAMs(), expectedBytes / spreadMs);
+  private long bytesAMs(long expectedBytes, long spreadMs) {
+    long least = Math.max(1, CheckpointTuning.MIN_BYTES_A_MS / scope.world().recordScale());
+    return Math.max(least, expectedBytes / spreadMs);
   }
 
   private void put(AttemptContext context, Parcel chunk) {
