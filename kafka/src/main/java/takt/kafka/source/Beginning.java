@@ -188,10 +188,9 @@ final class Beginning implements Fetches.Subject {
     Topics.partitions(topic.name(), ends.size()).forEach(at -> all.put(at, OffsetSpec.latest()));
     var committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
     topics
-        .connection()
-        .await(
+        .askAnyBroker(
             "find the end of topic '" + topic.name() + "'",
-            topics.admin().listOffsets(all, committed).all())
+            any -> any.listOffsets(all, committed).all())
         .forEach((at, end) -> ends.set(at.partition(), end.offset()));
     return ends;
   }
