@@ -1,18 +1,18 @@
 # K3: the first partition to resume moved the watermark alone
 
 **How it showed.** A producer with two tasks committed every 15 s, the second 0.3 s after the first. With a lag of 5 s, a fifth of the records were
-late, though each partition was in order. In `PausesTest` the same input makes 192 of 904 records late on 721f7938.
+late, though each partition was in order. In `PausesTest` the same input makes 192 of about 900 records late on 721f7938.
 
 **Cause.** A partition was idle 10 s after its own last record, whatever the others did. Between two commits all were idle. The first to commit was then the
 only one that held the watermark, and took it 15 s ahead.
 
-**The wrong guess** was that the fault needs all partitions to be idle. With rounds of 9.9 s the first task is never idle, and the second is idle for 0.3 s,
-which is enough. And tasks that commit half a round apart are never silent together for long.
+**The wrong guess** was that the fault needs all partitions to be idle. After an outage of 9.9 s the first partition has never been idle, and a second that resumes 0.6 s later
+has been for half a second. That made 53 records late. And tasks that commit half a round apart are never silent together for long.
 
 | option | why not, or why |
 | --- | --- |
 | Kafka says that a transaction is open | What a reader sees of that depends on when it looks, so it would have to be stored with the cuts. It does nothing for a restart, an outage or another source. |
-| after all were idle, wait the idle time | It misses the rounds of 9.9 s. |
+| after all were idle, wait the idle time | It misses that outage. |
 | count idleness from when another partition was next heard | The second task's commit starts the first task's count, so it fails as soon as their order changes. |
 | a clock in the carry that runs only while records come | It needs the same threshold for "come", changes the carry's format, and makes each batch's state depend on the one before in one more way. |
 | pass a silent partition only as far as the others were an idle time ago | It needs no threshold, but one empty partition then delays every window by 10 s for good. |
@@ -31,8 +31,9 @@ A resumption settles in the last batch of its idle time, not after it. Otherwise
 
 **What stays.** A partition that is silent for the idle time beside one that never pauses is passed. So a transactional source beside a steady one loses the start of its first round:
 248 records in the test, where 721f7938 loses that many in every round. Until that first commit, the input equals that of a source which stays empty, and there windows must close.
+Likewise, if partitions fall silent more than the lag apart, the watermark goes to the last one's front after the idle time, as it must on a topic that has gone quiet.
 
 **Cost.** Beside an idle partition, a stream with gaps of 5 s or more closes its windows 10 s later. A record costs nothing more. The partial has 9 more bytes for each source, and the carry is as it was.
 
-**Tests.** `PausesTest`, whose cases with late records fail on 721f7938; the digests of V3 in it are that release's. `WatermarksTest.theSlowestPartitionHoldsItBackUntilItIsIdle`
+**Tests.** `PausesTest`. Run against 721f7938, it loses records after an outage, a new or empty partition, and with two sources; its digests of V3 are that release's. `WatermarksTest.theSlowestPartitionHoldsItBackUntilItIsIdle`
 let its quicker partition pause for 8 s, and now sends it a record in between. The simulator's `PlainWatermark` follows the new rules.
