@@ -119,7 +119,7 @@ The storms give messages no cost, so they could not show what limits a large clu
 for its loop and strands, and charges each packet at both ends. The first guess of 100 µs a message with equal machines
 showed a healthy cluster, where 600 real ones barely kept up. With 400 µs and one machine in a hundred 2.5 times slower, the
 old routing fails in the simulator as it did there. How long a new link takes, and that one in 200 never opens in a crowd, are
-guesses from two real runs.
+guesses from two real runs. [A later model](simulator-costs.md) also charges for bytes and records.
 
 **Ten at once can be too many.** One drill never caught up: the ten workers that froze held all three copies of a checkpoint
 chunk, and the job waited and named the block. That is within the promise, and not rare. At 600 workers checkpoints lie on
