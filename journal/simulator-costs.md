@@ -44,11 +44,50 @@ kin to the highest rate, so those two rows below are no independent check. `Cost
 Real figures are single runs at 721f7938. Simulated ones are single runs of seed 1 at 69ef862a, of 5 to 60 s, where the real ones took minutes. Those marked * are from working copies
 with the same costs, before the engine's limits were scaled.
 
-@TABLE@
+| on 600 VMs | real | simulated | |
+| --- | --- | --- | --- |
+| an empty batch | about 28 ms | 56 ms from close to commit, and 24 ms of the busiest core* | **a miss** if the 28 ms are a latency |
+| messages that a worker sends a batch | 34 to 39 | 38 to 40 | |
+| the top merchant's owner, in bytes | 5 times the mean | 6 times the median* | |
+| 4 million a second | holds; p99 to the rows 337 and 378 ms | holds; p99 to the commit @P99@ | **a miss:** the tail is half as long |
+| 8 million, no faults | holds | At the edge. One run was on time after 4.3 s. Another evicted the top merchant's owner, and was 1.7 s behind. | fitted |
+| 16 million offered | 8 to 13 million | 12.8 and 13.9 million | fitted |
+| 8 million, 5% on one merchant, faults | 70 s behind | It catches up: see the baseline. | **a miss** |
+| a new twin's rebuild | 2.8 to 7.8 s at 4 million | 4.0 to 5.2 s at 8 million | |
+| Kafka to Kafka at 250,000 | commits 26 s behind and the sink over 100; publishers at 100%, and evicted | After 19 s, commits are 5 s behind and the sink 17. The busiest is at 91%, nearly all for packets, and 4 workers are evicted.* | |
+
+| on one machine | real | simulated | |
+| --- | --- | --- | --- |
+| 6 workers, Kafka, 500,000 a second | 3.4 cores; p99 312 ms | 2.5 cores; 201 ms | low |
+| 64 workers | 21 cores; p99 63 s | Given 21 cores, it uses all, and is 6 s behind after 14 s. Given 28, it uses 27, and has a p99 of 429 ms.* | |
+| the same, `--spread 6 --twin off` | 6.5 cores; 320 ms | 2.8 cores; 199 ms | **a miss:** idle workers are too cheap |
+| 64 workers on 16 cores, a surge to 12 million | 15.6 cores before it; 36 s behind | 9.9 cores; 21 s behind and growing when the run ended | |
+| the same, `--spread 14 --twin off` | 6.7 cores; 1.4 s behind | 0.3 s behind | low |
+| a record from Kafka to Kafka, on 2 and on 16 workers | 2.6 and 8.4 µs | 2.8 and 13.4 µs | **a miss** on 16, where packets are two thirds |
+
+The model has no collector, no compiler, no chance stalls of links and no brokers' own load, and its latency ends at the commit or the listing. Earlier profiles put
+most of the real tail [on those](starved-machines.md), so we did not lengthen the host's bursts to reach 340 ms. The real job of 8 million had run for three minutes, had 200 million cards' state to
+load, and had 22 false deaths. The simulated one had none, and its state was under a minute old. So **a drill that catches up at 600 does not show that real machines will;** one that falls behind is the stronger evidence.
 
 ## Baseline
 
-@BASE@
+At 69ef862a, seed 1, on rented VMs with all defaults. The tables above have the rest.
+
+| workers and load | result | messages and MB a batch | median worker | busiest worker | remedies |
+| --- | --- | --- | --- | --- | --- |
+@ROWA@
+| 600, 8 million, `--hot 0.05`: a kill | none late | 24,900; 1,054 | 29% | 52% | 1 twin |
+| 13 s later a freeze | caught up in 1.4 s | 25,000; 1,087 | 30% | 73% | 1 attempt, 1 twin |
+| 13 s later ten frozen | caught up in 4.8 s | 18,200; 801 | 20% | 43% | 2 attempts, 1 twin |
+| 600, 16 million for 10 s | 3.4 s behind at worst | 19,800; 885 | 40% | 87%: bytes 44, stages 22, packets 16 | none |
+@ROWE@
+| 100, 4 million | p99 174 ms; a twin hides the busiest's kill | 2,360; 254 | 32%: bytes 14, packets 9, stages 9 | 40% | none; then 1 twin |
+| 100, 4 million, `--kafka 24` | 8.8 s behind after 10 s | 14,700; 497 | 32% | 81%: packets 30, bytes 20, sifting 12, publishing 12 | 1 eviction |
+| 8 of 8 cores, the same, `--scale 25` | p99 378 ms, where the real one was 4.5 s | 242; 74 | 383% | 438% | none |
+| the same at the default scale | 7.5 s behind after 10 s: unpacked parcels fill the loop | | | | 1 false death |
+| 64 on 21 shared cores, `--kafka 24`, 500,000 | 6 s behind after 14 s | 7,070; 58 | 38% | 44%: packets 27 | 2 evictions |
+| the same at 300,000, `--spread all --twin off` | p99 507 ms, just after its start | 4,600; 11 | 21% | 54%: packets 45 | none |
+| 64 on 16 shared cores, `rough_surge` to 12 million for 20 s | 21 s behind 20 s after it, on 31 workers | 2,190; 336 | 45% | 68% | 3 attempts |
 
 ## The two tests
 
@@ -62,5 +101,6 @@ with the same costs, before the engine's limits were scaled.
 | O2 | `--rate 1000000 --drill surge --surge-rate 5000000 --surge-hot 0.15` | Seeds 1 to 5 catch up in 4.3, 1.1, over 10, 1.8 and over 10 s. The two that fail are the two that evict a worker during the surge, and one of those then starts a twin. |
 | control | and `--twin off --stolen 0` | Seeds 1 to 3 catch up within 0.5 s. |
 
+At this size the scale leaves parcels unpacked, so a record has as many bytes in each hop as among 600. The test shows evictions and new twins, but no false death.
 O2 is chaotic, so its test takes three seeds. Its control changes two things, because without twins alone the surge still had a worker evicted in some seeds of earlier working copies.
 No cause in that list was found to show alone in every seed, so none has a test of its own.
