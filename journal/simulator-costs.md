@@ -47,10 +47,10 @@ with the same costs, before the engine's limits were scaled.
 | on 600 VMs | real | simulated | |
 | --- | --- | --- | --- |
 | an empty batch | about 28 ms | 56 ms from close to commit, and 24 ms of the busiest core* | **a miss** if the 28 ms are a latency |
-| messages that a worker sends a batch | 34 to 39 | 38 to 40 | |
+| messages that a worker sends a batch | 34 to 39 | 38 to 43, with those of the reader | |
 | the top merchant's owner, in bytes | 5 times the mean | 6 times the median* | |
-| 4 million a second | holds; p99 to the rows 337 and 378 ms | holds; p99 to the commit @P99@ | **a miss:** the tail is half as long |
-| 8 million, no faults | holds | At the edge. One run was on time after 4.3 s. Another evicted the top merchant's owner, and was 1.7 s behind. | fitted |
+| 4 million a second | holds; p99 to the rows 337 and 378 ms | holds; p99 to the commit 182 ms* | **a miss:** the tail is half as long |
+| 8 million, no faults | holds | At the edge. One run, with a hot merchant too, was on time after 4.3 s. Another evicted the top merchant's owner, and was 1.7 s behind. | fitted |
 | 16 million offered | 8 to 13 million | 12.8 and 13.9 million | fitted |
 | 8 million, 5% on one merchant, faults | 70 s behind | It catches up: see the baseline. | **a miss** |
 | a new twin's rebuild | 2.8 to 7.8 s at 4 million | 4.0 to 5.2 s at 8 million | |
@@ -75,12 +75,10 @@ At 69ef862a, seed 1, on rented VMs with all defaults. The tables above have the 
 
 | workers and load | result | messages and MB a batch | median worker | busiest worker | remedies |
 | --- | --- | --- | --- | --- | --- |
-@ROWA@
 | 600, 8 million, `--hot 0.05`: a kill | none late | 24,900; 1,054 | 29% | 52% | 1 twin |
 | 13 s later a freeze | caught up in 1.4 s | 25,000; 1,087 | 30% | 73% | 1 attempt, 1 twin |
 | 13 s later ten frozen | caught up in 4.8 s | 18,200; 801 | 20% | 43% | 2 attempts, 1 twin |
 | 600, 16 million for 10 s | 3.4 s behind at worst | 19,800; 885 | 40% | 87%: bytes 44, stages 22, packets 16 | none |
-@ROWE@
 | 100, 4 million | p99 174 ms; a twin hides the busiest's kill | 2,360; 254 | 32%: bytes 14, packets 9, stages 9 | 40% | none; then 1 twin |
 | 100, 4 million, `--kafka 24` | 8.8 s behind after 10 s | 14,700; 497 | 32% | 81%: packets 30, bytes 20, sifting 12, publishing 12 | 1 eviction |
 | 8 of 8 cores, the same, `--scale 25` | p99 378 ms, where the real one was 4.5 s | 242; 74 | 383% | 438% | none |
