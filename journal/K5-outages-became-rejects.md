@@ -56,6 +56,9 @@ An unknown outage during such a replay makes the digests differ, and `takt resum
 My first plan chose the rule by the semantics alone. But a job of V3 runs new batches until the leader has upgraded it, and an outage can put that off. It would then have had the old rule without its pauses.
 So a step says whether it is live (`Step.Purpose`), and every live batch gets the new rule. That rejects only what the old one did, so both replay alike.
 
+A run on the last release's folders then showed a job that stayed on V3. Its recent input had a record that V3 had rejected for an `EOFException`, which is now an I/O failure, so the upgrade's trial refused.
+A trial now refuses at once only for what always waited, and counts the rest.
+
 ## The budgets stay
 
 Without them a `NullPointerException` in new code would reject every payment. Holding in place of failing would gain only the `takt resume`. A class that the job names is meant, and so has no budget. See [N81](N81-poison-in-many-windows.md) for the rest.

@@ -189,16 +189,35 @@ class RejectRuleTest {
   @ParameterizedTest
   @EnumSource(names = {"V1", "V2", "V3"})
   void itsNewBatchesAreHeldAsAnyOthers(Semantics semantics) {
-    Program program =
-        Programs.compile(throwing(new Refusal(), List.of()), Map.of(), semantics, () -> 0);
-    Step step = new Step(0, 100, program.firstCarry(), Map.of(), 0, Step.Purpose.LIVE);
+    assertThatThrownBy(() -> strikes(new Refusal(), semantics, Step.Purpose.LIVE))
+        .isInstanceOf(BatchHeldException.class);
+  }
+
+  @Test
+  void anUpgradesTrialOnlyCountsWhatAnEarlierReleaseRejected() throws IOException {
+    for (Exception cause : List.of(new Refusal(), new EOFException(), new SQLException())) {
+      assertThat(strikes(new RuntimeException(cause), Semantics.LATEST, Step.Purpose.TRIAL))
+          .isOne();
+    }
+    assertThatThrownBy(
+            () ->
+                strikes(
+                    new RuntimeException(new ConnectException()),
+                    Semantics.LATEST,
+                    Step.Purpose.TRIAL))
+        .isInstanceOf(BatchHeldException.class);
+  }
+
+  private long strikes(RuntimeException thrown, Semantics semantics, Step.Purpose purpose)
+      throws IOException {
+    Program program = Programs.compile(throwing(thrown, List.of()), Map.of(), semantics, () -> 0);
+    Step step = new Step(0, 100, program.firstCarry(), Map.of(), 0, purpose);
     try (Lane lane = program.newLane(1, new Lines(1), ByteBufAllocator.DEFAULT)) {
       lane.assign(BitSet.valueOf(new long[] {1}), new Routing(new int[1], 1), false);
-
-      assertThatThrownBy(
-              () ->
-                  lane.runFirst(step, sinks -> sinks.apply(0).accept(0, "a".getBytes(UTF_8), 0, 1)))
-          .isInstanceOf(BatchHeldException.class);
+      StageResult result =
+          lane.runFirst(step, sinks -> sinks.apply(0).accept(0, "a".getBytes(UTF_8), 0, 1));
+      result.rows().release();
+      return result.errors().count();
     }
   }
 }

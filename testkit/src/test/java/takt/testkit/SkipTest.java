@@ -23,6 +23,10 @@ import takt.testkit.Jobs.Event;
 class SkipTest {
   private static final long POISON = 13;
 
+  private static final class CardRefusedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private boolean throwsNow = true;
 
   private long unlessPoison(long value) {
@@ -144,6 +148,30 @@ class SkipTest {
 
     assertThat(job.take("out", Long.class)).containsExactly(3L, 6L);
     assertThat(job.takeRejects()).hasSize(2);
+  }
+
+  @Test
+  void anUpgradeThatDeclaresTheExceptionNeedsNoSkip() {
+    Job refusing =
+        Jobs.job(
+            events ->
+                events
+                    .map(
+                        Long.class,
+                        event -> {
+                          throw new CardRefusedException();
+                        })
+                    .output("out"));
+    JobDriver<Event> job = JobDriver.start(refusing, Event.class).runBatch();
+    assertThat(held(job.send(Jobs.at(1))::runBatch)).hasMessageContaining("CardRefusedException");
+
+    job.upgrade(
+        (pipeline, options) -> {
+          pipeline.rejectOn(CardRefusedException.class);
+          refusing.define(pipeline, options);
+        });
+
+    assertThat(job.runBatch().takeRejects()).hasSize(1);
   }
 
   @Test

@@ -42,7 +42,8 @@ public record RejectRule(Semantics semantics, List<Class<? extends Throwable>> d
     }
     List<Throwable> causes = Throwables.causes(failure).toList();
     if (causes.stream().anyMatch(this::isOutage)) {
-      return Verdict.OUTAGE;
+      // A trial's input may have what an earlier release rejected, and that must refuse no upgrade.
+      return purpose == Step.Purpose.TRIAL ? asBeforeV4(failure) : Verdict.OUTAGE;
     }
     if (causes.stream().anyMatch(this::isMeant)) {
       return Verdict.MEANT;

@@ -150,7 +150,9 @@ class HeldBatchTest {
           var unused =
               request
                   .apply(admin)
-                  .handle((batch, why) -> why == null ? done.complete(null) : done.completeExceptionally(why));
+                  .handle(
+                      (batch, why) ->
+                          why == null ? done.complete(null) : done.completeExceptionally(why));
           return done;
         });
   }
@@ -179,16 +181,21 @@ class HeldBatchTest {
 
     run.sim().runFor(60_000);
 
-    assertThat(said).contains("Stage 1", "partition", "offset", "IllegalStateException").doesNotContain("worker");
+    assertThat(said)
+        .contains("Stage 1", "partition", "offset", "IllegalStateException")
+        .doesNotContain("worker");
     assertThat(run.ledger().record().fence().attempt() - attempts).isBetween(10L, 25L);
     ClusterView view = Runs.clusterView(run.trial());
     assertThat(view.jobs().get(0).waitingFor()).contains("no luck");
-    assertThat(view.events()).noneMatch(one -> one.kind() == ClusterView.Kind.WORKER && one.atMs() >= sinceMs);
+    assertThat(view.events())
+        .noneMatch(one -> one.kind() == ClusterView.Kind.WORKER && one.atMs() >= sinceMs);
     away.set(false);
     assertThat(rejects(run)).isZero();
   }
 
-  /** A backlog runs far ahead of the commit, so the poison is met before earlier batches are done. */
+  /**
+   * A backlog runs far ahead of the commit, so the poison is met before earlier batches are done.
+   */
   @Test
   void allBatchesBeforeTheHeldOneAreCommitted() {
     Run run =
@@ -222,7 +229,9 @@ class HeldBatchTest {
 
   @Test
   void aWindowCanBeSkipped() {
-    Run run = Runs.paced(Runs.cluster(1, 3), new OneBadWindow(), Traffic.steady(4, 100, 5), Runs.ONE_ATTEMPT);
+    Run run =
+        Runs.paced(
+            Runs.cluster(1, 3), new OneBadWindow(), Traffic.steady(4, 100, 5), Runs.ONE_ATTEMPT);
     String said = awaitHold(run);
     assertThat(said).contains("window of the time 3000 and the key 2");
 
@@ -262,7 +271,8 @@ class HeldBatchTest {
     Run run = run(3, Settings.Twin.OFF, 102);
     awaitHold(run);
 
-    assertThat(Runs.refusalOf(run.trial(), admin -> admin.upgrade(JOB, JOB, new byte[0], Map.of()))).isNull();
+    assertThat(Runs.refusalOf(run.trial(), admin -> admin.upgrade(JOB, JOB, new byte[0], Map.of())))
+        .isNull();
     run.sim().runFor(2000);
     assertThat(refusalOfSkip(run, "1:102")).isNull();
 
@@ -309,15 +319,22 @@ class HeldBatchTest {
 
   @Test
   void aSkipLeavesTheRecordOnceItsBatchHasLeftTheLog() {
-    Settings brief = Runs.settings(Settings.AUTOMATIC, 1000, Settings.Shuffling.AUTOMATIC).withRetain(1000);
-    Run run = Runs.paced(Runs.cluster(1, 3), new Numbering(away::get, -1), Traffic.steady(4, 3000, 1), brief).until(1);
+    Settings brief =
+        Runs.settings(Settings.AUTOMATIC, 1000, Settings.Shuffling.AUTOMATIC).withRetain(1000);
+    Run run =
+        Runs.paced(
+                Runs.cluster(1, 3), new Numbering(away::get, -1), Traffic.steady(4, 3000, 1), brief)
+            .until(1);
     assertThat(refusalOfSkip(run, "0:30")).isNull();
     assertThat(refusalOfSkip(run.until(40), "0:2900")).isNull();
     long ended = run.ledger().head().committed() + 1;
-    run.trial().await(() -> run.ledger().head().firstLineage() > ended, 280_000, run.owner()::toString);
+    run.trial()
+        .await(() -> run.ledger().head().firstLineage() > ended, 280_000, run.owner()::toString);
 
     assertThat(refusalOfSkip(run, "0:2901")).isNull();
 
-    assertThat(run.ledger().record().parameters()).extracting(one -> one.name()).containsExactly("skip:0:2900", "skip:0:2901");
+    assertThat(run.ledger().record().parameters())
+        .extracting(one -> one.name())
+        .containsExactly("skip:0:2900", "skip:0:2901");
   }
 }
