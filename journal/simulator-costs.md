@@ -34,10 +34,11 @@ The first three each gave a convincing collapse that was the model's own.
   6 workers were 21 s behind after a kill and falling further, with 65% of each core on bytes. With that alone mended they caught up in 1.5 s. On 600, the faults below had left
   the job 38 s behind.
 - **That the simulator could scale those limits through `WorkerConfig`.** It did for one, in 4270ca51. They are too many, and the coordinator has some. Now they are divided by `World.recordScale()`.
-- **That a byte costs 4 ns at each end.** The busiest of 600 then took 25 µs for each record of the mean, and 8 million a second stayed 2.5 s behind.
+- **That 4 ns a byte at each end was too much.** The busiest of 600 then took 25 µs for each record of the mean, where 19 were measured, and 8 million a second stayed 2.5 s behind. So we
+  lowered it to 2.5. But those runs still sent frames twice. Without that the busiest takes about 13 µs at its limit, so 4 is probably nearer the truth. It was not run again, and is the first thing to try.
 
-Two numbers are fitted: the packet's, from [earlier runs](shuffle-routing.md), and the wire's byte, to the measured 19 µs a record. That measurement is close
-kin to the highest rate, so those two rows below are no independent check. `Costs` and `Hardware` mark each guess.
+Two numbers are fitted: the packet's, from [earlier runs](shuffle-routing.md), and the wire's byte. So the rows for 8 and 16 million below are no independent check.
+`Costs` and `Hardware` mark each guess.
 
 ## Real against simulated
 
@@ -48,9 +49,9 @@ with the same costs, before the engine's limits were scaled.
 | --- | --- | --- | --- |
 | an empty batch | about 28 ms | 56 ms from close to commit, and 24 ms of the busiest core* | **a miss** if the 28 ms are a latency |
 | messages that a worker sends a batch | 34 to 39 | 38 to 43, with those of the reader | |
-| the top merchant's owner, in bytes | 5 times the mean | 6 times the median* | |
-| 4 million a second | holds; p99 to the rows 337 and 378 ms | holds; p99 to the commit 182 ms* | **a miss:** the tail is half as long |
-| 8 million, no faults | holds | At the edge. One run, with a hot merchant too, was on time after 4.3 s. Another evicted the top merchant's owner, and was 1.7 s behind. | fitted |
+| the top merchant's owner, in bytes | receives 5 times the mean | sends and receives 2.4 times the median, so receives about 4 | |
+| 4 million a second | holds; p99 to the rows 337 and 378 ms | holds; p99 to the commit 171 ms | **a miss:** the tail is half as long |
+| 8 million, no faults | holds | At the edge. Two runs, with a hot merchant too, were on time after 3.0 and 4.3 s. Another evicted the top merchant's owner, and was 1.7 s behind. | fitted |
 | 16 million offered | 8 to 13 million | 12.8 and 13.9 million | fitted |
 | 8 million, 5% on one merchant, faults | 70 s behind | It catches up: see the baseline. | **a miss** |
 | a new twin's rebuild | 2.8 to 7.8 s at 4 million | 4.0 to 5.2 s at 8 million | |
@@ -75,6 +76,7 @@ At 69ef862a, seed 1, on rented VMs with all defaults. The tables above have the 
 
 | workers and load | result | messages and MB a batch | median worker | busiest worker | remedies |
 | --- | --- | --- | --- | --- | --- |
+| 600, 4 million | p50 121 and p99 171 ms | 22,600; 389 | 22%: packets 15, bytes 3, stages 3 | 33%: packets 16, stages 9, bytes 8 | none |
 | 600, 8 million, `--hot 0.05`: a kill | none late | 24,900; 1,054 | 29% | 52% | 1 twin |
 | 13 s later a freeze | caught up in 1.4 s | 25,000; 1,087 | 30% | 73% | 1 attempt, 1 twin |
 | 13 s later ten frozen | caught up in 4.8 s | 18,200; 801 | 20% | 43% | 2 attempts, 1 twin |

@@ -40,7 +40,8 @@ public record Costs(
       of(
           // Fitted to two earlier runs on 600 VMs; see journal/shuffle-routing.md.
           200_000,
-          // Fitted: the busiest of 600 VMs then takes 19 µs more for each record of the mean.
+          // Fitted, and on the low side: 600 VMs then manage 13 million a second, where 8 to 13
+          // were measured.
           2.5);
 
   /** Processes on one machine, over loopback and without TLS. */
