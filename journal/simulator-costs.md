@@ -81,6 +81,7 @@ At 69ef862a, seed 1, on rented VMs with all defaults. The tables above have the 
 | 13 s later a freeze | caught up in 1.4 s | 25,000; 1,087 | 30% | 73% | 1 attempt, 1 twin |
 | 13 s later ten frozen | caught up in 4.8 s | 18,200; 801 | 20% | 43% | 2 attempts, 1 twin |
 | 600, 16 million for 10 s | 3.4 s behind at worst | 19,800; 885 | 40% | 87%: bytes 44, stages 22, packets 16 | none |
+| 600, 8 million, `--hot 0.05`, `rough_surge` to 12 million, seed 2 | 1.8 s behind at worst; caught up 1.8 s after it | 26,500; 1,274 | 29% | 80%: bytes 42, stages 20, packets 17 | 1 attempt, 2 twins, one of them while it was 1.8 s behind |
 | 100, 4 million | p99 174 ms; a twin hides the busiest's kill | 2,360; 254 | 32%: bytes 14, packets 9, stages 9 | 40% | none; then 1 twin |
 | 100, 4 million, `--kafka 24` | 8.8 s behind after 10 s | 14,700; 497 | 32% | 81%: packets 30, bytes 20, sifting 12, publishing 12 | 1 eviction |
 | 8 of 8 cores, the same, `--scale 25` | p99 378 ms, where the real one was 4.5 s | 242; 74 | 383% | 438% | none |
