@@ -275,7 +275,17 @@ public final class BrokerRequests implements Closeable {
       int waitMs,
       Class<T> answerType,
       Consumer<@Nullable T> answered) {
-    send(broker, request, waitMs, timeoutMs, answerType, answered);
+    slowAnswers.beginOther(broker, TIME.milliseconds() + waitMs);
+    send(
+        broker,
+        request,
+        waitMs,
+        timeoutMs,
+        answerType,
+        answer -> {
+          slowAnswers.endOther(broker);
+          answered.accept(answer);
+        });
   }
 
   /** Sends a fetch, for which a broker gets as long as it has {@linkplain SlowAnswers needed}. */
@@ -318,7 +328,7 @@ public final class BrokerRequests implements Closeable {
     return slowAnswers.isExcused(broker, TIME.milliseconds());
   }
 
-  /** Whether a broker is at work on a fetch, and has lately answered one after as long. */
+  /** Whether a broker is at work on a request, and has lately taken as long over a fetch. */
   public boolean isSlow(Node broker) {
     return slowAnswers.isExpected(broker, TIME.milliseconds());
   }
@@ -359,7 +369,8 @@ public final class BrokerRequests implements Closeable {
   /** Sends and receives, for at most this long. */
   public void poll(long limitMs) {
     long nowMs = TIME.milliseconds();
-    if (overdueAtMs.values().stream().anyMatch(atMs -> atMs < nowMs)) {
+    if (overdueAtMs.entrySet().stream()
+        .anyMatch(at -> at.getValue() < nowMs && !isSlow(at.getKey()))) {
       refresh();
     }
     long updatedMs = metadata.lastSuccessfulUpdate();

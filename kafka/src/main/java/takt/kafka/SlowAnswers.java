@@ -28,7 +28,7 @@ final class SlowAnswers {
 
   private record Late(long tookMs, long bytes, long atMs) {}
 
-  /** A fetch under way that has been given more than the usual time. */
+  /** For how long a request that is under way may go unanswered. */
   private record Grant(long excusedUntilMs, long expectedUntilMs) {}
 
   /** For all wires of the process, so that a recovery's readers need not learn it again. */
@@ -47,13 +47,34 @@ final class SlowAnswers {
 
   /** Hears of a fetch, and returns its timeout. */
   int begin(Node broker, long nowMs) {
-    Late late = LAST_LATE.get(broker);
-    long expectedMs =
-        late == null || nowMs - late.atMs() > REMEMBERED_MS ? 0 : LEEWAY * late.tookMs();
+    long expectedMs = expectedMs(broker, nowMs);
     long grantedMs =
         Math.min(MAX_TIMEOUT_MS, Math.max(expectedMs, GROWTH * missedMs.getOrDefault(broker, 0L)));
-    grants.put(broker, new Grant(nowMs + grantedMs, nowMs + expectedMs));
+    grant(broker, nowMs, grantedMs, expectedMs);
     return (int) Math.max(usualMs, grantedMs);
+  }
+
+  /** Hears of another request. It gets no more time, but a slow broker is slow with it too. */
+  void beginOther(Node broker, long nowMs) {
+    long expectedMs = expectedMs(broker, nowMs);
+    grant(broker, nowMs, expectedMs, expectedMs);
+  }
+
+  void endOther(Node broker) {
+    grants.remove(broker);
+  }
+
+  private void grant(Node broker, long nowMs, long excusedMs, long expectedMs) {
+    if (excusedMs > 0) {
+      grants.put(broker, new Grant(nowMs + excusedMs, nowMs + expectedMs));
+    } else {
+      grants.remove(broker);
+    }
+  }
+
+  private static long expectedMs(Node broker, long nowMs) {
+    Late late = LAST_LATE.get(broker);
+    return late == null || nowMs - late.atMs() > REMEMBERED_MS ? 0 : LEEWAY * late.tookMs();
   }
 
   /** A small answer that comes quickly does not show that a larger one would. */
@@ -74,13 +95,15 @@ final class SlowAnswers {
     }
   }
 
-  /** Whether a broker's silence is within the extra time of its fetch. */
+  /** Whether a broker's silence is within the extra time of its request. */
   boolean isExcused(Node broker, long nowMs) {
     Grant grant = grants.get(broker);
     return grant != null && nowMs < grant.excusedUntilMs();
   }
 
-  /** Whether a broker that has lately been slow is at work on a fetch, and no slower than then. */
+  /**
+   * Whether a broker that has lately been slow is at work on a request, and no slower than then.
+   */
   boolean isExpected(Node broker, long nowMs) {
     Grant grant = grants.get(broker);
     return grant != null && nowMs < grant.expectedUntilMs();

@@ -41,6 +41,17 @@ class SlowAnswersTest {
   }
 
   @Test
+  void andItsAnswersToOtherRequests() {
+    wire.beginOther(broker, 0);
+    assertThat(wire.isExpected(broker, 0)).isFalse();
+    wire.answered(broker, 5_000, 1_000, 0);
+    wire.beginOther(broker, 0);
+    assertThat(wire.isExpected(broker, 14_000)).isTrue();
+    wire.endOther(broker);
+    assertThat(wire.isExpected(broker, 14_000)).isFalse();
+  }
+
+  @Test
   void onlyAQuickAnswerOfSuchASizeEndsThat() {
     wire.answered(broker, 5_000, 1_000, 0);
     wire.answered(broker, 10, 0, 0);

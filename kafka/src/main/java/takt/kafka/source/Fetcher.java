@@ -43,6 +43,9 @@ final class Fetcher implements FetchThread.Work {
    */
   private final List<Fetches.Fetched> withheld = new ArrayList<>();
 
+  /** Since the last fetch. Slow or throttled questions could otherwise take every turn. */
+  private boolean askedForSetting;
+
   /**
    * @param jobPartitions it fetches nothing while the topic has more; 0 for no such limit
    */
@@ -88,9 +91,10 @@ final class Fetcher implements FetchThread.Work {
       open.forEach(cursor -> fetches.rest(cursor.partition));
       open.clear();
     }
-    topic.timestamps.ask(wire, open, pauses, clockMs);
+    askedForSetting = askedForSetting || topic.timestamps.ask(wire, open, pauses, clockMs);
     ends.ask(partitions.quietBy(open, clockMs.getAsLong())::contains);
     List<Fetches.Fetched> answers = fetches.poll(open, this::hold);
+    askedForSetting &= answers.isEmpty();
     for (Fetches.Fetched each : answers) {
       // Aborted records and those before the job's start are a backlog too, though none is kept.
       Long before = fetchedTo.put(each.partition(), each.endOffset());

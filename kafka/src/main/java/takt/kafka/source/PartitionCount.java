@@ -63,6 +63,7 @@ final class PartitionCount {
 
     private void send(Node broker) {
       long askedAtMs = clockMs.getAsLong();
+      long sentNanos = System.nanoTime();
       wire.send(
           broker,
           new MetadataRequest.Builder(List.of(wire.topic()), false),
@@ -71,7 +72,7 @@ final class PartitionCount {
           answer -> {
             if (answer != null && !closed) {
               pauses.answered(broker, askedAtMs, 0, clockMs.getAsLong());
-              take(answer);
+              take(answer, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sentNanos));
             }
           });
     }
@@ -96,14 +97,14 @@ final class PartitionCount {
     return partitions;
   }
 
-  private void take(MetadataResponse answer) {
+  private void take(MetadataResponse answer, long tookMs) {
     for (var topic : answer.data().topics()) {
       if (topic.topicId().toString().equals(topicId)) {
         partitions = topic.partitions().size();
       }
     }
-    // A quota's pause comes on top, or each request that it allows would be this one.
-    long standsMs = Math.max(LEAST_PERIOD_MS, partitions) + answer.throttleTimeMs();
+    // A quota's pause and a slow broker's time come on top, or each request would be this one.
+    long standsMs = Math.max(LEAST_PERIOD_MS, partitions) + answer.throttleTimeMs() + 2 * tookMs;
     dueAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(standsMs);
     trustedUntilNanos = dueAtNanos + TimeUnit.MILLISECONDS.toNanos(LEAST_PERIOD_MS);
   }

@@ -22,6 +22,10 @@ final class PlainWrites {
   private static final int COMPRESS_FROM_BYTES = 100;
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  /** How long brokers may go on refusing a timestamp while their limit is being raised. */
+  private static final Duration SETTING_SPREADS = Duration.ofSeconds(5);
+
   private static final long RETRY_MS = 20;
 
   private PlainWrites() {}
@@ -79,8 +83,12 @@ final class PlainWrites {
         }
         limitRaised = true;
       }
-      if (!(error.exception() instanceof RetriableException || error == Errors.INVALID_TIMESTAMP)
-          || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+      long waitedNanos = System.nanoTime() - startNanos;
+      boolean mayPass =
+          error == Errors.INVALID_TIMESTAMP
+              ? waitedNanos < SETTING_SPREADS.toNanos()
+              : error.exception() instanceof RetriableException && waitedNanos < PATIENCE.toNanos();
+      if (!mayPass) {
         throw connection.failure("write to topic '" + wire.topic() + "'", error.exception());
       }
       wire.refresh();

@@ -183,7 +183,12 @@ final class SealKeeper {
 
   /** Whether all that it waits for is brokers that are known to be slow. */
   boolean isPatient() {
-    return fetches.awaitsOnlySlowBrokers() && delays.describe().isEmpty();
+    return fetches.awaitsOnlySlowBrokers() && delays.areAllOf(this::hasSlowLeader);
+  }
+
+  private boolean hasSlowLeader(int partition) {
+    Node leader = wire.leader(partition);
+    return leader != null && wire.isSlow(leader);
   }
 
   /** Which logs the readers need depends on how many there are, which the brokers must say. */

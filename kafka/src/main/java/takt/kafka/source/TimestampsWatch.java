@@ -30,8 +30,9 @@ final class TimestampsWatch {
     return timestamps == Timestamps.BROKERS;
   }
 
-  /** Asks one of the brokers that serve these cursors, if that is due. Call it before fetching. */
-  void ask(BrokerRequests wire, List<Cursor> cursors, BrokerPauses pauses, LongSupplier clockMs) {
+  /** Asks one of the brokers that serve these cursors, if that is due. Returns whether it has. */
+  boolean ask(
+      BrokerRequests wire, List<Cursor> cursors, BrokerPauses pauses, LongSupplier clockMs) {
     for (int i = 0; i < cursors.size() && System.nanoTime() - dueAtNanos >= 0; i++) {
       Node broker = Fetches.usualBroker(wire, cursors.get(i));
       if (broker != null && wire.isReady(broker)) {
@@ -48,8 +49,10 @@ final class TimestampsWatch {
                 take(answer);
               }
             });
+        return true;
       }
     }
+    return false;
   }
 
   private static DescribeConfigsRequest.Builder question(String topic) {
@@ -67,7 +70,6 @@ final class TimestampsWatch {
         .flatMap(result -> result.configs().stream())
         .filter(setting -> setting.name().equals(Timestamps.SETTING))
         .forEach(setting -> timestamps = Timestamps.ofSetting(setting.value()));
-    // A quota's pause comes on top, or each request that it allows would be this one.
-    dueAtNanos = System.nanoTime() + ANSWER_STANDS.plusMillis(answer.throttleTimeMs()).toNanos();
+    dueAtNanos = System.nanoTime() + ANSWER_STANDS.toNanos();
   }
 }
