@@ -53,6 +53,15 @@ One thread ran 4 lanes on 100,000 records a batch from 8 partitions, with 200,00
 | running aggregate, key of 12 letters | 13.83, 21.62 | 1,391, 1,436, 1,437 | 1,448, 1,450, 1,543 |
 
 An aggregate's row pays for its key a second time, since the path has it and the runtime cannot know that a column does too.
+Copying short paths word by word, and not in bulk, gained little: the `flatMap` then took 1.27 to 1.35 times as long as on 721f7938, where it had taken 1.30 to 1.58. That is about 55 ns for a row with a path,
+and was not profiled. The rest is probably in the passes that gather, pack and digest the paths, which a block whose paths all have one length could do in one.
+
+The main job ran unpaced on one worker with 4 cores, 500,000 cards and stored output, for 9 s after its warm-up. All digests were right. The later build has the release's other changes too.
+
+| million events a second, in turn | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| 721f7938 | 2.65 | 2.70 | 2.88 |
+| with places | 2.63 | 2.64 | 2.79 |
 
 ## Tests
 
