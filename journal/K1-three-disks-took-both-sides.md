@@ -98,3 +98,5 @@ If both holders of such a block then lose their disks while the writer lives, th
 - The simulator's last step no longer spares a job whose sides share the wiped disks.
 - Two tests changed. `PlacementTest` counted output and the first side together as at most 3n sets; it now counts output as at most 3n, and output with *both* sides as at most 6n. `PutAndGetTest` allows the extra copy
   where there is just one more worker than copies.
+- Three tests of the simulator relied on chance, and failed because some key groups now run on other workers. `MovesTest` demanded a block from each worker in one batch, and now does so in one of the last two. `PublishingTest` demanded that no
+  row is encoded twice, which holds only while every batch has as many blocks; it has three times the records now, and checks that premise. The race of C3 in `UntracedEndsTest` was won on its one seed with 8 workers, as on 2 of 8 seeds. It must now be won on three.

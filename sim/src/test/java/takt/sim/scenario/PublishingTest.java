@@ -252,8 +252,11 @@ class PublishingTest {
 
   @Test
   void rowsAreEncodedOnceAndAheadOfTheirCommit() {
-    submit(3, 100);
+    // A batch with more blocks than the last is encoded anew, so each worker needs rows in each.
+    run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, 100, 30), SETTINGS);
+    sink = Sinks.add(trial, run.owner(), new SimSink.Layout(3, true, 1_000, 2, 1 << 20));
     run.finish();
+    assertThat(run.manifests()).allMatch(manifest -> manifest.blocks().size() == 6);
     assertThat(sink.encoded())
         .isEqualTo(IntStream.range(0, sink.logCount() - 1).map(sink::seen).sum());
     assertThat(sink.encodedEarly()).isGreaterThan(sink.encoded() * 8 / 10);

@@ -75,11 +75,14 @@ class UntracedEndsTest {
   @CsvSource({"3, OFF", "4, OFF", "8, OFF", "4, ON", "8, ON"})
   @KnownBug(id = "C3", failsWith = "the most workers that were down at once")
   void itIsFailedBeforeItHasEndedThemAll(int workers, Settings.Twin twin) {
-    submit(workers, twin);
+    // It is a race, which a single run may win.
+    for (long seed = 1; seed <= 3; seed++) {
+      submit(seed, workers, twin);
 
-    await(JobState.FAILED);
+      await(JobState.FAILED);
 
-    assertThat(mostDown).as("the most workers that were down at once").isLessThan(workers);
+      assertThat(mostDown).as("the most workers that were down at once").isLessThan(workers);
+    }
   }
 
   /** The kernel's OOM killer comes when memory has run out, whatever record is in hand. */
@@ -215,7 +218,12 @@ class UntracedEndsTest {
   }
 
   private void submit(int workers, Settings.Twin twin) {
-    trial = Runs.cluster(1, workers);
+    submit(1, workers, twin);
+  }
+
+  private void submit(long seed, int workers, Settings.Twin twin) {
+    trial = Runs.cluster(seed, workers);
+    firstOffset = Long.MAX_VALUE;
     Job job =
         (pipeline, options) ->
             pipeline
