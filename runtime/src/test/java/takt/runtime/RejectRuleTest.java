@@ -35,7 +35,17 @@ class RejectRuleTest {
     private static final long serialVersionUID = 1;
   }
 
+  /** A library's own, as Zip4j has one. Earlier releases knew it by its simple name. */
+  private static final class ZipException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
   private int calls;
+
+  /** As from a helper that tries this often, and wraps each failure around the last. */
+  private static RuntimeException wrapped(int times, Exception cause) {
+    return new RuntimeException("no", times == 1 ? cause : wrapped(times - 1, cause));
+  }
 
   static Stream<RuntimeException> aboutValues() {
     return Stream.of(
@@ -47,6 +57,7 @@ class RejectRuleTest {
         new DateTimeParseException("no", "x", 0),
         new IllegalArgumentException(new NumberFormatException()),
         new CompletionException(new RuntimeException(new ArithmeticException())),
+        wrapped(15, new ArithmeticException()),
         new UncheckedIOException(new JsonParseException("no object")));
   }
 
@@ -69,6 +80,8 @@ class RejectRuleTest {
         new UncheckedIOException(new JsonParseException(null, "cut", new ConnectException())),
         new RuntimeException(new SQLException("closed")),
         new RuntimeException(new ClassNotFoundException("shop.Refnud")),
+        wrapped(16, new ConnectException("refused")),
+        wrapped(100, new ConnectException("refused")),
         new UnresolvedAddressException(),
         new CancellationException());
   }
@@ -162,6 +175,8 @@ class RejectRuleTest {
             unknown(),
             Stream.of(
                 new UncheckedIOException(new EOFException()),
+                new UncheckedIOException(new ZipException()),
+                wrapped(16, new ConnectException("refused")),
                 new UncheckedIOException(new IOException(new JsonParseException("no object"))),
                 new RuntimeException(new SQLException("a value is too long")),
                 new RuntimeException(new ClassNotFoundException("a"))))

@@ -41,7 +41,7 @@ public record RejectRule(Semantics semantics, List<Class<? extends Throwable>> d
       return asBeforeV4(failure);
     }
     List<Throwable> causes = Throwables.causes(failure).toList();
-    if (causes.stream().anyMatch(this::isOutage)) {
+    if (causes.stream().anyMatch(this::isOutage) || Throwables.hidesCauses(failure)) {
       // A trial's input may have what an earlier release rejected, and that must refuse no upgrade.
       return purpose == Step.Purpose.TRIAL ? asBeforeV4(failure) : Verdict.OUTAGE;
     }

@@ -103,12 +103,21 @@ final class Throwables {
     return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSES);
   }
 
+  /** Whether it has more causes than {@link #causes} gives, so that any may be the root. */
+  static boolean hidesCauses(Throwable failure) {
+    return causes(failure).skip(MAX_CAUSES - 1).anyMatch(last -> last.getCause() != null);
+  }
+
   static boolean isAboutValues(Throwable thrown) {
     // The JDK reports a host that it cannot look up with an IllegalArgumentException.
     return !(thrown instanceof UnresolvedAddressException)
         && (OF_VALUES.stream().anyMatch(type -> type.isInstance(thrown))
-            || Stream.<Class<?>>iterate(thrown.getClass(), Objects::nonNull, Class::getSuperclass)
-                .anyMatch(type -> OF_FORMATS.contains(type.getSimpleName())));
+            || simpleNames(thrown).anyMatch(OF_FORMATS::contains));
+  }
+
+  private static Stream<String> simpleNames(Throwable thrown) {
+    return Stream.<Class<?>>iterate(thrown.getClass(), Objects::nonNull, Class::getSuperclass)
+        .map(Class::getSimpleName);
   }
 
   static boolean isWrapper(Throwable thrown) {
@@ -134,7 +143,14 @@ final class Throwables {
         || causes(failure)
             .filter(IOException.class::isInstance)
             .reduce((outer, inner) -> inner)
-            .filter(last -> !isAboutValues(last) && !(last instanceof EOFException))
+            .filter(last -> !wasAboutValues(last) && !(last instanceof EOFException))
             .isPresent();
+  }
+
+  /** V2 and V3 went by simple names alone, and so took a library's namesake for the JDK's class. */
+  private static boolean wasAboutValues(Throwable thrown) {
+    return isAboutValues(thrown)
+        || simpleNames(thrown)
+            .anyMatch(name -> OF_VALUES.stream().map(Class::getSimpleName).anyMatch(name::equals));
   }
 }
