@@ -204,6 +204,37 @@ class EnumKeysTest {
     assertThat(compile(job, Programs.keysOf(shape)).shape()).isEqualTo(shape);
   }
 
+  private static <A, B> Job twoStates(Class<A> first, Class<B> second) {
+    return (pipeline, options) -> {
+      var lines = pipeline.source(Lines.Line.class);
+      lines
+          .keyBy(first, first::cast)
+          .map(StateSpec.of("a", Long.class), Long.class, (line, state, context) -> 0L)
+          .output("a");
+      lines
+          .keyBy(second, second::cast)
+          .map(StateSpec.of("b", Long.class), Long.class, (line, state, context) -> 0L)
+          .output("b");
+    };
+  }
+
+  enum Reversed {
+    C,
+    B,
+    A
+  }
+
+  @Test
+  void alsoIfTwoEnumsAreStoredAlike() {
+    String first = compile(twoStates(First.class, First.class), "").shape();
+    for (Job job :
+        List.of(twoStates(First.class, Reversed.class), twoStates(Reversed.class, First.class))) {
+      String shape = compile(job, first).shape();
+
+      assertThat(compile(job, Programs.keysOf(shape)).shape()).isEqualTo(shape);
+    }
+  }
+
   @Test
   void aKeyIsLookedUpInChunksFromBeforeAndAfter() throws IOException {
     Run first = new Run(compile(counting(new Keys<>(FirstKey.class, EnumKeysTest::first)), ""));

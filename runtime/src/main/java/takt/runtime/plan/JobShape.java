@@ -38,6 +38,9 @@ public record JobShape(
   static final int VERSION = 3;
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** In the shapes of {@link #ofKeys}. No name has it. */
+  private static final String BETWEEN_NAMES = ",";
+
   /**
    * @param type as {@link Shapes#describe} gives it
    */
@@ -79,8 +82,9 @@ public record JobShape(
     List<StoreShape> stores = parse(json).stores;
     try {
       for (StoreShape old : withEnumKeys(storedJson)) {
+        List<String> names = List.of(old.name().split(BETWEEN_NAMES, -1));
         stores.stream()
-            .filter(store -> store.name().equals(old.name()))
+            .filter(store -> names.contains(store.name()))
             .forEach(store -> store.keptKeys(old).forEach(kept::putIfAbsent));
       }
     } catch (IllegalArgumentException forTheUpgradesCheckToReport) {
@@ -98,7 +102,11 @@ public record JobShape(
   public static String ofKeys(String json) {
     Map<String, StoreShape> byKey = new LinkedHashMap<>();
     for (StoreShape store : withEnumKeys(json)) {
-      byKey.putIfAbsent(store.key(), new StoreShape(store.name(), store.key(), "", 0));
+      // Stores whose keys are stored alike may still have different enums, so each is named.
+      byKey.merge(
+          store.key(),
+          new StoreShape(store.name(), store.key(), "", 0),
+          (all, one) -> new StoreShape(all.name() + BETWEEN_NAMES + one.name(), all.key(), "", 0));
     }
     List<StoreShape> stores = List.copyOf(byKey.values());
     return stores.isEmpty()
