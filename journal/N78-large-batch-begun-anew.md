@@ -31,9 +31,18 @@ after 2 s, the wire after 2.5 s, which turned to another copy, and the job after
 wire's old connection may be cut. An answer that took 2 s marks the broker as slow for the whole process, also if its reader has been closed by then. While a later fetch is within three times that, the readers are patient. The mark ends after a minute, or with a
 quick answer of at least half the size, since an empty answer over a slow link is quick too.
 
-A proxy held back the answer to every fetch, for three workers on one stock broker, in one run each. Three bursts of 300 records were sent, each once the last was scored.
+A proxy held back answers by 3 s, for three workers on one stock broker, in one run each on 4 crowded cores. Three bursts of 300 records were sent, each once the last was scored.
 
-With 3 s a fetch, they were scored after 15, 30 and 47 s, and the job began its third attempt meanwhile.
+| what was held back | code | the bursts were scored after |
+| --- | --- | --- |
+| every fetch | 721f7938 | none in 60 s |
+| every fetch | `SlowAnswers` | 15, 30 and 47 s |
+| every request, with `request.timeout.ms=30000` | `SlowAnswers`, and patience with a slow broker's other requests | none in 2 minutes |
+| the same | now | 30, 59 and 91 s, with no recovery |
+
+In the third row no fetch was sent at all. The count of partitions was due a second after its last answer. While it was asked for, the broker was overdue, so the wire asked who leads, and by then the count was due again.
+Now a count stands for twice its own time longer, a broker that is known to be slow is not overdue, and a reader asks for the topic's timestamps at most once between two fetches. The three were not tried apart.
+That takes a cluster of one broker, which the scripted brokers are not, so it has no test.
 
 **Cost.** For a minute after a slow answer, a worker that is then cut off is left out later, by up to three times that answer's time. A new reader that takes over a wire waits for the long fetch that is on it.
 
