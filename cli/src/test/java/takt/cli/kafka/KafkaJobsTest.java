@@ -303,19 +303,19 @@ class KafkaJobsTest {
   @Test
   void aRequestNeedsAKeyUnlessItsSourceTakesTheRisk() {
     String source = cluster.address("k-in?partitions=1");
-    cluster.submitFraud("k", source, "store");
+    cluster.submitFraud("j", source, "store");
     List<String> keyless = List.of("Content-Type", JSON_LINES);
-    var refused = cluster.ingest("k", lines(0, 1), keyless);
+    var refused = cluster.ingest("j", lines(0, 1), keyless);
     assertThat(refused.statusCode()).isEqualTo(400);
     assertThat(refused.body()).contains("Idempotency-Key", "accept=requests_without_key");
 
     String where = "--cluster=" + cluster.local.folder();
     takt("reconnect", where, "--name=k", "--source=" + source + "&accept=requests_without_key");
-    BenchCluster.await("room", () -> cluster.ingest("k", lines(1, 2), keyless).statusCode() == 200);
+    BenchCluster.await("room", () -> cluster.ingest("j", lines(1, 2), keyless).statusCode() == 200);
     takt("reconnect", where, "--name=k", "--source=" + source);
-    assertThat(cluster.ingest("k", lines(2, 3), keyless).statusCode()).isEqualTo(400);
+    assertThat(cluster.ingest("j", lines(2, 3), keyless).statusCode()).isEqualTo(400);
     assertThat(cluster.consume("k-in", 1)).containsExactly(lines(1, 2).strip());
-    cluster.client.cancel("k");
+    cluster.client.cancel("j");
   }
 
   /** Their broker may be out of reach, and they then show old offsets or none. */
