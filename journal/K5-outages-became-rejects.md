@@ -68,5 +68,9 @@ Without them a `NullPointerException` in new code would reject every payment. Ho
 By the old code, a model of the wrong shape threw an exception of no known kind for every record, each new message or row got its 2 s of pauses, and the coordinator saw only slow workers. Now the batch is held at once, `waiting_for` has the exception, and the next `set` applies from the held batch.
 If the model throws an exception about values, the budget fails the job with that exception, and `set` and `resume` go on.
 
+**Cost.** An input record or a firing pays one test for skips. `LaneBenchmark` on 4 lanes of a busy machine, in ns for each event, before and after in turn: 934, 1,096 and 878 against 1,034, 876 and 844. That shows no cost above the noise.
+A fault that outlasts the tries at once costs a recovery, where a pause in the lane was enough before. Poison of an unknown kind now needs a declaration or an operator.
+
 **Tests.** `RejectRuleTest`, `PassingFaultsTest`, `SkipTest`, `HeldBatchTest`, and the checker's scene `holds`. The tests of the pauses are gone with them. W8's two known bugs became `anOutageOfAnyLengthChangesNothingInAnyStep` and
 `aLongOutageRejectsNothingBlamesNoWorkerAndIsTriedEverMoreSlowly`. N52's demanded a reject that cannot be told from a missing driver, and became a case of `anyOtherHoldsTheBatch`.
+The jobs of `LaneStormTest` and `ErrorShareTest` threw `IllegalStateException` for poison. The first now declares it, and the second throws an exception about values. The outside scripts for W4, W8 and C2 hold with no declaration.
