@@ -5,7 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Names an input record, a timer or a window that an operator has had rejected. It is rejected
+ * Names an input record, timer, window or pair that an operator has had rejected. It is rejected
  * before any code of the job sees it, so the result does not depend on whether that code would
  * still throw. A skip is stored as a parameter, and so reaches every run of its batch as any value
  * does.
@@ -32,9 +32,9 @@ public sealed interface Skip {
   }
 
   /**
-   * A timer or a window, in one batch. It may fire again in another.
+   * A timer, a window or a join's pair, in one batch. It may come again in another.
    *
-   * @param hash of its step, its time and its key
+   * @param hash of its step, and of its time and key or its two records
    */
   record Firing(long batch, long hash) implements Skip {
     private static final Pattern FORM = Pattern.compile("([0-9]{1,18})/([0-9a-f]{16})");
@@ -64,7 +64,7 @@ public sealed interface Skip {
           Long.parseLong(firing.group(1)), Long.parseUnsignedLong(firing.group(2), 16));
     }
     throw new IllegalArgumentException(
-        "'%.80s' names no record; give PARTITION:OFFSET, or for a timer or window what waiting_for shows"
+        "'%.80s' names no record; give PARTITION:OFFSET, or the name that waiting_for shows"
             .formatted(text));
   }
 

@@ -2,6 +2,7 @@ package takt.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
@@ -162,6 +163,32 @@ class PoisonedPairsTest {
         .hasMessageContainingAll("\"time_ms\":1002", "the service is down");
     assertThat(job.runBatch().take("pairs", Pair.class))
         .containsExactly(new Pair(1000, 1003), new Pair(1002, 1003));
+  }
+
+  @Test
+  void theSkipThatAHeldPairNamesCostsNeitherRecordAnotherPair() {
+    Job job =
+        join(
+            (payment, refund) -> {
+              if (payment.timeMs() == 1002) {
+                throw new IllegalStateException("no price");
+              }
+              return pair(payment, refund);
+            },
+            pairs -> pairs);
+    JobDriver<Event> run = JobDriver.start(job, Event.class).send(Jobs.at(1000, 1002)).runBatch();
+    run.send(Jobs.at(1003, 1004, 1005));
+    for (int i = 0; i < 2; i++) {
+      run.skip(catchThrowableOfType(JobDriver.HeldException.class, run::runBatch).record());
+    }
+
+    assertThat(run.runBatch().take("pairs", Pair.class))
+        .containsExactlyInAnyOrder(
+            new Pair(1000, 1003), new Pair(1004, 1003), new Pair(1000, 1005), new Pair(1004, 1005));
+    assertThat(run.takeRejects())
+        .hasSize(2)
+        .allMatch(reject -> reject.record().contains("\"time_ms\":1002"))
+        .allMatch(reject -> reject.reason().equals("skipped by an operator"));
   }
 
   /** Keeps the balances as a cluster's committer does. */

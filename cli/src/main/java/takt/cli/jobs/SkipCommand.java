@@ -13,7 +13,7 @@ import takt.client.TaktClient;
 public final class SkipCommand extends JobCommand {
   @Parameters(
       paramLabel = "RECORD",
-      description = "PARTITION:OFFSET, or for a timer or window what waiting_for shows.")
+      description = "PARTITION:OFFSET, or for a timer, window or pair what waiting_for shows.")
   String record;
 
   @Override

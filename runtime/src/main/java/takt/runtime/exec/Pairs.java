@@ -60,6 +60,7 @@ public final class Pairs {
 
   /** What a join does with the records of its first and its second stream. */
   public record Functions(
+      String name,
       BiFunction<Object, Object, ?> result,
       Function<Object, String> firstAsJson,
       Function<Object, String> secondAsJson) {}
@@ -101,6 +102,10 @@ public final class Pairs {
   private boolean isSettled(Match match, Object first, Object second, int retries) {
     gate.pass();
     try {
+      if (stage.skips.mayHavePairs()) {
+        String pair = asJson(join.firstAsJson.apply(first), join.secondAsJson.apply(second));
+        stage.skips.check(stage.skips.ofPair(join.name, pair));
+      }
       next.accept(UserCode.result(join.result.apply(first, second)));
       return true;
     } catch (Throwable failure) {
@@ -118,12 +123,23 @@ public final class Pairs {
     String secondJson = join.secondAsJson.apply(second);
     long[] both = {hash(1, firstJson), hash(2, secondJson)};
     long[] known = Arrays.stream(both).filter(match::isSuspect).toArray();
-    String pair = "{\"first\":" + firstJson + ",\"second\":" + secondJson + "}";
-    Stage.Outcome outcome = stage.judge(failure, retries, false, pair, known.length > 0);
+    String pair = asJson(firstJson, secondJson);
+    Stage.Outcome outcome =
+        stage.judge(
+            failure,
+            retries,
+            false,
+            pair,
+            known.length > 0,
+            () -> stage.skips.ofPair(join.name, pair));
     if (outcome != Stage.Outcome.TRY_AGAIN) {
       Arrays.stream(outcome == Stage.Outcome.STRUCK ? both : known).forEach(match::suspect);
     }
     return outcome != Stage.Outcome.TRY_AGAIN;
+  }
+
+  private static String asJson(String first, String second) {
+    return "{\"first\":" + first + ",\"second\":" + second + "}";
   }
 
   private static long hash(int side, String json) {

@@ -1,5 +1,7 @@
 package takt.runtime.exec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -71,21 +73,39 @@ public final class SkipCheck {
   /** Rejects the input record that the frame has just entered, if it is to be skipped. */
   void checkInput(long offset) {
     if (offsetBits.length != 0 && (offsetBits[wordOf(offset)] & 1L << offset) != 0) {
-      check();
+      check(current());
     }
   }
 
   /** Likewise for a timer or a window. */
   public void checkFiring() {
     if (hasFirings) {
-      check();
+      check(current());
     }
   }
 
-  private void check() {
-    if (skips.contains(current())) {
+  /** Whether this batch has a skip that may be a pair's. */
+  boolean mayHavePairs() {
+    return hasFirings;
+  }
+
+  void check(Skip name) {
+    if (skips.contains(name)) {
       throw new RejectedException(Skip.REASON);
     }
+  }
+
+  /**
+   * Names one pair of the current record. It goes by content, since a pair's number changes when an
+   * earlier partner is skipped.
+   */
+  Skip ofPair(String join, String json) {
+    byte[] bytes = (join + json).getBytes(UTF_8);
+    return new Skip.Firing(frame.batch(), Hashes.of(originSeed(), bytes, 0, bytes.length));
+  }
+
+  private long originSeed() {
+    return Hashes.step(Hashes.step(0, frame.originPartition()), frame.offset());
   }
 
   /** The same in every stage that a record, or what was made of it, comes to. */
@@ -96,8 +116,7 @@ public final class SkipCheck {
     Words key = keyView();
     int endIfLong = key.at + FiringOrigins.MAX_KEY_WORDS + 1;
     int words = readKey(key).isPresent() ? key.at : endIfLong;
-    long seed = Hashes.step(Hashes.step(0, frame.originPartition()), frame.offset());
-    return new Skip.Firing(frame.batch(), Hashes.of(seed, key.array, 0, words));
+    return new Skip.Firing(frame.batch(), Hashes.of(originSeed(), key.array, 0, words));
   }
 
   /** Of the timer or window that the current record comes from, as JSON. */

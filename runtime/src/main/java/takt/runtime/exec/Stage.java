@@ -22,6 +22,7 @@ import takt.runtime.Errors;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
 import takt.runtime.Remainder;
+import takt.runtime.Skip;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.runtime.broadcast.LaneAddresses;
@@ -327,16 +328,22 @@ public final class Stage {
     if (failure instanceof Judged judged) {
       UserCode.<RuntimeException>rethrow(judged.verdict);
     }
-    return judge(failure, retries, undecodable, record, false) == Outcome.TRY_AGAIN;
+    return judge(failure, retries, undecodable, record, false, skips::current) == Outcome.TRY_AGAIN;
   }
 
   /**
    * Does {@link #retryOrReject}, for a record or for a {@linkplain Frame#enterPart part} of one.
    *
    * @param excused whether its cause has counted before, so that it changes no balance if it throws
+   * @param skip what gets past it if it holds the batch
    */
   Outcome judge(
-      Throwable failure, int retries, boolean undecodable, String record, boolean excused) {
+      Throwable failure,
+      int retries,
+      boolean undecodable,
+      String record,
+      boolean excused,
+      Supplier<Skip> skip) {
     if (UserCode.limitMet(failure) != null) {
       throw UserCode.failed(describe(record), failure);
     }
@@ -358,7 +365,7 @@ public final class Stage {
     if (verdict == Verdict.UNKNOWN || verdict == Verdict.OUTAGE) {
       String message = describe(record) + " threw " + UserCode.describe(failure);
       throw new UncheckedIOException(
-          new BatchHeldException(message, failure, frame.batch(), skips.current().text()));
+          new BatchHeldException(message, failure, frame.batch(), skip.get().text()));
     }
     boolean isPoison = verdict == Verdict.POISON && !undecodable;
     if (isPoison && excused) {

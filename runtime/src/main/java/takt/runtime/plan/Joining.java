@@ -250,9 +250,15 @@ final class Joining {
 
   @SuppressWarnings("unchecked")
   private static Receiver oneByOne(
-      Stage lane, Side<?, ?> first, Side<?, ?> second, BiFunction<?, ?, ?> result, Receiver next) {
+      String name,
+      Stage lane,
+      Side<?, ?> first,
+      Side<?, ?> second,
+      BiFunction<?, ?, ?> result,
+      Receiver next) {
     var functions =
-        new Pairs.Functions((BiFunction<Object, Object, ?>) result, first::toJson, second::toJson);
+        new Pairs.Functions(
+            name, (BiFunction<Object, Object, ?>) result, first::toJson, second::toJson);
     Pairs pairs = new Pairs(lane, functions, next);
     return match -> pairs.make((Pairs.Match) match);
   }
@@ -315,7 +321,7 @@ final class Joining {
           Receiver toPairs = pairs.open(lane);
           Receiver toLate = lateness.counting(lane, late);
           Receiver toResults =
-              first.rejectsPairs ? oneByOne(lane, first, second, result, toPairs) : toPairs;
+              first.rejectsPairs ? oneByOne(name, lane, first, second, result, toPairs) : toPairs;
           return record -> (record instanceof Late ? toLate : toResults).accept(record);
         });
     job.atEnd(
