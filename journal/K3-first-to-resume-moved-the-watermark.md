@@ -33,6 +33,15 @@ A resumption settles in the last batch of its idle time, not after it. Otherwise
 248 records in the test, where 721f7938 loses that many in every round. Until that first commit, the input equals that of a source which stays empty, and there windows must close.
 Likewise, if partitions fall silent more than the lag apart, the watermark goes to the last one's front after the idle time, as it must on a topic that has gone quiet.
 
+Both are what an idle time means, so the manual has them, and the known issues do not. A check with real transactional producers, a lag of 2 s and 76 s of input agreed. Each window's count was right, and the four backfills that were run had the live run's late records.
+
+| producers | late |
+| --- | --- |
+| three with pauses from 2 to 30 s; rounds of 4.9, 5.1 and 9.8 s; rounds of 15 s, half a round apart; rounds that double; two sources with idle times of 5 and 30 s | 0 |
+| rounds of 15 s beside a steady partition | 63 of 750, all of the first round |
+| the same with an idle time of 20 s | 0 |
+| silent from 8 s and from 14 s, until 38 s | 18 of 730, those from 8 to 12 s |
+
 **Cost.** Beside an idle partition, a stream with gaps of 5 s or more closes its windows 10 s later. A record costs nothing more. The partial has 9 more bytes for each source, and the carry is as it was.
 
 **Tests.** `PausesTest`. Run against 721f7938, it loses records after an outage, a new or empty partition, and with two sources; its digests of V3 are that release's. `WatermarksTest.theSlowestPartitionHoldsItBackUntilItIsIdle`

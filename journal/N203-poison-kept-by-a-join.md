@@ -38,6 +38,6 @@ The key's state has the hashes of its last 64 such records. A mark on each kept 
 
 **Cost.** Poison that comes after its partners gives a reject for each pair, where it gave one. A key without suspects stores the same words as before.
 
-**What stays.** An exception that holds the batch names the later record of its pair, and a skip passes over that one. If the kept record is the bad one, each partner holds a batch again, until an upgrade mends the function or declares the exception.
+**What stays.** A kept record whose exception holds the batch does so with each partner, until an upgrade mends the function or declares the exception. Each [skip](N252-skip-of-a-sound-partner.md) costs one pair.
 
 **Tests.** `PoisonedPairsTest`. Its first test was expected to fail until now. `poisonThatComesAfterItsPartnersCostsTheSamePairs` replaces one that demanded a single reject, with the same rows.

@@ -187,6 +187,25 @@ class PausesTest {
   }
 
   @Test
+  void anIdleTimeAboveTheRoundSavesTheFirstRoundToo() throws IOException {
+    Producer steady = until(0, Long.MAX_VALUE);
+    Producer rounds = inRounds(OTHER, 15_000, 0);
+
+    assertThat(new Run(steady, rounds).until(31_000).late).isPositive();
+    assertThat(new Run(Semantics.LATEST, 16_000, steady, rounds).until(31_000).late).isZero();
+  }
+
+  @Test
+  void soItDoesForOneThatFallsSilentOverTheLagBeforeTheOthers() throws IOException {
+    Producer last = cutOff(0, 28_000, 50_000);
+    Producer first = cutOff(OTHER, 20_000, 50_000);
+
+    // The watermark goes to 27.9 s less the lag, and only the records before that are late.
+    assertThat(new Run(last, first).until(60_000).late).isEqualTo(29);
+    assertThat(new Run(Semantics.LATEST, 31_000, last, first).until(60_000).late).isZero();
+  }
+
+  @Test
   void aSilentSourceIsWaitedForItsOwnIdleTime() throws IOException {
     Producer first = cutOff(0, 20_000, 100_000);
     Run run = new Run(Semantics.LATEST, 60_000, first, cutOff(OTHER, 20_000, 155_000));
