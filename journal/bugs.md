@@ -248,6 +248,10 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N246 | `rollback` skipped a revision that had not run | [rollback skipped a revision](N246-rollback-skipped-a-revision.md) | `RollbackChoiceTest` | refused while the later upgrade waits |
 | N247 | an accepted replay by code that throws lost the state in silence | [accepted replay that throws](N247-accepted-replay-that-throws.md) | `IterationReplayTest` | fixed |
 | N248 | a new job's rows reach Kafka later than on ef2796fd | [late start of a kafka sink](N248-late-start-of-a-kafka-sink.md) | none | open, and has no test |
+| N250 | an outage under sixteen wrappers was a reject | [outage under many wrappers](N250-outage-under-many-wrappers.md) | `RejectRuleTest` | fixed |
+| N251 | a replay waited for ever at a library's own `ZipException` | [replay waited at a namesake](N251-replay-waited-at-a-namesake.md) | `RejectRuleTest` | fixed |
+| N252 | the skip for a bad record that a join had kept rejected its sound partner | [skip of a sound partner](N252-skip-of-a-sound-partner.md) | `PoisonedPairsTest` | fixed; open for a throw in a later stage |
+| N253 | of two enums that were stored alike, the second replayed with other codes | [enums stored alike](N253-enums-stored-alike.md) | `EnumKeysTest` | fixed |
 | P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |
 
 # Bugs found in 721f7938
@@ -269,7 +273,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K5 | an outage with an unknown exception turned sound records into rejects (W8, N52) | [outages became rejects](K5-outages-became-rejects.md) | `RejectRuleTest`, `HeldBatchTest`, `SkipTest` | fixed |
 | K5 | one poison record in the windows of many keys failed a job (N81) | [poison in many windows](N81-poison-in-many-windows.md) | `PoisonTest` | fixed |
 | K16 | a parameter that made the code throw stalled the job, and `waiting_for` blamed the workers | [outages became rejects](K5-outages-became-rejects.md#a-parameter-that-makes-the-code-throw-k16) | `HeldBatchTest` | fixed |
-| K3 | the first partition to resume made the others' records late | [first to resume](K3-first-to-resume-moved-the-watermark.md) | `PausesTest` | fixed; open for a first long pause beside a steady partition |
+| K3 | the first partition to resume made the others' records late | [first to resume](K3-first-to-resume-moved-the-watermark.md) | `PausesTest` | fixed; the rest is [what an idle time means](../docs/time-and-windows.md#pauses) |
 | K8 | JSON in which no key matched read as all nulls | [JSON without any field](K8-json-without-any-field.md) | `StrangeKeysTest`, `BodiesTest` | fixed |
 | K9 | a bad record that a join had kept got its partners rejected (N203) | [poison kept by a join](N203-poison-kept-by-a-join.md) | `PoisonedPairsTest` | fixed |
 | K15 | an enum that was a key could not gain a constant | [enum keys](K15-enum-keys-could-not-grow.md) | `EnumKeysTest`, `EnumKeyUpgradeTest` | fixed |
