@@ -302,20 +302,25 @@ class KafkaJobsTest {
 
   @Test
   void aRequestNeedsAKeyUnlessItsSourceTakesTheRisk() {
-    String source = cluster.address("k-in?partitions=1");
-    cluster.submitFraud("j", source, "store");
-    List<String> keyless = List.of("Content-Type", JSON_LINES);
-    var refused = cluster.ingest("j", lines(0, 1), keyless);
+    String source = cluster.address("keyless-in?partitions=1");
+    cluster.submitFraud("keyless", source, "store");
+    List<String> noKey = List.of("Content-Type", JSON_LINES);
+    var refused = cluster.ingest("keyless", lines(0, 1), noKey);
     assertThat(refused.statusCode()).isEqualTo(400);
     assertThat(refused.body()).contains("Idempotency-Key", "accept=requests_without_key");
 
     String where = "--cluster=" + cluster.local.folder();
-    takt("reconnect", where, "--name=k", "--source=" + source + "&accept=requests_without_key");
-    BenchCluster.await("room", () -> cluster.ingest("j", lines(1, 2), keyless).statusCode() == 200);
-    takt("reconnect", where, "--name=k", "--source=" + source);
-    assertThat(cluster.ingest("j", lines(2, 3), keyless).statusCode()).isEqualTo(400);
-    assertThat(cluster.consume("k-in", 1)).containsExactly(lines(1, 2).strip());
-    cluster.client.cancel("j");
+    takt(
+        "reconnect",
+        where,
+        "--name=keyless",
+        "--source=" + source + "&accept=requests_without_key");
+    BenchCluster.await(
+        "room", () -> cluster.ingest("keyless", lines(1, 2), noKey).statusCode() == 200);
+    takt("reconnect", where, "--name=keyless", "--source=" + source);
+    assertThat(cluster.ingest("keyless", lines(2, 3), noKey).statusCode()).isEqualTo(400);
+    assertThat(cluster.consume("keyless-in", 1)).containsExactly(lines(1, 2).strip());
+    cluster.client.cancel("keyless");
   }
 
   /** Their broker may be out of reach, and they then show old offsets or none. */
