@@ -19,8 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Job;
+import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
+import takt.knownbugs.KnownBug;
 import takt.runtime.ErrorBudget;
 import takt.runtime.GateBudget;
 import takt.runtime.LocalRun;
@@ -189,6 +191,31 @@ class PoisonedPairsTest {
         .hasSize(2)
         .allMatch(reject -> reject.record().contains("\"time_ms\":1002"))
         .allMatch(reject -> reject.reason().equals("skipped by an operator"));
+  }
+
+  @Test
+  @KnownBug(id = "N252", failsWith = "the pairs of sound records")
+  void norDoesItIfALaterStageThrows() {
+    UnaryOperator<Stream<Pair>> pricing =
+        pairs ->
+            pairs
+                .keyBy(Pair::refundMs)
+                .map(
+                    StateSpec.of("unused", Long.class),
+                    Pair.class,
+                    (pair, state, context) -> {
+                      if (pair.paymentMs == 1002) {
+                        throw new IllegalStateException("no price");
+                      }
+                      return pair;
+                    });
+    JobDriver<Event> run = JobDriver.start(join(PoisonedPairsTest::pair, pricing), Event.class);
+    run.send(Jobs.at(1000, 1002, 1003));
+    run.skip(catchThrowableOfType(JobDriver.HeldException.class, run::runBatch).record());
+
+    assertThat(run.runBatch().take("pairs", Pair.class))
+        .as("the pairs of sound records")
+        .containsExactly(new Pair(1000, 1003));
   }
 
   /** Keeps the balances as a cluster's committer does. */
