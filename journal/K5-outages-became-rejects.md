@@ -33,7 +33,8 @@ Code that belongs to no record, such as a merge or a resource's opener, still fa
 Three things had to be added.
 
 - **A limit on the plan.** A backlog runs far ahead of its commits, so the held batch ended each attempt before earlier ones were committed. The next attempt now runs only up to it, and then that batch alone.
-- **No exclusion.** One record throws on one worker, so that worker "alone could not reach" something, and was left out. The price is that a worker which really alone lacks a file now holds the job until someone acts.
+- **No exclusion for an unknown throw.** One record throws on one worker, so that worker "alone could not reach" something, and was left out. The first fix ended that for every throw. But one cut link to a schema registry
+  then held the job until someone acted, which broke P45. So an I/O failure still counts against its worker, as in 721f7938 (`aWorkerWhoseCodeAloneMeetsAnOutageIsLeftOut`).
 - **No live upgrade from a held attempt.** It would give the new code only the batches after the held one.
 
 ## Skipping

@@ -116,7 +116,7 @@ final class FakeLog implements Blocks {
             false,
             new byte[0],
             new long[0],
-            0));
+            1));
   }
 
   static BlockRef ref(long batch, int index, int sizeBytes, int checksum) {

@@ -13,16 +13,24 @@ public final class BatchHeldException extends IOException {
 
   private final long batch;
   private final String skip;
+  private final boolean isOutage;
 
-  /** For code that belongs to no one record. */
+  /** For an I/O failure in code that belongs to no one record. */
   public BatchHeldException(String message, Throwable cause) {
-    this(message, cause, UNKNOWN_BATCH, "");
+    this(message, cause, UNKNOWN_BATCH, "", true);
   }
 
-  public BatchHeldException(String message, Throwable cause, long batch, String skip) {
+  public BatchHeldException(
+      String message, Throwable cause, long batch, String skip, boolean isOutage) {
     super(message, cause);
     this.batch = batch;
     this.skip = skip;
+    this.isOutage = isOutage;
+  }
+
+  /** Whether the cause lies outside the job, so that another worker may not meet it. */
+  public boolean isOutage() {
+    return isOutage;
   }
 
   public long batch() {

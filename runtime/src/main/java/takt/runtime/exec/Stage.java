@@ -365,7 +365,8 @@ public final class Stage {
     if (verdict == Verdict.UNKNOWN || verdict == Verdict.OUTAGE) {
       String message = describe(record) + " threw " + UserCode.describe(failure);
       throw new UncheckedIOException(
-          new BatchHeldException(message, failure, frame.batch(), skip.get().text()));
+          new BatchHeldException(
+              message, failure, frame.batch(), skip.get().text(), verdict == Verdict.OUTAGE));
     }
     boolean isPoison = verdict == Verdict.POISON && !undecodable;
     if (isPoison && excused) {

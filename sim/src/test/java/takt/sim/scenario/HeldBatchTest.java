@@ -2,6 +2,8 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,7 @@ import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Row;
+import takt.simworld.SimMachine;
 
 /**
  * An exception that is not about values holds its batch, and every way on works. The trial compares
@@ -190,6 +193,30 @@ class HeldBatchTest {
     assertThat(view.events())
         .noneMatch(one -> one.kind() == ClusterView.Kind.WORKER && one.atMs() >= sinceMs);
     away.set(false);
+    assertThat(rejects(run)).isZero();
+  }
+
+  @Test
+  void aWorkerWhoseCodeAloneMeetsAnOutageIsLeftOut() {
+    Trial trial = Runs.cluster(1, 4);
+    SimMachine cutOff = trial.cluster().workers().get(1).machine();
+    BooleanSupplier call =
+        () -> {
+          if (away.get() && trial.sim().currentMachine() == cutOff) {
+            throw new UncheckedIOException(new ConnectException("no route"));
+          }
+          return false;
+        };
+    Run run =
+        Runs.paced(trial, new Numbering(call, -1), Traffic.steady(4, 400, 5), Settings.DEFAULT)
+            .until(60);
+    long fences = run.ledger().record().fence().attempt();
+    away.set(true);
+
+    run.sim().runFor(10_000);
+
+    assertThat(run.ledger().record().fence().attempt()).isGreaterThan(fences);
+    assertThat(run.ledger().head().committed()).as("the last commit").isGreaterThan(150);
     assertThat(rejects(run)).isZero();
   }
 

@@ -477,7 +477,9 @@ public final class JobHost {
     trouble =
         new Heartbeat.Trouble(fence, message, fatal, cause instanceof InputLostException, held);
     if (attempt != null) {
-      if (!fatal && held == null && !(cause instanceof StateDroppedException)) {
+      if (cause instanceof BatchHeldException by && by.isOutage()) {
+        requireNonNull(watch).metOutage(message);
+      } else if (!fatal && held == null && !(cause instanceof StateDroppedException)) {
         attempt.reads().failed(requireNonNull(access), message);
       }
       attempt.halt();

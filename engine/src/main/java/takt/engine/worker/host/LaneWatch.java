@@ -1,6 +1,7 @@
 package takt.engine.worker.host;
 
 import java.util.function.Consumer;
+import takt.base.EventLoop;
 import takt.engine.code.StuckCodeWatchdog;
 import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
@@ -8,21 +9,26 @@ import takt.engine.protocol.WaitReasons;
 import takt.runtime.JobFailedException;
 
 /**
- * Reports where a job's code does not return on its lanes. While the attempt runs the job waits,
- * since the code may only be slow. Once the attempt has ended, the lane's thread is interrupted.
+ * Reports where a job's code meets I/O failures or does not return on its lanes. While the attempt
+ * runs the job waits, since the code may only be slow. Once the attempt has ended, the lane's
+ * thread is interrupted.
  */
 final class LaneWatch {
   private static final String TOPIC = "a call of the job's code";
+  private static final String OUTAGE_TOPIC = "the I/O of the job's code";
 
+  private final Scope scope;
   private final WaitReasons reasons;
   private final long job;
   private final Lanes lanes;
   private final Consumer<Exception> onFailure;
   private boolean stopping;
   private int heldUpLooks;
+  private EventLoop.Timer outageEnd = EventLoop.Timer.NONE;
 
   LaneWatch(
       Scope scope, WaitReasons reasons, long job, Lanes lanes, Consumer<Exception> onFailure) {
+    this.scope = scope;
     this.reasons = reasons;
     this.job = job;
     this.lanes = lanes;
@@ -37,6 +43,22 @@ final class LaneWatch {
    */
   void nextAttemptStops(boolean stops) {
     stopping = stops;
+  }
+
+  /**
+   * Hears of an I/O failure in the job's code. If few workers meet it, the job goes on without
+   * them.
+   */
+  void metOutage(String message) {
+    reasons.cannotReach(
+        job,
+        OUTAGE_TOPIC,
+        "I/O in the job's code to work: " + message,
+        "The batch is tried until it passes.");
+    outageEnd.cancel();
+    outageEnd =
+        scope.after(
+            2 * FailureTuning.HELD_LONGEST_PAUSE_MS, () -> reasons.clear(job, OUTAGE_TOPIC));
   }
 
   private void look() {
