@@ -149,6 +149,14 @@ public final class RowReader {
     return values;
   }
 
+  byte[] outputName() {
+    return name;
+  }
+
+  RowColumn column(int index) {
+    return columns[index];
+  }
+
   /** Loads what follows the header of the block at an index, and returns the index after it. */
   static int loadBlock(ByteBuf input, int at, int end, ByteReader block) {
     block.load(input, at, Math.min(RowFormat.HEADER_BYTES, end - at));

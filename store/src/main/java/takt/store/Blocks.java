@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import takt.base.Roster;
 
 /**
@@ -62,6 +63,11 @@ public interface Blocks {
    * such a block needs no fetch.
    */
   default Request expect(long job) {
+    return expect(job, seat -> true);
+  }
+
+  /** Like {@link #expect(long)}, for the output of some workers. */
+  default Request expect(long job, IntPredicate seats) {
     return Request.NONE;
   }
 

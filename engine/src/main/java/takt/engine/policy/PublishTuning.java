@@ -3,9 +3,34 @@ package takt.engine.policy;
 /** How output is written to an outside sink. */
 public final class PublishTuning {
   /**
-   * The most publishers of one sink. Each fetches and decodes all rows, so more would gain little.
+   * The most that a gatherer makes of one set of blocks, which may have half as much. Sections
+   * share their links with the shuffle, as pushed blocks of this size do.
    */
-  public static final int MOST_SHARES = 16;
+  public static final long MOST_SPLIT_BYTES = 8 << 20;
+
+  /** A gatherer holds so many times that, and so does an owner, of sections before their turn. */
+  public static final int SPLITS_HELD = 4;
+
+  /** A gatherer keeps sections this long, for owners that are behind the others. */
+  public static final long SPLIT_KEPT_MS = 3_000;
+
+  /** A request that comes this soon after its sections were sent has crossed them. */
+  public static final long CROSSING_MS = 50;
+
+  /** An owner repeats a request for sections this often. */
+  public static final long GATHERER_LOOK_MS = 100;
+
+  /**
+   * After so many looks it asks another gatherer, and after twice as many more it reads the blocks
+   * itself. That comes late because all owners then do the work that one gatherer would.
+   */
+  public static final int GATHERER_LOOKS = 3;
+
+  /** A gatherer that has not answered is passed over for this long, or until it is heard from. */
+  public static final long GATHERER_SHUNNED_MS = 2_000;
+
+  /** Until the sink is opened, so many workers look for that at the quickest pace. */
+  public static final int QUICK_LOOKERS = 16;
 
   /** The batches that a publisher looks ahead, which bounds its memory in a backlog. */
   public static final int MOST_STEPS = 256;

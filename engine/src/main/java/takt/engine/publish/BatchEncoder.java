@@ -1,5 +1,6 @@
 package takt.engine.publish;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,11 +31,19 @@ final class BatchEncoder {
     }
   }
 
+  private interface Task {
+    RowPile run(Bench bench, RowPile pile) throws IOException;
+  }
+
   private final BatchPass.Context context;
   private final long batch;
   private final IntPredicate isOwn;
   private final List<Bench> benches;
   private final List<RowPile> piles = new ArrayList<>();
+
+  /** The rows of each log that gatherers have counted. The piles count the others. */
+  private final long[] gathered;
+
   private int turn;
   private int sifting;
   private boolean sealed;
@@ -52,6 +61,7 @@ final class BatchEncoder {
     this.batch = batch;
     this.isOwn = isOwn;
     OpenLogs openLogs = context.openLogs();
+    gathered = new long[openLogs.logCount];
     benches =
         openLogs.benches(
             Math.max(
@@ -62,18 +72,33 @@ final class BatchEncoder {
 
   /** Without a spread, the piece's rows are left out. */
   void add(byte[] rows, Logs.@Nullable Spread spread, Runnable sifted) {
+    collect((bench, pile) -> bench.sift(batch, spread, rows, isOwn, pile), sifted);
+  }
+
+  /** Calls back in a later turn of the loop. */
+  void add(Stage.Sections sections, Runnable taken) {
+    Arrays.setAll(gathered, log -> gathered[log] + sections.counts()[log]);
+    Runnable one = Countdown.of(sections.own().size() + 1, taken);
+    for (Stage.Section section : sections.own()) {
+      long count = sections.counts()[section.log()];
+      collect((bench, pile) -> bench.take(batch, section, count, pile), one);
+    }
+    context.scope().execute(one);
+  }
+
+  private void collect(Task task, Runnable done) {
     turn = (turn + 1) % benches.size();
     Bench bench = benches.get(turn);
     RowPile pile = piles.get(turn);
     sifting++;
     bench.run(
         context.scope(),
-        () -> bench.sift(batch, spread, rows, isOwn, pile),
+        () -> task.run(bench, pile),
         unused -> {
           if (--sifting == 0 && sealed) {
             pack();
           }
-          sifted.run();
+          done.run();
         },
         context.failed());
   }
@@ -104,7 +129,8 @@ final class BatchEncoder {
     List<RowPile> all = List.copyOf(piles);
     piles.clear();
     long[] counts = new long[context.openLogs().logCount];
-    Arrays.setAll(counts, log -> all.stream().mapToLong(pile -> pile.counts[log]).sum());
+    Arrays.setAll(
+        counts, log -> gathered[log] + all.stream().mapToLong(pile -> pile.counts[log]).sum());
     OpenLogs openLogs = context.openLogs();
     if (all.stream().anyMatch(RowPile::hasOverflowed)) {
       benches

@@ -15,7 +15,8 @@ import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
- * Fetches the pieces of one batch for a {@link BatchEncoder}, and makes a {@link PreparedAppend}.
+ * Gets the rows of one batch for a {@link BatchEncoder}, and makes a {@link PreparedAppend}. They
+ * come as sections from the gatherers. What those cannot give, the pass reads and sifts itself.
  */
 final class BatchPass {
   /** What every pass of a publisher has in common. */
@@ -34,41 +35,58 @@ final class BatchPass {
   private final BatchEncoder encoder;
   private final Deque<Piece> waiting = new ArrayDeque<>();
   private final List<BlockRef> asked = new ArrayList<>();
+  private final @Nullable SectionRequests requests;
   private int open;
   private long openBytes;
   private long movedAtMs;
 
-  BatchPass(Context context, CommittedBatch output, Start start, Consumer<PreparedAppend> done) {
+  /** Without gatherers, it reads every block itself. */
+  BatchPass(
+      Context context,
+      CommittedBatch output,
+      Start start,
+      @Nullable Gatherers gatherers,
+      Consumer<PreparedAppend> done) {
     this.context = context;
     encoder = start.encoder();
-    waiting.addAll(start.lacking());
     movedAtMs = context.scope().millis();
     encoder.whenEncoded(encoded -> done.accept(encoded.of(output)));
+    if (gatherers == null) {
+      requests = null;
+      waiting.addAll(start.lacking());
+    } else {
+      requests =
+          new SectionRequests(context, gatherers, output, this::take, waiting::add, this::fetch);
+      requests.begin(start.lacking());
+    }
     fetch();
   }
 
   /** A block that has been waited for this long, with nothing else happening. */
   @Nullable BlockRef missingFor(long limitMs) {
-    return !asked.isEmpty()
-            && asked.size() == open
-            && context.scope().millis() - movedAtMs >= limitMs
-        ? asked.get(0)
-        : null;
+    if (asked.size() < open || context.scope().millis() - movedAtMs < limitMs) {
+      return null;
+    }
+    return !asked.isEmpty() ? asked.get(0) : requests == null ? null : requests.anyLacking();
   }
 
   private void fetch() {
-    if (waiting.isEmpty() && open == 0) {
+    if (requests != null) {
+      requests.askWithin(PublishTuning.MOST_PIECE_BYTES - openBytes);
+    }
+    if (waiting.isEmpty()
+        && asked.isEmpty()
+        && (requests == null || requests.anyLacking() == null)) {
       encoder.seal();
     }
     while (!waiting.isEmpty()
         && open < PublishTuning.MOST_PIECES
         && openBytes < PublishTuning.MOST_PIECE_BYTES) {
       Piece piece = waiting.remove();
-      open++;
-      openBytes += piece.sizeBytes();
+      Runnable sifted = opening(piece.sizeBytes());
       BlockRef block = piece.block();
       if (block == null) {
-        sift(piece, piece.rows());
+        encoder.add(piece.rows(), piece.spread(), sifted);
       } else {
         asked.add(block);
         context
@@ -78,21 +96,25 @@ final class BatchPass {
                 block,
                 bytes -> {
                   asked.remove(block);
-                  sift(piece, ByteBufUtil.getBytes(bytes));
+                  encoder.add(ByteBufUtil.getBytes(bytes), piece.spread(), sifted);
                 });
       }
     }
   }
 
-  private void sift(Piece piece, byte[] rows) {
-    encoder.add(
-        rows,
-        piece.spread(),
-        () -> {
-          open--;
-          openBytes -= piece.sizeBytes();
-          movedAtMs = context.scope().millis();
-          fetch();
-        });
+  private void take(Stage.Sections sections) {
+    encoder.add(sections, opening(sections.sizeBytes()));
+  }
+
+  /** Counts some rows as being under way, and returns what ends that. */
+  private Runnable opening(long sizeBytes) {
+    open++;
+    openBytes += sizeBytes;
+    return () -> {
+      open--;
+      openBytes -= sizeBytes;
+      movedAtMs = context.scope().millis();
+      fetch();
+    };
   }
 }

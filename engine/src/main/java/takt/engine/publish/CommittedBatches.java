@@ -1,7 +1,6 @@
 package takt.engine.publish;
 
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,19 +11,16 @@ import takt.engine.log.LogReader;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
-import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /** Reads a job's commit log as {@link CommittedBatch}s, one read at a time. */
 final class CommittedBatches {
   private final BatchPass.Context context;
   private final MetastoreCalls meta;
-  private final Blocks blocks;
   private final LogReader log;
   private final JobRecord job;
   private final long firstBatch;
   private final HeadWatch watch;
-  private Blocks.Request listening = Blocks.Request.NONE;
   private @Nullable Runnable onChange;
   private long changes;
   private boolean hadAll;
@@ -36,7 +32,7 @@ final class CommittedBatches {
   CommittedBatches(BatchPass.Context context, JobRecord job, long firstBatch) {
     this.context = context;
     Scope scope = context.scope();
-    blocks = context.blocks();
+    Blocks blocks = context.blocks();
     this.job = job;
     this.firstBatch = firstBatch;
     meta = new MetastoreCalls(scope);
@@ -50,10 +46,8 @@ final class CommittedBatches {
    */
   void read(long batch, Consumer<List<CommittedBatch>> answer) {
     long changesBefore = changes;
-    watch.reads();
     Runnable later =
         () -> {
-          watch.expectRows();
           if (changes == changesBefore) {
             onChange = () -> read(batch, answer);
           } else {
@@ -84,25 +78,12 @@ final class CommittedBatches {
         });
   }
 
-  /**
-   * Tells one listener of the blocks that come ahead of their commit. An iterative job's do not
-   * count, since they number batches otherwise than its outputs do.
-   */
-  void onPush(BiConsumer<BlockRef, byte[]> listener) {
-    if (!job.mode().iterates()) {
-      listening =
-          blocks.onPush(
-              job.id(), (block, rows) -> context.scope().run(() -> listener.accept(block, rows)));
-    }
-  }
-
   /** The latest that has committed a batch which this has given, or written its head. */
   long latestAttempt() {
     return latestAttempt;
   }
 
   void close() {
-    listening.cancel();
     watch.close();
   }
 

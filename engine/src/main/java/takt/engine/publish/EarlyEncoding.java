@@ -16,9 +16,9 @@ import takt.engine.publish.CommittedBatch.Piece;
 import takt.store.BlockRef;
 
 /**
- * Encodes the blocks that are pushed here ahead of their commit. It guesses that a batch is like
- * the last committed one, in its spread and its number of pieces. The work is used only if the
- * commit names every one of those very blocks, and gives them that spread. Used on the loop.
+ * Encodes the sections that come ahead of their commit. It guesses that a batch has as many blocks
+ * as the last committed one. The work is used only if the commit names every one of those very
+ * blocks, and gives them the spread by which they were split. Used on the loop.
  */
 final class EarlyEncoding {
   /** The blocks of one batch from one attempt. Of twins, the first to push is likely to win. */
@@ -32,22 +32,25 @@ final class EarlyEncoding {
     long sizeBytes;
     boolean committed;
 
-    Guess(long batch, Fence fence, CommittedBatch like) {
-      this.fence = fence;
-      spread = context.openLogs().usualSpread(batch, like.whole().records());
+    Guess(Stage.Blocks first, CommittedBatch like) {
+      fence = first.refs().get(0).id().fence();
+      spread = first.spread();
       pieces = like.pieces().size();
       var own = new BatchPass.Context(scope, context.blocks(), context.openLogs(), this::failed);
-      encoder = new BatchEncoder(own, batch, like, isOwn, null);
+      encoder = new BatchEncoder(own, first.batch(), like, isOwn, null);
     }
 
-    void offer(BlockRef block, byte[] rows) {
+    void offer(Stage.Sections sections) {
+      List<BlockRef> refs = sections.of().refs();
       if (scope.isOpen()
           && !encoder.isSealed()
-          && block.id().fence().equals(fence)
+          && sections.of().spread().equals(spread)
+          && refs.get(0).id().fence().equals(fence)
           && sizeBytes < PublishTuning.MOST_PIECE_BYTES
-          && blocks.add(block)) {
-        sizeBytes += rows.length;
-        encoder.add(rows, spread, () -> {});
+          && refs.stream().noneMatch(blocks::contains)) {
+        blocks.addAll(refs);
+        sizeBytes += sections.sizeBytes();
+        encoder.add(sections, () -> {});
         if (blocks.size() == pieces) {
           encoder.seal();
         }
@@ -87,19 +90,19 @@ final class EarlyEncoding {
     this.isOwn = isOwn;
   }
 
-  /** Takes a block of a batch that may never be committed, or not with this block. */
-  void pushed(BlockRef block, byte[] rows) {
-    long batch = block.id().batch();
+  /** Takes rows of a batch that may never be committed, or not with these blocks. */
+  void offer(Stage.Sections sections) {
+    long batch = sections.of().batch();
     if (last != null
         && batch > last.whole().lastBatch()
         && batch <= last.whole().lastBatch() + PublishTuning.MOST_PASSES
         && !guesses.containsKey(batch)
         && hasRoom()) {
-      guesses.put(batch, new Guess(batch, block.id().fence(), last));
+      guesses.put(batch, new Guess(sections.of(), last));
     }
     Guess guess = guesses.get(batch);
     if (guess != null) {
-      guess.offer(block, rows);
+      guess.offer(sections);
     }
   }
 

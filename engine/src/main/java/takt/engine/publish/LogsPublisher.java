@@ -24,14 +24,15 @@ import takt.store.BlockRef;
  * Publishes one share of a sink's logs, from a mark on.
  *
  * <p>A batch's rows are written once all rows of earlier batches are durable, in every log. Each
- * publisher counts the rows of all logs, so it knows which others to wait for. Several batches
- * share a write only while all their rows go to one log, since that log's own order then keeps them
- * in order.
+ * publisher has the counts of all logs, so it knows whether others have rows. The first hears from
+ * those, and tells all when the batch is whole. Several batches share a write only while all their
+ * rows go to one log, since that log's own order then keeps them in order.
  */
 final class LogsPublisher {
   /** What this needs of the {@link Publisher} that runs it. */
   interface Owner extends LogAppender.Trouble {
-    List<String> workers();
+    /** Its workers change with the attempt, and its slot does not. */
+    Stage stage();
 
     WrittenBound written();
 
@@ -120,11 +121,15 @@ final class LogsPublisher {
             host.messenger(),
             openLogs.route.idOf(job.id()),
             slot,
-            owner::workers,
+            () -> owner.stage().workers(),
             appender::tips);
     peers.reached(mark.nextBatch());
-    steps = new PreparedAppends(context, log, mark.nextBatch(), slot::owns, this::advance);
+    long keptBytes = PublishTuning.SPLITS_HELD * openLogs.mostSplitBytes();
+    Gatherers gatherers = new Gatherers(scope, host.messenger(), owner::stage, keptBytes);
+    steps =
+        new PreparedAppends(context, log, gatherers, mark.nextBatch(), slot::owns, this::advance);
     movedAtMs = scope.millis();
+    peers.greet();
     scope.every(Intervals.QUICK_LOOK_MS, this::lookForHoldups);
     scope.every(PublishTuning.TELL_EVERY_MS, peers::tellAll);
     if (slot.share() == 0) {
@@ -142,6 +147,10 @@ final class LogsPublisher {
           .forEach(end -> ends.set(end.log(), end));
       advance();
     }
+  }
+
+  void heard(Route route, Stage.Sections sections) {
+    steps.heard(route.address(), sections);
   }
 
   /** The last known ends of its own logs. */
@@ -192,10 +201,11 @@ final class LogsPublisher {
     }
   }
 
+  /** The first publisher tells only of whole batches. */
   private void tellDurable() {
     boolean awaited = false;
     for (Released each : released) {
-      if (!isDurableHere(each)) {
+      if (slot.share() == 0 || !isDurableHere(each)) {
         break;
       }
       if (each.step().endsBatch() && each.step().nextBatch() > peers.nextBatch(slot.share())) {
@@ -226,6 +236,10 @@ final class LogsPublisher {
       if (slot.share() == 0) {
         appender.release(slot.listLog(), step.output().listing(), step.output());
         unlisted.add(mark);
+        peers.reached(mark.nextBatch());
+        if (!first.logs().isEmpty()) {
+          peers.tellAll();
+        }
       }
       appender.releasedAllOf(step.output());
     }
@@ -245,16 +259,15 @@ final class LogsPublisher {
         .allMatch(end -> appender.has(end.getKey(), end.getValue()));
   }
 
-  /** The other publishers that have rows in a batch, and have not said that those are durable. */
+  /** The publishers whose word is lacking that the others' rows of a batch are durable. */
   private int[] awaitedShares(Released batch) {
     return batch.logs().stream()
         .map(slot::shareOf)
+        .filter(share -> share != slot.share())
+        .map(share -> slot.share() == 0 ? share : 0)
         .distinct()
         .filter(
-            share ->
-                batch.step().endsBatch()
-                    && share != slot.share()
-                    && peers.nextBatch(share) < batch.step().nextBatch())
+            share -> batch.step().endsBatch() && peers.nextBatch(share) < batch.step().nextBatch())
         .toArray();
   }
 

@@ -1,5 +1,7 @@
 package takt.engine.publish;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +25,9 @@ import takt.engine.job.SinkRoute;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
 import takt.runtime.OutputSchema;
+import takt.runtime.RowSplitter;
 import takt.runtime.rows.Places;
+import takt.runtime.rows.RowFormat;
 
 /** A job's open logs on one worker, and the threads that encode and compress for them. */
 final class OpenLogs {
@@ -46,39 +50,87 @@ final class OpenLogs {
     }
 
     /**
-     * Counts all rows of a piece, and collects those of the logs that {@code isOwn} accepts. Call
-     * it only on this thread.
+     * Counts all rows of a piece, and collects those of the logs that {@code isOwn} accepts. This
+     * and the methods below are only for the bench's thread.
      */
     RowPile sift(
         long batch, Logs.@Nullable Spread spread, byte[] piece, IntPredicate isOwn, RowPile pile)
         throws IOException {
       for (int output = 0; spread != null && output < cursors.size(); output++) {
-        SinkContext.Output shape = shapes.get(output);
-        boolean hasOrigin = shape.hasOrigin();
         RowCursor row = cursors.get(output).open(piece);
         while (row.next()) {
-          Places places = row.row.places();
-          RowOrder rank;
-          if (places != null) {
-            int index = row.row.index();
-            int log = logs.logOf(output, row, spread, RowOrder.hash(places, index));
-            pile.counts[log]++;
-            rank = isOwn.test(log) ? RowOrder.byPlace(log, output, places, index) : null;
-          } else {
-            long partition = hasOrigin ? row.getLong(1) : 0;
-            long offset = hasOrigin ? row.getLong(2) : 0;
-            byte[] columns = hasOrigin ? RowOrder.NO_BYTES : RowOrder.spell(shape.columns(), row);
-            int log = logs.logOf(output, row, spread, RowOrder.hash(partition, offset, columns));
-            pile.counts[log]++;
-            rank = isOwn.test(log) ? RowOrder.byContent(log, partition, offset, columns) : null;
-          }
-          if (rank != null && pile.mayTake(rank)) {
-            pile.add(rank, logs.encode(batch, output, row));
+          int log = logOf(output, row, spread);
+          pile.counts[log]++;
+          if (isOwn.test(log)) {
+            collect(batch, log, output, row, pile);
           }
         }
       }
       return pile;
     }
+
+    /** Collects a section's rows, of which there must be as many as its gatherer has counted. */
+    RowPile take(long batch, Stage.Section section, long count, RowPile pile) throws IOException {
+      long found = 0;
+      for (int output = 0; output < cursors.size(); output++) {
+        RowCursor row = cursors.get(output).open(section.rows());
+        for (; row.next(); found++) {
+          collect(batch, section.log(), output, row, pile);
+        }
+      }
+      if (found != count) {
+        throw new IllegalStateException("a section has " + found + " rows, and not " + count);
+      }
+      return pile;
+    }
+
+    /** Gives {@link Split#NONE} if the sections would take too much memory. */
+    Split split(Logs.Spread spread, List<byte[]> blocks) {
+      long[] counts = new long[logCount];
+      RowSplitter splitter = new RowSplitter(logCount);
+      for (int output = 0; output < cursors.size(); output++) {
+        for (byte[] block : blocks) {
+          RowCursor row = cursors.get(output).open(block);
+          while (row.next()) {
+            int log = logOf(output, row, spread);
+            counts[log]++;
+            splitter.add(log, row.row);
+            if (splitter.sizeBytes() > mostSplitBytes()) {
+              return Split.NONE;
+            }
+          }
+        }
+      }
+      List<Stage.Section> sections = new ArrayList<>();
+      splitter.finish().forEach((log, rows) -> sections.add(new Stage.Section(log, rows)));
+      return new Split(counts, sections, splitter.sizeBytes() + (long) Long.BYTES * logCount);
+    }
+
+    private int logOf(int output, RowCursor row, Logs.Spread spread) {
+      Places places = row.row.places();
+      long hash =
+          places != null
+              ? RowOrder.hash(places, row.row.index())
+              : RowOrder.byContent(0, shapes.get(output), row).hash();
+      return logs.logOf(output, row, spread, hash);
+    }
+
+    private void collect(long batch, int log, int output, RowCursor row, RowPile pile)
+        throws IOException {
+      Places places = row.row.places();
+      RowOrder rank =
+          places != null
+              ? RowOrder.byPlace(log, output, places, row.row.index())
+              : RowOrder.byContent(log, shapes.get(output), row);
+      if (pile.mayTake(rank)) {
+        pile.add(rank, logs.encode(batch, output, row));
+      }
+    }
+  }
+
+  /** The rows of some blocks by log, and how many each of the sink's logs has. */
+  record Split(long[] counts, List<Stage.Section> sections, long sizeBytes) {
+    static final Split NONE = new Split(new long[0], List.of(), 0);
   }
 
   final SinkRoute route;
@@ -99,10 +151,10 @@ final class OpenLogs {
   private int turn;
 
   /** A sink's logs, and what the loop needs to know of them. */
-  record Opened(Logs logs, int width) {
+  record Opened(Logs logs, int width, String plan) {
     static Opened of(LogSink sink, String plan) throws IOException {
       Logs logs = sink.open(plan);
-      return new Opened(logs, Math.max(1, logs.width()));
+      return new Opened(logs, Math.max(1, logs.width()), plan);
     }
 
     void close() {
@@ -187,6 +239,21 @@ final class OpenLogs {
                         answered.accept(result);
                       }
                     }));
+  }
+
+  /** The stage as the worker of a position sees it. */
+  Stage stageAmong(List<String> workers, int position) {
+    int shares = Math.min(width, workers.size());
+    String terms = opened.plan() + route.outputs() + shares;
+    return new Stage(
+        route.idOf(job.id()),
+        RowFormat.hash(terms.getBytes(UTF_8)),
+        workers,
+        new PublisherSlot(position, shares, logCount));
+  }
+
+  long mostSplitBytes() {
+    return Math.min(PublishTuning.MOST_SPLIT_BYTES, memoryBytes);
   }
 
   /** Up to this many different threads, taken in turn. */

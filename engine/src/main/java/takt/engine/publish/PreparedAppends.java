@@ -30,6 +30,7 @@ final class PreparedAppends {
 
   private final BatchPass.Context context;
   private final CommittedBatches log;
+  private final Gatherers gatherers;
   private final IntPredicate isOwn;
   private final Runnable changed;
   private final EarlyEncoding early;
@@ -40,23 +41,28 @@ final class PreparedAppends {
   PreparedAppends(
       BatchPass.Context context,
       CommittedBatches log,
+      Gatherers gatherers,
       long fromBatch,
       IntPredicate isOwn,
       Runnable changed) {
     this.context = context;
     this.log = log;
+    this.gatherers = gatherers;
     this.isOwn = isOwn;
     this.changed = changed;
     nextBatch = fromBatch;
     early = new EarlyEncoding(context, isOwn);
-    log.onPush(
-        (block, rows) -> {
-          // In a backlog, the threads and the memory are for the batches that are due.
-          if (slots.size() <= PublishTuning.MOST_STEPS_ON_TIME) {
-            early.pushed(block, rows);
-          }
-        });
+    gatherers.forgetBefore(fromBatch);
     advance();
+  }
+
+  void heard(String from, Stage.Sections sections) {
+    // In a backlog, the threads and the memory are for the batches that are due.
+    if (gatherers.heard(from, sections)
+        && !sections.isRefusal()
+        && slots.size() <= PublishTuning.MOST_STEPS_ON_TIME) {
+      early.offer(sections);
+    }
   }
 
   /** The step at this distance from the first, if it is ready. */
@@ -65,7 +71,8 @@ final class PreparedAppends {
   }
 
   void removeFirst() {
-    slots.remove(0);
+    Slot first = slots.remove(0);
+    gatherers.forgetBefore(first.output.whole().lastBatch() + 1);
     advance();
   }
 
@@ -140,7 +147,7 @@ final class PreparedAppends {
 
   private void begin(Slot slot, BatchPass.Start start) {
     slot.begun = true;
-    slot.pass = new BatchPass(context, slot.output, start, made -> ready(slot, made));
+    slot.pass = new BatchPass(context, slot.output, start, gatherers, made -> ready(slot, made));
   }
 
   private void ready(Slot slot, PreparedAppend step) {

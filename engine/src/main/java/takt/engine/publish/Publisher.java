@@ -25,9 +25,9 @@ import takt.runtime.JobFailedException;
 import takt.store.BlockRef;
 
 /**
- * One worker's part in filling one sink's logs. The workers of the lowest ranks each run a {@link
- * LogsPublisher}, which carries on through a recovery if its {@link PublisherSlot} stays the same.
- * Used on the loop.
+ * One worker's part in filling one sink's logs. The first workers of its {@link Seating} each run a
+ * {@link LogsPublisher}, which carries on through a recovery if its {@link PublisherSlot} stays the
+ * same. The next each run a {@link Gatherer}. Used on the loop.
  */
 public final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
@@ -49,7 +49,9 @@ public final class Publisher {
   /** Null in a second twin, after whose start the first commits too. */
   private final AppendProgress.@Nullable Start ownStart;
 
+  /** Its ranks are the positions of the {@link Seating}. */
   private Place place;
+
   private Scope attempt;
 
   /** Lasts from one start at the stored progress to the next, and so through refills. */
@@ -63,6 +65,12 @@ public final class Publisher {
   private @Nullable CommittedBatches log;
   private @Nullable PublisherSlot slot;
   private @Nullable LogsPublisher share;
+  private @Nullable Stage stage;
+  private @Nullable Gatherer gatherer;
+
+  /** How many logs the sink has; 0 until that is known. */
+  private int logCount;
+
   private boolean isOpening;
   private boolean isClosed;
 
@@ -101,7 +109,7 @@ public final class Publisher {
 
   /** Tells this worker's place in a new attempt. */
   public void place(Place next) {
-    place = next;
+    place = Seating.of(next, sinkId());
     scope.run(this::takePlace);
   }
 
@@ -115,15 +123,39 @@ public final class Publisher {
     attempt.every(
         Intervals.SLOW_LOOK_MS,
         () -> {
-          if (openLogs == null
-              ? place.rank() < PublishTuning.MOST_SHARES
-              : place.rank() < slotIn(openLogs).shares()) {
+          int owners =
+              openLogs == null ? Math.max(logCount, PublishTuning.QUICK_LOOKERS) : openLogs.width;
+          if (place.rank() < owners) {
             reach.checkMetastore();
           }
         });
+    restage();
     if (openLogs == null || slot == null || !slot.equals(slotIn(openLogs))) {
       startAfter(0);
     }
+  }
+
+  /** Follows a change of the place or of the open logs. */
+  private void restage() {
+    stopGathering();
+    OpenLogs open = openLogs;
+    if (open != null && attempt.isOpen()) {
+      Stage now = open.stageAmong(place.workers(), place.rank());
+      stage = now;
+      gatherer = now.ownGroup() < 0 ? null : new Gatherer(attempt, host, job, open, now);
+    }
+  }
+
+  private void stopGathering() {
+    if (gatherer != null) {
+      gatherer.close();
+    }
+    gatherer = null;
+  }
+
+  /** Whether this worker may be an owner or a gatherer, as far as it can tell without the sink. */
+  private boolean mayHaveAPart() {
+    return logCount == 0 || place.rank() < logCount + Stage.groupsAmong(place.workers().size());
   }
 
   /** What its messages are addressed to. */
@@ -139,6 +171,18 @@ public final class Publisher {
   void heard(Route from, PublisherPeers.News news) {
     if (share != null) {
       share.heard(from, news);
+    }
+  }
+
+  void heard(Route from, Stage.Ask ask) {
+    if (gatherer != null) {
+      gatherer.heard(from, ask);
+    }
+  }
+
+  void heard(Route from, Stage.Sections sections) {
+    if (share != null) {
+      share.heard(from, sections);
     }
   }
 
@@ -204,6 +248,7 @@ public final class Publisher {
     endRun();
     turn.close();
     attempt.close();
+    stopGathering();
   }
 
   /** Threads that hang in the disk are left behind, with the logs that they belong to. */
@@ -216,6 +261,7 @@ public final class Publisher {
     if (begins) {
       LOG.warn("Job '{}' is published without the disk, which hangs", job.spec().name());
       openLogs = null;
+      restage();
       startAfter(0);
       open.close(() -> {});
     } else if (!disk.hangs()) {
@@ -238,7 +284,7 @@ public final class Publisher {
     turn.close();
     turn = scope.child();
     run = scope.child();
-    if (place.rank() < PublishTuning.MOST_SHARES) {
+    if (mayHaveAPart()) {
       run.after(delayMs, () -> store().read(this::found));
     } else {
       standBy();
@@ -246,10 +292,13 @@ public final class Publisher {
   }
 
   private void found(@Nullable AppendProgress stored) {
+    logCount = stored == null ? 0 : stored.tips().size();
     if (stored == null && place.rank() == 0) {
       begin();
     } else if (stored == null) {
-      startAfter(Intervals.QUICK_LOOK_MS);
+      startAfter(Intervals.QUICK_LOOK_MS * (1 + place.rank() / PublishTuning.QUICK_LOOKERS));
+    } else if (!mayHaveAPart()) {
+      standBy();
     } else if (place.rank() == 0 && ownStart != null && stored.lacksStartAfter(job.endedIn())) {
       AppendProgress.Start own = ownStart;
       store()
@@ -284,6 +333,7 @@ public final class Publisher {
           OpenLogs made =
               new OpenLogs(world, job, publisherContext, opened, stored.tips().size(), disk);
           openLogs = made;
+          restage();
           asking.run(() -> startAt(made, stored));
         },
         cause -> {
@@ -372,8 +422,7 @@ public final class Publisher {
   }
 
   private PublisherSlot slotIn(OpenLogs at) {
-    int shares = Math.min(PublishTuning.MOST_SHARES, Math.min(at.width, place.workers().size()));
-    return new PublisherSlot(place.rank(), shares, at.logCount);
+    return at.stageAmong(place.workers(), place.rank()).slot();
   }
 
   private CommittedBatches openLog(OpenLogs at, AppendProgress from) {
@@ -438,8 +487,8 @@ public final class Publisher {
     }
 
     @Override
-    public List<String> workers() {
-      return place.workers();
+    public Stage stage() {
+      return Objects.requireNonNull(stage);
     }
 
     @Override

@@ -12,13 +12,14 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
 
 /**
- * Tells a sink's other publishers how far this one is, and hears how far they are. News that is
- * late is asked for, directly and through another worker.
+ * The first of a sink's publishers hears how far each other one is, and tells them how far the sink
+ * is whole. So a batch takes two messages for each, however many they are. News that is late is
+ * asked for, directly and through another worker.
  */
 final class PublisherPeers {
   /**
    * The rows that one of {@code shares} publishers has in the batches before {@code nextBatch} are
-   * durable.
+   * durable. From the first publisher, so are all others'.
    *
    * @param tips of its logs; only publisher 0 is told, since it stores them
    * @param asks whether the sender wants news in return
@@ -73,13 +74,22 @@ final class PublisherPeers {
 
   void tellAll() {
     for (int share = 0; share < nextBatches.length; share++) {
-      if (share != self) {
+      if (isPartner(share)) {
         News news = news(share, false);
         messenger.send(workers.get().get(share), news);
         Route detour = detours.getOrDefault(share, Detour.NONE).at(scope.millis());
         if (detour != null) {
           messenger.send(detour, news);
         }
+      }
+    }
+  }
+
+  /** Asks its partners at its start, since they may have told all that they have to tell. */
+  void greet() {
+    for (int share = 0; share < nextBatches.length; share++) {
+      if (isPartner(share)) {
+        messenger.send(workers.get().get(share), news(share, true));
       }
     }
   }
@@ -111,6 +121,10 @@ final class PublisherPeers {
       }
     }
     return true;
+  }
+
+  private boolean isPartner(int share) {
+    return (share == 0) != (self == 0);
   }
 
   private News news(int to, boolean asks) {

@@ -26,6 +26,9 @@ public final class Publishing {
     this.host = host;
     host.messenger()
         .on(PublisherPeers.News.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
+    host.messenger().on(Stage.Ask.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
+    host.messenger()
+        .on(Stage.Sections.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
     host.messenger().on(SinkAccess.Question.class, this::asked);
     host.messenger().on(RollCall.Call.class, this::called);
     Strand once = world.strand("sorting-leftovers");

@@ -66,6 +66,7 @@ final class Refill {
               context,
               read.get(0),
               BatchPass.Start.fresh(context, read.get(0), any -> false, null),
+              null,
               step -> rewind(from.at(from.mark().before(step))));
         });
   }

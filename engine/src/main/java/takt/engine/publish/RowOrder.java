@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import takt.api.connector.Rows;
 import takt.api.connector.SinkContext.Column;
+import takt.api.connector.SinkContext.Output;
 import takt.runtime.rows.Places;
 
 /**
@@ -28,8 +29,15 @@ record RowOrder(int log, long part, long partition, long offset, byte[] rest, in
         log, places.part(), places.partition(row), places.offset(row), path(places, row), output);
   }
 
-  static RowOrder byContent(int log, long partition, long offset, byte[] columns) {
-    return new RowOrder(log, 0, partition, offset, columns, 0);
+  static RowOrder byContent(int log, Output shape, Rows row) {
+    return shape.hasOrigin()
+        ? new RowOrder(log, 0, row.getLong(1), row.getLong(2), NO_BYTES, 0)
+        : new RowOrder(log, 0, 0, 0, spell(shape.columns(), row), 0);
+  }
+
+  /** The hash of a row that is ranked {@link #byContent}. */
+  long hash() {
+    return hash(partition, offset, rest);
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import takt.base.Messenger;
 import takt.base.Network;
 import takt.base.Roster;
@@ -90,8 +91,8 @@ public final class BlockClient implements Blocks {
   }
 
   @Override
-  public Request expect(long job) {
-    return subscriptions.expect(job);
+  public Request expect(long job, IntPredicate seats) {
+    return subscriptions.expect(job, seats);
   }
 
   @Override

@@ -2,6 +2,7 @@ package takt.store.client;
 
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import takt.base.EventLoop;
 import takt.base.Messenger;
 import takt.base.Messenger.Route;
@@ -23,8 +25,8 @@ import takt.store.WorkerRoutes;
 import takt.store.placement.BlockPlacement;
 
 /**
- * Has every worker push the new output of the jobs that this node's readers expect. All its readers
- * of a job share one subscription, which ends soon after the last has fallen behind or left.
+ * Has workers push the new output of the jobs that this node's readers expect. All its readers of a
+ * job share one subscription, which ends soon after the last has fallen behind or left.
  */
 final class Subscriptions {
   /** Bridges the time in which a reader deals with one commit before it expects the next. */
@@ -36,6 +38,14 @@ final class Subscriptions {
   private static final long LEAST_TICK_MS = 20;
 
   private record Listener(long job, BiConsumer<BlockRef, byte[]> action) {}
+
+  private static final class Reader {
+    final IntPredicate seats;
+
+    Reader(IntPredicate seats) {
+      this.seats = seats;
+    }
+  }
 
   /** How far one worker's pushes have come, and how far it has been told so. */
   private static final class Count {
@@ -70,18 +80,23 @@ final class Subscriptions {
     placement = next;
     for (int seat : next.answering()) {
       if (!before.isSameProcess(seat, next.roster().member(seat))) {
-        byJob.values().forEach(subscription -> subscription.remind(routes.to(seat, 0)));
+        byJob.values().forEach(subscription -> subscription.remind(seat));
       }
     }
   }
 
-  Blocks.Request expect(long job) {
+  Blocks.Request expect(long job, IntPredicate seats) {
     Subscription subscription = byJob.computeIfAbsent(job, Subscription::new);
-    Object reader = new Object();
+    Reader reader = new Reader(seats);
     subscription.readers.add(reader);
+    for (int seat : placement.answering()) {
+      if (seats.test(seat) && !subscription.followed.get(seat)) {
+        subscription.remind(seat);
+      }
+    }
     return () -> {
       if (subscription.readers.remove(reader)) {
-        subscription.expectedAtMs = loop.millis();
+        subscription.lingering.put(seats, loop.millis() + LINGER_MS);
       }
     };
   }
@@ -95,7 +110,10 @@ final class Subscriptions {
   private void receive(Route from, Pushed pushed) {
     long job = pushed.id().job();
     Subscription subscription = byJob.get(job);
-    if (subscription == null) {
+    if (subscription == null || !subscription.wants(pushed.id().index())) {
+      if (subscription != null) {
+        subscription.followed.clear(pushed.id().index());
+      }
       messenger.send(from, new Unfollow(job));
       return;
     }
@@ -118,14 +136,30 @@ final class Subscriptions {
 
   private final class Subscription {
     final long job;
-    final Set<Object> readers = new HashSet<>();
+    final Set<Reader> readers = new HashSet<>();
+
+    /** The seats that former readers wanted, and until when. */
+    final Map<IntPredicate, Long> lingering = new HashMap<>();
+
+    final BitSet followed = new BitSet();
     final Map<String, Count> counts = new HashMap<>();
-    long expectedAtMs;
     int nextTurn;
 
     Subscription(long job) {
       this.job = job;
-      remindNext(placement.answering().length);
+      remindNext(0);
+    }
+
+    boolean wants(int seat) {
+      return readers.stream().anyMatch(reader -> reader.seats.test(seat))
+          || lingering.keySet().stream().anyMatch(seats -> seats.test(seat));
+    }
+
+    void remind(int seat) {
+      followed.set(seat, wants(seat));
+      if (followed.get(seat)) {
+        remind(routes.to(seat, 0));
+      }
     }
 
     Count countOf(Route worker) {
@@ -142,13 +176,14 @@ final class Subscriptions {
       int[] seats = placement.answering();
       for (int i = 0; i < Math.min(most, seats.length); i++) {
         nextTurn = (nextTurn + 1) % seats.length;
-        remind(routes.to(seats[nextTurn], 0));
+        remind(seats[nextTurn]);
       }
       int each = 1 + (int) (seats.length * LEAST_TICK_MS / ROUND_MS);
       loop.schedule(
           ROUND_MS * each / Math.max(1, seats.length),
           () -> {
-            if (readers.isEmpty() && loop.millis() - expectedAtMs >= LINGER_MS) {
+            lingering.values().removeIf(untilMs -> untilMs <= loop.millis());
+            if (readers.isEmpty() && lingering.isEmpty()) {
               byJob.remove(job);
             } else {
               remindNext(each);

@@ -3,6 +3,7 @@ package takt.engine.worker.batch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -277,11 +278,24 @@ public final class Attempt implements Committer.Host {
             new LogFollowers.Place(
                 routes.self(),
                 workers,
+                busyRanks(),
                 first,
                 context.start.inheritedThrough(),
                 new SinkFailure(context.node, context.scope, context.job, onFailure),
                 context.scope::met,
                 rank -> suspect(routes.seat(rank), true)));
+  }
+
+  private BitSet busyRanks() {
+    ShuffleRoutes routes = context.transport.routes();
+    BitSet busy = new BitSet();
+    busy.set(context.layout.committer());
+    context
+        .job
+        .partitionSet()
+        .numbers()
+        .forEach(each -> busy.set(routes.rankOfSeat(context.layout.seatOfPartition(each))));
+    return busy;
   }
 
   private void prepare() {

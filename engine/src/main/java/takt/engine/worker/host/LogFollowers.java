@@ -1,5 +1,6 @@
 package takt.engine.worker.host;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -36,6 +37,8 @@ public interface LogFollowers {
    * A worker's place in an attempt.
    *
    * @param workers their addresses, by rank
+   * @param busy the ranks that have work which not all have: the committer, and readers of the
+   *     source
    * @param first false in a second twin, which does only what is safe to do twice at once
    * @param inheritedThrough see {@link takt.engine.protocol.AttemptStart#inheritedThrough}
    * @param failJob fails the job with the exception's message, once it can be exported
@@ -45,6 +48,7 @@ public interface LogFollowers {
   record Place(
       int rank,
       List<String> workers,
+      BitSet busy,
       boolean first,
       long inheritedThrough,
       Consumer<Exception> failJob,

@@ -1,0 +1,107 @@
+package takt.engine.publish;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import takt.base.Messenger;
+import takt.engine.meta.Scope;
+import takt.engine.policy.PublishTuning;
+import takt.engine.publish.Stage.Sections;
+
+/**
+ * An owner's side of the {@link Stage}. It passes sections to the pass that waits for them, keeps
+ * those that come before their turn, and knows which gatherers have fallen silent. Used on the
+ * loop.
+ */
+final class Gatherers {
+  private final Scope scope;
+  private final Messenger messenger;
+  private final Relays relays;
+  private final Supplier<Stage> stage;
+  private final long mostKeptBytes;
+  private final Map<Long, Consumer<Sections>> passes = new HashMap<>();
+  private final NavigableMap<Long, List<Sections>> kept = new TreeMap<>();
+  private final Map<String, Long> silentUntilMs = new HashMap<>();
+  private long keptBytes;
+  private long firstWanted;
+
+  Gatherers(Scope scope, Messenger messenger, Supplier<Stage> stage, long mostKeptBytes) {
+    this.scope = scope;
+    this.messenger = messenger;
+    this.stage = stage;
+    this.mostKeptBytes = mostKeptBytes;
+    relays = new Relays(scope, messenger);
+  }
+
+  Stage stage() {
+    return stage.get();
+  }
+
+  /** Returns whether the sections are kept for a pass that has yet to begin. */
+  boolean heard(String from, Sections sections) {
+    long batch = sections.of().batch();
+    if (sections.terms() != stage().terms() || sections.share() != stage().slot().share()) {
+      return false;
+    }
+    silentUntilMs.remove(from);
+    Consumer<Sections> pass = passes.get(batch);
+    if (pass != null) {
+      pass.accept(sections);
+      return false;
+    }
+    if (batch < firstWanted || keptBytes + sections.sizeBytes() > mostKeptBytes) {
+      return false;
+    }
+    kept.computeIfAbsent(batch, first -> new ArrayList<>()).add(sections);
+    keptBytes += sections.sizeBytes();
+    return true;
+  }
+
+  /** Gives a pass the sections of its batch that have come, and those that come until it ends. */
+  void begin(long batch, Consumer<Sections> pass) {
+    passes.put(batch, pass);
+    for (Sections each : kept.getOrDefault(batch, List.of())) {
+      keptBytes -= each.sizeBytes();
+      pass.accept(each);
+    }
+    kept.remove(batch);
+  }
+
+  void end(long batch) {
+    passes.remove(batch);
+  }
+
+  void forgetBefore(long batch) {
+    firstWanted = batch;
+    while (!kept.isEmpty() && kept.firstKey() < batch) {
+      keptBytes -= kept.pollFirstEntry().getValue().stream().mapToLong(Sections::sizeBytes).sum();
+    }
+  }
+
+  /**
+   * @param again whether the direct way has given no answer
+   */
+  void ask(String gatherer, Stage.Blocks of, long records, int groupSize, boolean again) {
+    Stage now = stage();
+    var ask = new Stage.Ask(now.sink(), now.terms(), now.slot().share(), of, records, groupSize);
+    if (again && !gatherer.equals(messenger.address())) {
+      relays.sendBothWays(gatherer, ask);
+    } else {
+      messenger.send(gatherer, ask);
+    }
+  }
+
+  void gaveUpOn(String gatherer) {
+    silentUntilMs.values().removeIf(untilMs -> untilMs <= scope.millis());
+    silentUntilMs.put(gatherer, scope.millis() + PublishTuning.GATHERER_SHUNNED_MS);
+  }
+
+  boolean isSilent(String gatherer) {
+    return scope.millis() < silentUntilMs.getOrDefault(gatherer, Long.MIN_VALUE);
+  }
+}

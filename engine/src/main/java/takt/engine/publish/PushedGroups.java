@@ -1,0 +1,82 @@
+package takt.engine.publish;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import takt.base.Fence;
+import takt.engine.policy.PublishTuning;
+import takt.store.BlockRef;
+
+/**
+ * Collects the blocks of one group as they are pushed, and guesses when a batch has them all: once
+ * one attempt has pushed as many as when an owner last had to ask. A wrong guess makes the owners
+ * ask again, which mends it. Of twins, the first to be complete is likely to win.
+ */
+final class PushedGroups {
+  /** Gets a batch's blocks, and a guess of its input records. */
+  interface Listener {
+    void complete(long batch, long records, Map<BlockRef, byte[]> blocks);
+  }
+
+  private static final class Open {
+    final Map<Fence, Map<BlockRef, byte[]>> byAttempt = new LinkedHashMap<>();
+    long sizeBytes;
+    boolean isOver;
+  }
+
+  private final long mostBytes;
+  private final Listener listener;
+  private final NavigableMap<Long, Open> batches = new TreeMap<>();
+
+  /** For the last two attempts heard of, which may be twins. */
+  private final Map<Fence, Integer> sizes = new LinkedHashMap<>();
+
+  private long learnedOf = -1;
+  private long records;
+
+  /** A batch's blocks are given up once they take over {@code mostBytes}. */
+  PushedGroups(long mostBytes, Listener listener) {
+    this.mostBytes = mostBytes;
+    this.listener = listener;
+  }
+
+  void learn(Stage.Ask ask) {
+    if (ask.of().batch() < learnedOf) {
+      return;
+    }
+    learnedOf = ask.of().batch();
+    records = ask.records();
+    batches.headMap(learnedOf).clear();
+    Fence fence = ask.of().refs().get(0).id().fence();
+    sizes.remove(fence);
+    sizes.put(fence, ask.groupSize());
+    if (sizes.size() > 2) {
+      sizes.remove(sizes.keySet().iterator().next());
+    }
+  }
+
+  void add(BlockRef block, byte[] rows) {
+    Integer size = sizes.get(block.id().fence());
+    if (size == null) {
+      return;
+    }
+    Open open = batches.computeIfAbsent(block.id().batch(), batch -> new Open());
+    if (!open.isOver) {
+      Map<BlockRef, byte[]> blocks =
+          open.byAttempt.computeIfAbsent(block.id().fence(), fence -> new LinkedHashMap<>());
+      blocks.put(block, rows);
+      open.sizeBytes += rows.length;
+      open.isOver = blocks.size() >= size || open.sizeBytes > mostBytes;
+      if (open.isOver) {
+        open.byAttempt.clear();
+      }
+      if (open.isOver && open.sizeBytes <= mostBytes) {
+        listener.complete(block.id().batch(), records, blocks);
+      }
+    }
+    if (batches.size() > PublishTuning.MOST_PASSES) {
+      batches.pollFirstEntry();
+    }
+  }
+}
