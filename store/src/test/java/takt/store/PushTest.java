@@ -56,6 +56,26 @@ class PushTest {
   }
 
   @Test
+  void aFollowerOfSomeSeatsHearsFromNoOthers() {
+    follower.run(
+        () -> {
+          expecting.add(follower.client.expect(StoreCluster.JOB, seat -> seat == 1));
+          follower.client.onPush(StoreCluster.JOB, (ref, bytes) -> pushed.add(ref));
+        });
+    cluster.sim.runFor(3 * Pushes.LEASE_MS);
+    long[] received = countBytesToFollower();
+    for (int seat = 0; seat < 5; seat++) {
+      StoreNode maker = cluster.worker(seat);
+      int shelf = cluster.shelfOf(maker);
+      BlockId id = new BlockId(StoreCluster.JOB, StoreCluster.FENCE, Kind.OUTPUT, 1, shelf, seat);
+      cluster.put(maker, id, 10_000);
+    }
+    cluster.sim.runFor(100);
+    assertThat(pushed).extracting(ref -> ref.id().index()).containsExactly(1);
+    assertThat(received[0]).isLessThan(15_000);
+  }
+
+  @Test
   void pushedBytesServeOnlyTheirOwnChecksumAndOnlyForAMoment() {
     follow(follower);
     BlockRef ref = write(Kind.OUTPUT, 1000).ref;

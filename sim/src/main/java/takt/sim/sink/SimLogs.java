@@ -61,6 +61,7 @@ record SimLogs(SimSink sink, String address) implements LogSink, Logs {
   @Override
   public int logOf(int output, Rows row, Spread spread, long hash) {
     Simulation.chargeRecord(Work.SIFTING, Costs::siftedRowNanos);
+    sink.noteSifted(address);
     int partition =
         sink.layout().keyed()
             ? Math.floorMod(Arrays.hashCode(row.json()), width())

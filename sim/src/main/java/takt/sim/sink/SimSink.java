@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -65,6 +66,9 @@ public final class SimSink {
   private boolean hasRival;
   private boolean hasDetour;
   private final Map<String, Long> reachMs = new HashMap<>();
+  private final Map<String, Long> hangMs = new HashMap<>();
+  private final Map<String, Long> sifted = new TreeMap<>();
+  private final Map<Integer, String> lastWriters = new TreeMap<>();
   private int mostPacked;
   private long encoded;
   private long encodedEarly;
@@ -214,6 +218,29 @@ public final class SimSink {
     return mostPacked;
   }
 
+  /** For how many rows each worker has asked for the log. */
+  public Map<String, Long> sifted() {
+    return new TreeMap<>(sifted);
+  }
+
+  /** Who has last sent each log an append. */
+  public Map<Integer, String> lastWriters() {
+    return new TreeMap<>(lastWriters);
+  }
+
+  /** Has a worker's next task that asks for a row's log take this long. */
+  public void hangOnce(String address, long millis) {
+    hangMs.put(address, millis);
+  }
+
+  void noteSifted(String address) {
+    sifted.merge(address, 1L, Long::sum);
+    Long millis = hangMs.remove(address);
+    if (millis != null) {
+      Simulation.spend(millis * 1_000_000);
+    }
+  }
+
   void notePacked(int entries) {
     mostPacked = Math.max(mostPacked, entries);
   }
@@ -311,6 +338,7 @@ public final class SimSink {
   }
 
   CompletableFuture<Tip> append(String from, Append append) {
+    lastWriters.put(append.log(), from);
     List<Entry> entries =
         append.chunks().stream()
             .flatMap(chunk -> ((Loose) chunk).entries().stream())

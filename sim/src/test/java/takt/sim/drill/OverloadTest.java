@@ -16,7 +16,6 @@ class OverloadTest {
       "--rate 1000000 --drill surge --surge-rate 5000000 --surge-hot 0.15 --patience 10";
 
   @Test
-  @KnownBug(id = "O1", failsWith = "the sink falls behind")
   void manyWorkersKeepUpFromKafkaToKafka() {
     requireSinkOnTime(FROM_KAFKA + " --kafka 24");
   }
