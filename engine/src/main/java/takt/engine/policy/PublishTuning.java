@@ -29,6 +29,9 @@ public final class PublishTuning {
   /** A gatherer that has not answered is passed over for this long, or until it is heard from. */
   public static final long GATHERER_SHUNNED_MS = 2_000;
 
+  /** After so many unanswered pleas, a quick look apart, a publisher stores its notice itself. */
+  public static final int MOST_PLEAS = 6;
+
   /** Until the sink is opened, so many workers look for that at the quickest pace. */
   public static final int QUICK_LOOKERS = 16;
 

@@ -185,9 +185,9 @@ public record AppendProgress(
     return log < notices.length ? notices[log] : 0;
   }
 
-  AppendProgress withNotice(List<Integer> logs, long attempt) {
+  AppendProgress withNotices(Map<Integer, Long> attemptsByLog) {
     long[] next = Arrays.copyOf(notices, tips.size());
-    logs.forEach(log -> next[log] = Math.max(next[log], attempt));
+    attemptsByLog.forEach((log, attempt) -> next[log] = Math.max(next[log], attempt));
     return new AppendProgress(
         plan, firstBatch, mark, tips, losses, refilling, next, runStart, identities);
   }

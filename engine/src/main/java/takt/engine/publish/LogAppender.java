@@ -263,8 +263,8 @@ final class LogAppender {
   }
 
   /** One notice serves them all. A log that is yet to be looked at must stay without. */
-  private List<Integer> explainedLogs() {
-    return tails.values().stream().filter(Tail::isExplained).map(tail -> tail.log).toList();
+  private int[] explainedLogs() {
+    return tails.values().stream().filter(Tail::isExplained).mapToInt(tail -> tail.log).toArray();
   }
 
   /** The notices were read after the tip, so they include that of whoever wrote its entries. */

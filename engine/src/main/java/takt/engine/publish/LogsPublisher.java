@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Logs.Tip;
 import takt.base.Messenger.Route;
 import takt.engine.job.JobRecord;
@@ -65,6 +66,7 @@ final class LogsPublisher {
   private final OpenLogs openLogs;
   private final ProgressStore store;
   private final PreparedAppends steps;
+  private final WriterNotice notice;
   private final LogAppender appender;
   private final PublisherPeers peers;
   private final AppendProgress from;
@@ -79,7 +81,9 @@ final class LogsPublisher {
   private Mark mark;
 
   private Mark listed;
-  private long movedAtMs;
+
+  /** Since when the first step has waited only for others; null if it does not. */
+  private @Nullable Long awaitsSinceMs;
 
   LogsPublisher(
       Host host,
@@ -102,6 +106,8 @@ final class LogsPublisher {
     for (int each = 0; each < slot.logs(); each++) {
       ends.add(new LogAppender.End(each, from.tip(each), 0));
     }
+    notice =
+        new WriterNotice(scope, host.messenger(), owner::stage, store, from, log::latestAttempt);
     appender =
         new LogAppender(
             scope,
@@ -110,7 +116,7 @@ final class LogsPublisher {
             from,
             slot::owns,
             owner.written(),
-            new WriterNotice(scope, store, from, log::latestAttempt),
+            notice,
             new ForgottenEntries(openLogs.route, owner.written(), owner.listedBefore()),
             owner,
             this::advance,
@@ -128,7 +134,6 @@ final class LogsPublisher {
     Gatherers gatherers = new Gatherers(scope, host.messenger(), owner::stage, keptBytes);
     steps =
         new PreparedAppends(context, log, gatherers, mark.nextBatch(), slot::owns, this::advance);
-    movedAtMs = scope.millis();
     peers.greet();
     scope.every(Intervals.QUICK_LOOK_MS, this::lookForHoldups);
     scope.every(PublishTuning.TELL_EVERY_MS, peers::tellAll);
@@ -153,6 +158,10 @@ final class LogsPublisher {
     steps.heard(route.address(), sections);
   }
 
+  WriterNotice notice() {
+    return notice;
+  }
+
   /** The last known ends of its own logs. */
   List<LogAppender.End> ownEnds() {
     return appender.tips();
@@ -174,6 +183,10 @@ final class LogsPublisher {
       tellDurable();
       noteListed();
     } while (finishFirst());
+    Released first = released.peekFirst();
+    if (awaitsSinceMs == null && first != null && isDurableHere(first)) {
+      awaitsSinceMs = scope.millis();
+    }
   }
 
   private void release() {
@@ -228,7 +241,7 @@ final class LogsPublisher {
     }
     released.removeFirst();
     steps.removeFirst();
-    movedAtMs = scope.millis();
+    awaitsSinceMs = null;
     owner.progressed();
     PreparedAppend step = first.step();
     if (step.endsBatch()) {
@@ -273,7 +286,7 @@ final class LogsPublisher {
 
   private int[] awaitedFor(long limitMs) {
     Released first = released.peekFirst();
-    return first != null && isDurableHere(first) && scope.millis() - movedAtMs >= limitMs
+    return first != null && awaitsSinceMs != null && scope.millis() - awaitsSinceMs >= limitMs
         ? awaitedShares(first)
         : new int[0];
   }

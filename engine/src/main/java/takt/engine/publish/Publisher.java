@@ -186,6 +186,18 @@ public final class Publisher {
     }
   }
 
+  void heard(Route from, WriterNotice.Plea plea) {
+    if (share != null) {
+      share.notice().heard(from, plea);
+    }
+  }
+
+  void heard(WriterNotice.Given given) {
+    if (share != null) {
+      share.notice().heard(given);
+    }
+  }
+
   void heard(Route from, SinkAccess.Question question) {
     reach.heard(from, question);
   }

@@ -29,6 +29,10 @@ public final class Publishing {
     host.messenger().on(Stage.Ask.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
     host.messenger()
         .on(Stage.Sections.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
+    host.messenger()
+        .on(WriterNotice.Plea.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
+    host.messenger()
+        .on(WriterNotice.Given.class, (from, m) -> tell(m.sink(), each -> each.heard(m)));
     host.messenger().on(SinkAccess.Question.class, this::asked);
     host.messenger().on(RollCall.Call.class, this::called);
     Strand once = world.strand("sorting-leftovers");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.LogException;
@@ -32,7 +33,10 @@ class AppendProgressTest {
         AppendProgress.FORMAT.encode(
             AppendProgress.opening(PLAN, 0, tips)
                 .with(new AppendProgress.Mark(ROWS, entries), tips)
-                .withNotice(IntStream.range(0, LOGS).boxed().toList(), 1_000_000));
+                .withNotices(
+                    IntStream.range(0, LOGS)
+                        .boxed()
+                        .collect(Collectors.toMap(log -> log, log -> 1_000_000L))));
 
     assertThat(stored.length).isLessThan(Metastore.MAX_WRITE_BYTES - 1_000);
     assertThat(AppendProgress.FORMAT.decode(stored).reached().tips()).isEqualTo(tips);
