@@ -25,8 +25,8 @@ So no format needs a flag for "the old way", and a replay, a remake and a refill
 | format | version | for the fixes | still to come in that version |
 | --- | --- | --- | --- |
 | job record, code archive | 4 | semantics V4; skipped records | the archive's address, and how far it has the record's changes; tokens are the cluster's, and get an entry of their own |
-| rows | 2 | each row's place | a row's key and headers, as hidden columns; a mark between sections, with the batch and the sink's log |
-| log segment | 4 | | blocks that the batches of a stretch share; the logs that a block has; a job's own counters, in the totals |
+| rows | 2 | each row's place | a row's key and headers, as hidden columns; a mark between sections, with the batch |
+| log segment | 4 | | blocks that the batches of a stretch share; a job's own counters, in the totals |
 | log head | 4 | | the counters' sums; a checkpoint's runs; the archive's floor |
 | checkpoint index | 3 | | runs with their key ranges, which several checkpoints name |
 | chunk of state | 2 | | sorted, with an index of its pages; a list's elements beside each other |
@@ -39,15 +39,12 @@ A block's name does not change.
 A sink's log has a batch's rows in the order in which a keyed step after the output would see them. That is the only order that a lane gets for free when rows are shuffled to it, and today's publisher can sort by it.
 The rivals were a number for each key, which needs state, and the order within a worker's block, which depends on placement.
 
-A block of the store is a run of row blocks today. It becomes a run of *sections*, each of one batch and, where the job has a sink with logs, of one log. A reader takes the sections that it wants and skips the others by their length.
-That one mark serves three users: a stretch's shared block, a log's owner who takes over, and a gateway that wants a few rows.
+A block of the store is a run of row blocks today. It becomes a run of *sections*, each of one batch. A reader takes the sections that it wants and skips the others by their length.
+That one mark serves two users: a stretch's shared block, and a gateway that wants a few rows.
 
 ## Publishing as a stage
 
-- A row's log follows from the row, or from its place and the batch's count of input records. The count rides on the first shuffle's frames, as the next batch with input does now.
-- The stage has no state, and no part in the work digests. A replay ends before it. So owners may move, and a sink may be reconnected, without a new revision.
-- The commit stays the only thing that makes a row visible. An owner encodes before it and appends after it.
-- Whoever takes a log over reads only the blocks that the manifest names for that log. A manifest without that list is of an earlier release, and its blocks are all read.
+[It is built](publishing-stage.md), beside the blocks and not before them. So it stores nothing new: sections travel in messages, and a manifest has no list of logs.
 
 ## Fused batches
 

@@ -48,7 +48,7 @@ The drill O1 went from 1,246 messages a batch and a growing lag to 575 and a p99
 ## Wrong guesses
 
 - **That lifting the cap was free.** The start got twice as slow. Before its first write of each attempt, every owner stores a notice in the one entry of the progress. Only one such write wins at a time, and the losers back off:
-  24 owners took 0.8 s. That had been a third of each recovery before, too. The first publisher now stores all in one write.
+  24 owners took 0.8 s. The first publisher now stores all in one write.
 - **That a publisher asks for news only when it is late.** It counted from the last whole batch, which is always over 50 ms ago at an interval of 100. Each such ask also opened a detour for 5 s.
 - **That the stage would replace `RowPile`, `Spills` and `EarlyEncoding`.** One log's rows of a huge batch still need a sort within a memory bound, and encoding ahead of the commit is still a guess. They now get sections in place of blocks.
 

@@ -4,6 +4,8 @@
  * <p>Each row's log, and its index in that log, follow from the committed rows alone, whatever
  * blocks they are in. A log accepts an entry only at its next index. So any worker may publish any
  * log at any time without a fence, and whatever progress publishers report or store stays true.
+ *
+ * <p>{@code Gatherer}s split the blocks by log, so that each publisher gets only its own rows.
  */
 @NullMarked
 package takt.engine.publish;
