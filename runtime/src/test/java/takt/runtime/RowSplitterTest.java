@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.runtime.OutputSchema.Column;
-import takt.runtime.OutputSchema.Type;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.ColumnPacker;
 import takt.runtime.rows.Places;
@@ -26,9 +25,9 @@ class RowSplitterTest {
       new OutputSchema(
           "out",
           List.of(
-              new Column("a", Type.INTEGER),
-              new Column("b", Type.TEXT),
-              new Column("c", Type.INTEGER)));
+              new Column("a", OutputSchema.Type.INTEGER),
+              new Column("b", OutputSchema.Type.TEXT),
+              new Column("c", OutputSchema.Type.INTEGER)));
 
   private final Random random = new Random(1);
   private final ColumnPacker packer = new ColumnPacker();
