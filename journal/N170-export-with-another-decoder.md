@@ -21,7 +21,7 @@ Every other option is compared, and a refusal names it. The mark counts if the n
 | a list, `secrets=a,b` | It is a second place to keep right, and would need a place in the pin. |
 
 Somebody will forget the mark. So each option's digest is PBKDF2 with 100,000 rounds, salted with the topic's id and the option's name, where a CRC gave a short password away at once. A weak one can still be guessed.
-A job of an earlier release has marked nothing, and was promised that its logins stay out of exports. Its export has only the names of options that look like logins, and they [cannot be checked](K11-unchecked-exports.md).
+Users of earlier releases were promised that their logins stay out of exports. So an export has [only the names](N310-password-digest-in-an-export.md) of options that look like logins, and they [cannot be checked](K11-unchecked-exports.md).
 
 **Cost.** The facts have version 2, and the pin version 4. Each open option costs an export, and a submit from it, one such digest. A renamed decoder class needs `accept=other_reading`.
 

@@ -83,11 +83,6 @@ record PinnedTopic(
     return Pins.read(pinned, VERSION, PinnedTopic.class);
   }
 
-  /** Whether a job was submitted before its decoder's secret options had to be marked. */
-  static boolean hasUnmarkedSecrets(String pinned) throws IOException {
-    return Pins.version(pinned) < 4;
-  }
-
   String write() throws IOException {
     return Pins.write(VERSION, this);
   }

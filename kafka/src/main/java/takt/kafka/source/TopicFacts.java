@@ -38,7 +38,7 @@ record TopicFacts(
         pinned.range(),
         pinned.timeUnits(),
         pinned.registryAddress(),
-        TopicReading.of(pinned, PinnedTopic.hasUnmarkedSecrets(text)));
+        TopicReading.of(pinned));
   }
 
   static TopicFacts read(String text) throws IOException {

@@ -43,31 +43,28 @@ record TopicReading(
    */
   static final String UNCHECKED = "unchecked_export";
 
-  /**
-   * Earlier releases took options with such names for secrets, so their jobs have not marked them.
-   */
+  /** Earlier releases took options with such names for secrets, so people may not mark them. */
   private static final Pattern LIKE_A_LOGIN =
       Pattern.compile("(?i)password|secret|token|key|auth|user");
 
+  /** As in {@code key_column}, whose value is a name. */
+  private static final Pattern NAMES_A_FIELD = Pattern.compile("(?i)(column|field)s?$");
+
   private static final String WITHHELD = "";
 
-  /** A digest takes about 0.1 s, which slows the guessing of a password that nobody has marked. */
+  /**
+   * A digest takes about 0.1 s, which slows the guessing of an unmarked password of another name.
+   */
   private static final int DIGEST_ROUNDS = 100_000;
 
-  /**
-   * @param hasUnmarkedSecrets see {@link PinnedTopic#hasUnmarkedSecrets}
-   */
-  static TopicReading of(PinnedTopic pinned, boolean hasUnmarkedSecrets) {
+  static TopicReading of(PinnedTopic pinned) {
     Map<String, String> digests = new TreeMap<>();
     DecodingSettings.of(pinned.connection())
         .open()
         .forEach(
             (name, value) ->
                 digests.put(
-                    name,
-                    hasUnmarkedSecrets && isLikeALogin(name)
-                        ? WITHHELD
-                        : digest(pinned.topicId(), name, value)));
+                    name, mayBeALogin(name) ? WITHHELD : digest(pinned.topicId(), name, value)));
     return new TopicReading(pinned.decoder(), null, pinned.capBytes(), digests);
   }
 
@@ -88,8 +85,8 @@ record TopicReading(
     TopicReading before = exported == null ? null : exported.reading();
     if (exported == null || before == null) {
       requireAccepted(
-          "which decoder, options of a decoder, unknown_schema and cap_bytes its job had, or which"
-              + " values the job's own options had",
+          "is of an earlier release's job, and does not say which decoder, options of a decoder,"
+              + " unknown_schema and cap_bytes that job had, or which values the job's own options had",
           "",
           accepted);
     } else if (!accepted.contains(OTHER)) {
@@ -97,8 +94,12 @@ record TopicReading(
       Set<String> unknown = before.compare(exported.topicId(), settings, asked);
       if (!unknown.isEmpty()) {
         requireAccepted(
-            "which value its job had for " + String.join(", ", unknown),
-            DecodingSettings.howToMark(unknown.iterator().next()),
+            "does not say which value its job had for " + String.join(", ", unknown),
+            unknown.stream()
+                .filter(TopicReading::mayBeALogin)
+                .findFirst()
+                .map(DecodingSettings::howToMark)
+                .orElse(""),
             accepted);
       }
     }
@@ -144,6 +145,11 @@ record TopicReading(
     return unknown;
   }
 
+  /** Whether an export must have no digest of this option, from which it could be guessed. */
+  static boolean mayBeALogin(String name) {
+    return isLikeALogin(name) && !NAMES_A_FIELD.matcher(name).find();
+  }
+
   private static boolean isLikeALogin(String name) {
     return name.startsWith(DECODER_PREFIX) && LIKE_A_LOGIN.matcher(name).find();
   }
@@ -164,7 +170,7 @@ record TopicReading(
   private static void requireAccepted(String what, String more, Set<String> accepted) {
     if (!accepted.contains(UNCHECKED)) {
       throw new IllegalArgumentException(
-          ("the export is of an earlier release's job, and does not say %s. With others, this job"
+          ("the export %s. With others, this job"
                   + " could give other output. Give them as they were, and add accept=%s to the"
                   + " source's address%s")
               .formatted(what, UNCHECKED, more));

@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Options;
 import takt.api.connector.Decoder;
 import takt.connectors.Pins;
@@ -83,11 +86,12 @@ class TopicReadingTest {
     }
   }
 
-  /** Such a job has marked no secret, so an option with a name like a login's may be one. */
-  @Test
-  void theExportOfAnEarlierReleasesJobWithholdsWhatMayBeSecret() throws Exception {
+  /** A digest would let whoever has the export try out passwords. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void anExportWithholdsAPasswordThatNobodyHasMarked(int pinVersion) throws Exception {
     try (ReaderRun run = new ReaderRun(newTopic(1), MARKED + "&decoder.password=a")) {
-      String facts = provider.facts(Pins.with(run.pinned, "", "version", 3));
+      String facts = provider.facts(Pins.with(run.pinned, "", "version", pinVersion));
       assertThat(facts).contains("\"decoder.password\":\"\"");
 
       assertThatThrownBy(() -> pinFrom(run, facts, MARKED + "&decoder.password=a"))
@@ -95,6 +99,21 @@ class TopicReadingTest {
       pinFrom(run, facts, MARKED + "&decoder.password=a&accept=unchecked_export");
       pinFrom(run, facts, MARKED + SECRET + "b");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "api_key, true",
+    "KEY.hex, true",
+    "basic.auth.user.info, true",
+    "column_key, true",
+    "field_token, true",
+    "key_column, false",
+    "userFields, false",
+    "charset, false"
+  })
+  void soItDoesWhateverElseMayBeALogin(String name, boolean isWithheld) {
+    assertThat(TopicReading.mayBeALogin("decoder." + name)).isEqualTo(isWithheld);
   }
 
   @Test
@@ -111,6 +130,8 @@ class TopicReadingTest {
         assertThatThrownBy(() -> pinFrom(run, facts, options + SECRET + "a"))
             .hasMessageContainingAll("for decoder.key_column.", "accept=unchecked_export");
       }
+      assertThatThrownBy(() -> pinFrom(run, facts, KEYED + "&decoder.password=a"))
+          .hasMessageEndingWith("write secret.decoder.password");
       assertThatThrownBy(() -> pinFrom(run, facts, DECODER + "&accept=unchecked_export"))
           .hasMessageContaining("other options");
       assertThat(pinFrom(run, facts, KEYED + "&accept=unchecked_export").capBytes()).isEqualTo(9);
