@@ -183,6 +183,18 @@ class HoldsAndGroupsTest {
   }
 
   @Test
+  void deletingAJobKeepsWhatOthersHaveInItsGroup() throws Exception {
+    var others = Map.of(new TopicPartition(newTopic(1), 0), new OffsetAndMetadata(1));
+    String group = "takt-shared-" + topic;
+    try (ReaderRun run = new ReaderRun(topic, "group=" + group).until(10).report()) {
+      assertThat(shownOffset(group)).isEqualTo(10);
+      ADMIN.alterConsumerGroupOffsets(group, others).all().get();
+      run.delete();
+    }
+    assertThat(Groups.offsets(TOPICS, group)).isEqualTo(others);
+  }
+
+  @Test
   void aJobThatBeginsAtAnotherJobsGroupShowsItsLagInItsOwn() throws Exception {
     try (ReaderRun first = new ReaderRun(topic, "cap_bytes=1").until(2).report()) {
       String group = "takt-" + first.job.jobName();
