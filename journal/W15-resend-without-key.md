@@ -26,3 +26,7 @@ With it, Takt still withholds its answer while it can learn the outcome.
 **Tests.** `KafkaJobsTest.aRequestNeedsAKeyUnlessItsSourceTakesTheRisk` replaces `AppenderTest.aRequestThatIsSentAgainWithoutAKeyIsStoredOnce`, which demanded the impossible.
 The drill `repeat_without_a_key` now requires two refusals and no record. `request_without_a_key` and the checker's long run accept the risk, so they still test P24.
 Of the outside scripts, only `promise-check` sends without a key besides `resend-without-key`. It takes a 400 as a refusal, so it needs the `accept` only to go on testing such requests.
+A tester who had no part in the fix made a copy of `promise-check` whose source has `accept=requests_without_key`. That is the only difference, in one line. The copy was not run then.
+
+**A drill that tested nothing.** `request_without_a_key` froze two fixed pairs of brokers. If the partition's leader is one of them, the request cannot learn where the log ends, and gets 429 before it stores anything.
+That could happen in both rounds, and the drill then passed. It now first freezes just the two followers, and gives no verdict unless that request has begun to store. A 503 in any round is a breach.

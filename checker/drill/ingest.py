@@ -5,8 +5,8 @@ import signal
 import threading
 
 from .account import Account
-from .feeder import as_csv
-from .findings import Findings
+from .feeder import NOTHING_STORED, as_csv
+from .findings import Findings, arrange
 from .site import Site
 from .story import Pay
 
@@ -78,20 +78,33 @@ def broken_bodies(site: Site, findings: Findings) -> None:
 
 def request_without_a_key(site: Site, findings: Findings) -> None:
     """While most brokers are frozen, a request without a key ends stored whole with a 200, or not at all."""
-    job = Account(site, findings, "keyless")
+    job = Account(site, findings, "keyless", 1)
     job.submit(*job.source(accept="requests_without_key"))
+    _post(job, _pays(job))
+    leader = f"k{site.topics()[job.topic][0]['leader']}"
+    # Only a leader that runs lets a request begin to store. The others are mostly refused with 429.
+    followers = [node for node in site.brokers if node != leader]
+    arrange(_post_while_frozen(job, followers) not in NOTHING_STORED, "a request that has begun to store")
     for frozen in (site.brokers[:2], site.brokers[1:]):
         _post(job, _pays(job))
-        site.send(signal.SIGSTOP, *frozen)
-        thaw = threading.Timer(8, site.send, (signal.SIGCONT, *frozen))
-        thaw.start()
-        pays = _pays(job, 5000)
-        answer = site.ask_leader("POST", f"/v1/ingest/{job.name}", as_csv(pays).encode(), {"Content-Type": "text/csv"},
-                                 seconds=300)
-        findings.notes.append(f"the answer was {answer.status}")
-        job.feeder.note(pays, answer)
-        thaw.join()
+        _post_while_frozen(job, frozen)
     job.finish((24,))
+
+
+def _post_while_frozen(job: Account, frozen: list[str]) -> int:
+    """Sends a request without a key, and returns its status."""
+    pays = _pays(job, 5000)
+    body = as_csv(pays).encode()
+    job.site.send(signal.SIGSTOP, *frozen)
+    thaw = threading.Timer(8, job.site.send, (signal.SIGCONT, *frozen))
+    thaw.start()
+    answer = job.site.ask_leader("POST", f"/v1/ingest/{job.name}", body, {"Content-Type": "text/csv"}, seconds=300)
+    job.findings.notes.append(f"the answer was {answer.status}")
+    job.feeder.note(pays, answer)
+    thaw.join()
+    job.findings.require((24,), answer.status in (200, *NOTHING_STORED),
+                         f"a request without a key got {answer.status} in a passing outage: {answer.body}")
+    return answer.status
 
 
 def repeat_without_a_key(site: Site, findings: Findings) -> None:
