@@ -11,7 +11,7 @@ fields ([N128](N128-binary-fields-moved.md)). The job then gave other output wit
 | --- | --- | --- |
 | of 0dc1a56 or ef2796fd | any Kafka source that the exported job had | `accept=unchecked_export` |
 | of 721f7938 | a decoder that asks for an option whose name is like a login's, given or not | the same, or mark it secret |
-| of a job that an earlier release submitted | such an option, if the job had it unmarked | the same |
+| of this release | such an option, if the job had it [unmarked](N310-password-digest-in-an-export.md) | the same |
 | of a job that has not run since ef2796fd, on a topic in CSV or binary | the exported code with options | `--drop takt.layout`, as for other code |
 
 | option | why not |
@@ -22,5 +22,5 @@ fields ([N128](N128-binary-fields-moved.md)). The job then gave other output wit
 
 **Cost.** Every Kafka job from an export of the two oldest releases needs the word once. Exports of other sources open as before.
 
-**Tests.** `TopicReadingTest.anExportWithoutFactsIsRefusedUntilThatIsAccepted`, `factsOfVersion1CheckWhatTheyCanAndNameTheRest` and `theExportOfAnEarlierReleasesJobWithholdsWhatMayBeSecret`, and
+**Tests.** `TopicReadingTest.anExportWithoutFactsIsRefusedUntilThatIsAccepted`, `factsOfVersion1CheckWhatTheyCanAndNameTheRest` and `anExportWithholdsAPasswordThatNobodyHasMarked`, and
 `IngestUpgradesTest.optionsThatMayHaveChosenTheFieldsMustBeVouchedFor`. The first and the last replace tests that demanded a refusal of only the wrong values, which nothing can know.

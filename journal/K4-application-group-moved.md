@@ -26,4 +26,4 @@ with the prefix. An application may be called `takt-billing` too, so a job reads
 **Cost.** One more read of a group, twice a second for each job. A dashboard on `G` must move to `takt-G`. On Takt's brokers, a group that nobody moves any more holds its input until it is deleted.
 
 **Tests.** `HoldsAndGroupsTest.anApplicationsGroupIsNeitherMovedNorDeleted`, `aJobThatBeginsAtAnotherJobsGroupShowsItsLagInItsOwn` and `aJobOfAnEarlierReleaseLetsGoOfTheGroupThatItHasWritten`.
-The first replaces `deletingAJobKeepsWhatOthersHaveInItsGroup`, which demanded that the offset be removed. The drill `shared_group` checks the job's own topic too.
+`deletingAJobKeepsWhatOthersHaveInItsGroup` demanded that the job's offset be removed from a user's group. It now demands that of a group with the prefix. The drill `shared_group` checks the job's own topic too.
