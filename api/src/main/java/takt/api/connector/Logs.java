@@ -135,6 +135,7 @@ public interface Logs extends AutoCloseable {
    * Reads some of the job's next durable entries in the last log, but for those that have expired.
    * Before a publisher writes, it holds their values against the job's batches. Without this, a
    * restored job fails at every entry from after its backup, also at one that it would write again.
+   * So does one that has run with semantics before V4, which placed rows otherwise.
    */
   default CompletableFuture<Listed> listedAfter(Tip known) {
     return CompletableFuture.completedFuture(Listed.NONE);

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs;
+import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastoreCalls;
@@ -38,7 +39,7 @@ final class ListingCheck {
 
   /**
    * @param refused hears why the sink does not answer, or that it has other batches
-   * @param passed hears the first batch that is not listed
+   * @param passed hears the first batch whose entries the listing does not vouch for
    */
   ListingCheck(
       BatchPass.Context context,
@@ -119,10 +120,19 @@ final class ListingCheck {
 
   private void goOn(Logs.Listed found) {
     if (found.rest() == null) {
-      passed.accept(batch);
+      passed.accept(isPlacedAsBeforeAnyRestore() ? batch : 0);
     } else {
       read(found.rest());
     }
+  }
+
+  /**
+   * A digest does not say in which logs a batch's rows lie, and semantics V4 changed that. A job
+   * that is restored to before its upgrade gets them from another batch on than the first time.
+   */
+  private boolean isPlacedAsBeforeAnyRestore() {
+    Code oldest = job.earlierCode().isEmpty() ? job.spec().code() : job.earlierCode().get(0);
+    return oldest.semantics().atLeastV4();
   }
 
   private void refuse() {

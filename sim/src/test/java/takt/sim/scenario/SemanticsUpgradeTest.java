@@ -37,7 +37,7 @@ class SemanticsUpgradeTest {
     assertThat(code.semantics()).isEqualTo(latest ? stored : Semantics.LATEST);
   }
 
-  private static Code with(Code code, Semantics semantics) {
+  static Code with(Code code, Semantics semantics) {
     return new Code(
         code.name(),
         code.jar(),
