@@ -53,8 +53,17 @@ One thread ran 4 lanes on 100,000 records a batch from 8 partitions, with 200,00
 | running aggregate, key of 12 letters | 13.83, 21.62 | 1,391, 1,436, 1,437 | 1,448, 1,450, 1,543 |
 
 An aggregate's row pays for its key a second time, since the path has it and the runtime cannot know that a column does too.
-Copying short paths word by word, and not in bulk, gained little: the `flatMap` then took 1.27 to 1.35 times as long as on 721f7938, where it had taken 1.30 to 1.58. That is about 55 ns for a row with a path,
-and was not profiled. The rest is probably in the passes that gather, pack and digest the paths, which a block whose paths all have one length could do in one.
+Copying short paths word by word, and not in bulk, gained little: the `flatMap` then took 1.27 to 1.35 times as long as on 721f7938, where it had taken 1.30 to 1.58. 
+A profile then showed where that goes: half of it in gathering the places row by row, a quarter in packing the paths and their lengths, and a sixth in the digest. The same kind of job, with 8 partitions and origins, took these ns a record in three turns:
+
+| build | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| 721f7938 | 418 | 411 | 411 |
+| places added row by row | 482 | 493 | 488 |
+| gathered in bulk, with one loop over all paths' words; equal lengths packed without a look (from other turns) | 465 | 472 | 449 |
+| **the same, with a loop for each index of a word** | 451 | 457 | 465 |
+
+The bytes and digests are as they were. The 11% that remain are about 22 ns a row, for one more column to write, gather and pack, and three folds. Packing each of the row's other columns takes about 5 ns.
 
 The main job ran unpaced on one worker with 4 cores, 500,000 cards and stored output, for 9 s after its warm-up. All digests were right. The later build has the release's other changes too.
 

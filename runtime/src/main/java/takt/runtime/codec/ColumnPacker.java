@@ -25,6 +25,13 @@ public final class ColumnPacker {
     }
   }
 
+  /** Gives the bytes that {@link #pack} would for this many copies of one value. */
+  public static void packCopies(long value, int count, ByteWriter out) {
+    for (int done = 0; done < count; done += RUN) {
+      header(DISTANCES, 0, done == 0 ? value : 0, out);
+    }
+  }
+
   private long tightPackRun(
       long[] values, int at, int stride, int n, long previous, ByteWriter out) {
     long[] run = this.run;

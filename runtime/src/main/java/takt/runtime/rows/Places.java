@@ -31,30 +31,79 @@ public final class Places {
   private int count;
   private int flags;
 
+  /** The most words that a path has. */
+  private int longest;
+
   /** Starts on a block without rows. */
   public void clear(long nextPart) {
     part = nextPart;
     count = 0;
+    longest = 0;
     paths.clearAndTrim();
   }
 
-  void add(long partition, long offset, long[] words, int pathAt, int pathWords) {
-    reserve(count + 1);
-    partitions[count] = partition;
-    offsets[count] = offset;
-    for (int i = 0; i < pathWords; i++) {
-      paths.add(words[pathAt + i]);
+  /**
+   * Takes the places of a block of records that are laid out for a {@link RowEncoder}.
+   *
+   * @param heads where each record goes on after its header
+   */
+  void tightGather(long[] words, int[] heads, int rows) {
+    reserve(rows);
+    int size = 0;
+    int most = 0;
+    for (int row = 0; row < rows; row++) {
+      int start = heads[row] - RowEncoder.HEADER_WORDS;
+      long header = words[start + 1];
+      int length = RowEncoder.pathWords(header);
+      partitions[row] = RowEncoder.partition(header);
+      offsets[row] = words[start];
+      column[row] = (long) start + (int) header - length;
+      size += length;
+      starts[row + 1] = size;
+      most = Math.max(most, length);
     }
-    starts[++count] = paths.size;
+    count = rows;
+    longest = most;
+    paths.extend(size);
+    long[] into = paths.array;
+    // Paths are short, so a loop over one would cost more to set out on than to run.
+    for (int index = 0; index < most; index++) {
+      for (int row = 0; row < rows; row++) {
+        if (index < pathWords(row)) {
+          into[starts[row] + index] = words[(int) column[row] + index];
+        }
+      }
+    }
+  }
+
+  /** Sums the digests of the rows that have a path, each with its place folded in. */
+  long tightDigest(long[] ofRows) {
+    long[] digests = column;
+    long[] words = paths.array;
+    for (int row = 0; row < count; row++) {
+      digests[row] = RowFormat.fold(RowFormat.fold(ofRows[row], partitions[row]), offsets[row]);
+    }
+    long sum = 0;
+    for (int index = 0; index < longest; index++) {
+      for (int row = 0; row < count; row++) {
+        if (index < pathWords(row)) {
+          digests[row] = RowFormat.fold(digests[row], words[starts[row] + index]);
+          sum += index + 1 == pathWords(row) ? digests[row] : 0;
+        }
+      }
+    }
+    return sum;
   }
 
   public void add(Places from, int row) {
-    add(
-        from.partitions[row],
-        from.offsets[row],
-        from.paths.array,
-        from.starts[row],
-        from.pathWords(row));
+    reserve(count + 1);
+    partitions[count] = from.partitions[row];
+    offsets[count] = from.offsets[row];
+    for (int at = from.starts[row]; at < from.starts[row + 1]; at++) {
+      paths.add(from.paths.array[at]);
+    }
+    longest = Math.max(longest, from.pathWords(row));
+    starts[++count] = paths.size;
   }
 
   /**
@@ -173,10 +222,15 @@ public final class Places {
 
   /** The paths' first words make one column, their second words the next, and so on. */
   private void writePaths(ColumnPacker packer, ByteWriter out) {
-    int longest = 0;
+    if (paths.size == longest * count) {
+      ColumnPacker.packCopies(longest, count, out);
+      for (int index = 0; index < longest; index++) {
+        packer.pack(paths.array, index, longest, count, out);
+      }
+      return;
+    }
     for (int row = 0; row < count; row++) {
       column[row] = pathWords(row);
-      longest = Math.max(longest, pathWords(row));
     }
     packer.pack(column, 0, 1, count, out);
     for (int index = 0; index < longest; index++) {
@@ -192,7 +246,6 @@ public final class Places {
 
   private void readPaths(ByteReader block, ColumnPacker packer) {
     packer.unpack(block, column, 0, 1, count);
-    int longest = 0;
     for (int row = 0; row < count; row++) {
       if (column[row] < 0 || column[row] > Envelope.MAX_PATH_WORDS) {
         throw block.damaged("a path has " + column[row] + " words");

@@ -107,11 +107,11 @@ public final class RowEncoder {
     return orderDigest;
   }
 
-  private static int partition(long header) {
+  static int partition(long header) {
     return (int) (header >>> PARTITION_SHIFT);
   }
 
-  private static int pathWords(long header) {
+  static int pathWords(long header) {
     return (int) (header >>> PATH_SHIFT) & Envelope.MAX_PATH_WORDS;
   }
 
@@ -134,7 +134,7 @@ public final class RowEncoder {
     boolean hasPaths = hasPlaces && pathWords(headers) > 0;
     boolean hasFirings = partition(headers) > Envelope.MAX_PARTITION;
     if (hasPaths || (hasPlaces && out != null && (hasFirings || !output.withOrigin()))) {
-      gatherPlaces(records.array);
+      places.tightGather(records.array, heads, rows);
     }
     int start = out == null ? 0 : RowFormat.beginBlock(hasPlaces, name, rows, out);
     if (hasPlaces && out != null) {
@@ -152,19 +152,9 @@ public final class RowEncoder {
       RowFormat.endBlock(start, out);
     }
     if (hasPaths && !reject) {
-      digestOrder();
+      orderDigest += places.tightDigest(digests);
     }
     return reject ? originDigest : sumOfDigests();
-  }
-
-  private void gatherPlaces(long[] words) {
-    for (int i = 0; i < rows; i++) {
-      int start = heads[i] - HEADER_WORDS;
-      long header = words[start + 1];
-      int pathWords = pathWords(header);
-      places.add(
-          partition(header), words[start], words, start + (int) header - pathWords, pathWords);
-    }
   }
 
   /** What the columns that readers see do not say of the places. */
@@ -178,17 +168,6 @@ public final class RowEncoder {
 
   private boolean hasTimeInPath(int row) {
     return FiringOrigins.hasTimeInPath(places.partition(row), places.offset(row));
-  }
-
-  private void digestOrder() {
-    for (int i = 0; i < rows; i++) {
-      long digest =
-          RowFormat.fold(RowFormat.fold(digests[i], places.partition(i)), places.offset(i));
-      for (int word = 0; word < places.pathWords(i); word++) {
-        digest = RowFormat.fold(digest, places.pathWord(i, word));
-      }
-      orderDigest += places.pathWords(i) == 0 ? 0 : digest;
-    }
   }
 
   private long sumOfDigests() {
