@@ -26,3 +26,4 @@ successor. `accept=unchecked_export` at the end of the address goes on regardles
 
 **Tests.** In `SinkAcrossRevisionsTest`, `soItIsIfTheOtherIsOnAnotherClusterAndKeepsLevel` replaces the test of `SinkUsersTest` that was expected to fail, and
 `aSinkThatHasStoredNoWriterTakesAJobFromAnExportOnlyIfThatIsAccepted` is new. The two tests of rivals there are as they were, with a sink that stores its writer. `ConnectorsTest` has the example on PostgreSQL.
+`RivalsTest` runs the races of `SinkUsersTest` on the new rule (`ShardClaim`), with jobs that share nothing but the sink.

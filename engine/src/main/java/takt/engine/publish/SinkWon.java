@@ -11,4 +11,16 @@ import takt.base.StoredFormat;
 public record SinkWon(long run) {
   public static final StoredFormat<SinkWon> FORMAT =
       new StoredFormat<>("won sink", 1, SinkWon.class);
+
+  /** Stands for a sink without an entry. */
+  public static final SinkWon NEVER = new SinkWon(-1);
+
+  public boolean isIn(long present) {
+    return run == present;
+  }
+
+  /** A win of an earlier run may be noted late. */
+  public SinkWon orIn(long other) {
+    return new SinkWon(Math.max(run, other));
+  }
 }

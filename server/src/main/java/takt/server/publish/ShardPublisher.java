@@ -5,7 +5,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.LogException;
-import takt.api.connector.ShardProgress;
 import takt.api.connector.ShardWriter;
 import takt.api.connector.Sink;
 import takt.client.JobReader;
@@ -64,16 +63,16 @@ final class ShardPublisher implements RepeatingTask.Work {
       }
       long floor = ShardPermit.floorOf(log, route);
       try (ShardWriter claimed = watched.claim()) {
-        ShardProgress found = claimed.claimedAt();
+        ShardClaim claim = ShardClaim.of(claimed);
         ShardPermit permit = new ShardPermit(log, route, shard, floor);
-        refuseRival(claimed, permit);
+        refuseRival(claim, permit);
         // The job may have ended, and a successor's submit have fenced this shard, before the
         // claim.
         if (!log.isCurrent() || (shard > 0 && !new SinkTitle(log, route).isWon())) {
           return;
         }
-        // No export lies where the shards differ, and shard 0 could not commit before the others.
-        if (isFirstOfSeveral() && found.nextWhole() < found.nextBatch()) {
+        // Shard 0 could then not commit before the others.
+        if (isFirstOfSeveral() && claim.isPastExports()) {
           title.won();
         }
         fill(new LaterWriter(claimed, log.job().spec().firstBatch()), title, permit);
@@ -108,15 +107,10 @@ final class ShardPublisher implements RepeatingTask.Work {
     return shard == 0 && sink.shards() > 1;
   }
 
-  /**
-   * Another writer may only have filled the shard up to the export from which this job starts.
-   * Batches beyond the permit are another job's too, or from a time that a restore has undone.
-   */
-  private void refuseRival(ShardWriter claimed, ShardPermit permit) throws IOException {
-    long nextBatch = claimed.claimedAt().nextBatch();
-    long writer = claimed.lastWriter().orElse(0);
-    boolean isOthers =
-        writer != 0 && writer != log.job().id() && nextBatch != log.job().spec().firstBatch();
+  /** Batches beyond the permit are another job's, or from a time that a restore has undone. */
+  private void refuseRival(ShardClaim claim, ShardPermit permit) throws IOException {
+    long nextBatch = claim.found().nextBatch();
+    boolean isOthers = claim.isOfRival(log.job().id(), log.job().spec().firstBatch());
     if (isOthers || !permit.covers(nextBatch)) {
       String why =
           "%s has batch %d, which this job has not written. %s. %s"
@@ -125,7 +119,7 @@ final class ShardPublisher implements RepeatingTask.Work {
                   nextBatch - 1,
                   isOthers
                       ? "There is another job that fills it, with the id %d, and only one can"
-                          .formatted(writer)
+                          .formatted(claim.writer())
                       : "The cluster was restored, or another job fills it, such as one from an export of this one",
                   LogException.USE_NEW_SINK);
       log.failJob(why);

@@ -27,23 +27,23 @@ final class SinkTitle {
 
   /** Whether the shards after the first may write. */
   boolean isWon() throws IOException {
-    return wonIn(log.latest(path).orElse(null)) == run;
+    return decode(log.latest(path).orElse(null)).isIn(run);
   }
 
   /** Notes that shard 0 is past every batch at which the job can have been exported. */
   void won() throws IOException {
     while (!isNoted) {
       Metastore.Found stored = log.latest(path).orElse(null);
-      isNoted =
-          wonIn(stored) >= run
-              || log.replaceOwn(path, stored, SinkWon.FORMAT.encode(new SinkWon(run)));
+      SinkWon before = decode(stored);
+      SinkWon next = before.orIn(run);
+      isNoted = next.equals(before) || log.replaceOwn(path, stored, SinkWon.FORMAT.encode(next));
       if (!isNoted && !log.isActive()) {
         return;
       }
     }
   }
 
-  private static long wonIn(Metastore.@Nullable Found stored) {
-    return stored == null ? -1 : SinkWon.FORMAT.decode(stored.data()).run();
+  private static SinkWon decode(Metastore.@Nullable Found stored) {
+    return stored == null ? SinkWon.NEVER : SinkWon.FORMAT.decode(stored.data());
   }
 }
