@@ -4,9 +4,11 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import takt.api.connector.Semantics;
@@ -40,6 +42,7 @@ public final class FieldNames {
   private final Map<String, Integer> byName = new HashMap<>();
   private final Map<String, Integer> byFoldedName = new HashMap<>();
   private final Map<String, Integer> optionalByBareName = new HashMap<>();
+  private final Set<Integer> hashes = new HashSet<>();
   private final Map<String, Match> remembered = new ConcurrentHashMap<>();
 
   public FieldNames(List<InputField> fields) {
@@ -50,6 +53,7 @@ public final class FieldNames {
     this.fields = fields;
     for (int i = 0; i < fields.size(); i++) {
       byName.put(fields.get(i).name(), i);
+      hashes.add(hashOfLetters(fold(fields.get(i).name())));
       byFoldedName.putIfAbsent(fold(fields.get(i).name()), i);
       if (semantics.atLeastV3() && fields.get(i).mayBeAbsent() && !fields.get(i).exact()) {
         optionalByBareName.putIfAbsent(bare(fold(fields.get(i).name())), i);
@@ -78,6 +82,30 @@ public final class FieldNames {
    */
   public int resembledBy(String name) {
     return match(name).field;
+  }
+
+  /** Rules out most other names, far more quickly than {@link #resembledBy} does a new one. */
+  boolean mayResemble(String name) {
+    for (int i = 0; i < name.length(); i++) {
+      char next = name.charAt(i);
+      if (next > Byte.MAX_VALUE || next == '(' || next == '[') {
+        return true;
+      }
+    }
+    return hashes.contains(hashOfLetters(name));
+  }
+
+  /** Is the same for all ASCII spellings of a name, as it takes only letters and digits. */
+  private static int hashOfLetters(String name) {
+    int hash = 0;
+    for (int i = 0; i < name.length(); i++) {
+      char next = name.charAt(i);
+      int lower = next | 0x20;
+      if ((lower >= 'a' && lower <= 'z') || (next >= '0' && next <= '9')) {
+        hash = 31 * hash + lower;
+      }
+    }
+    return hash;
   }
 
   private Match match(String name) {

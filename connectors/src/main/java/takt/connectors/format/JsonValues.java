@@ -70,12 +70,15 @@ final class JsonValues {
     char[] text = parser.getTextCharacters();
     int start = parser.getTextOffset();
     Object value = type.parse(text, start, start + parser.getTextLength());
-    if (value instanceof String string
-        && string.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+    if (value instanceof String string && hasHalfAPair(string)) {
       // It has no UTF-8 form, so different strings would become one key.
       throw new DecodeException("the string has half of a surrogate pair");
     }
     return value;
+  }
+
+  static boolean hasHalfAPair(String text) {
+    return text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE);
   }
 
   private static Object sequence(ValueType.Sequence type, JsonParser parser) throws IOException {

@@ -2,10 +2,10 @@ package takt.connectors.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,121 +13,142 @@ import org.jspecify.annotations.Nullable;
  * numbers as JSON has them, and text in printable ASCII with no escapes. That is several times
  * quicker than a parser. It judges nothing: on any other bytes it gives up, and the decoder hands
  * the whole record to the parser, which has the last word and all the messages.
+ *
+ * <p>It takes eight bytes at a time, so that a value's length costs no wrongly predicted branch.
  */
-final class PlainText {
+class PlainText {
+  /** Below any length that a parser refuses in a number, a name or a cell. */
+  static final int MAX_TOKEN_BYTES = 900;
+
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long HIGH_BITS = EACH_BYTE << 7;
   private static final int MAX_DIGITS = 19;
-  private static final long[] TENS = {
-    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
-  };
 
-  /** Below any length that a parser refuses in a number, a name or a text. */
-  private static final int MAX_TOKEN_BYTES = 900;
+  /** A double holds so many digits exactly, and a division of two such numbers rounds once. */
+  private static final int EXACT_DIGITS = 15;
+
+  static final long[] TENS = new long[EXACT_DIGITS + 1];
+  static final long TRUE = word("true");
+  static final long FALSE = word("false");
+
+  static {
+    TENS[0] = 1;
+    for (int i = 1; i < TENS.length; i++) {
+      TENS[i] = 10 * TENS[i - 1];
+    }
+  }
+
+  byte[] bytes = {};
+  int at;
+  int end;
+
+  /** What {@link #readPrimitive} has read: a whole number, a double's bits, or 1 for true. */
+  long primitive;
 
   private final char[] token = new char[MAX_TOKEN_BYTES];
-  private byte[] bytes = {};
-  private int at;
-  private int end;
 
-  void open(byte[] record, int start, int length) {
+  /** The last number's digits without its point, and how many follow that. */
+  private long significand;
+
+  /** Negative unless the last number is short and has no exponent. */
+  private int decimals;
+
+  /** Up to eight ASCII characters, as {@link #wordAt} reads them. */
+  static long word(String text) {
+    return wordAt(text.getBytes(ISO_8859_1), 0, text.length());
+  }
+
+  /** Eight bytes, the first lowest, with zeros for those from the end on. */
+  static long wordAt(byte[] bytes, int start, int end) {
+    int left = end - start;
+    if (left >= Long.BYTES) {
+      return (long) WORDS.get(bytes, start);
+    }
+    if (left > 0 && end >= Long.BYTES) {
+      return (long) WORDS.get(bytes, end - Long.BYTES) >>> (Long.SIZE - Byte.SIZE * left);
+    }
+    long word = 0;
+    for (int i = end - 1; i >= start; i--) {
+      word = word << Byte.SIZE | (bytes[i] & 0xFF);
+    }
+    return word;
+  }
+
+  /** The bits of a word's first bytes. */
+  static long maskOf(int count) {
+    return count >= Long.BYTES ? -1 : (1L << (Byte.SIZE * Math.max(0, count))) - 1;
+  }
+
+  final void open(byte[] record, int start, int length) {
     bytes = record;
     at = start;
     end = start + length;
   }
 
-  boolean isAtEnd() {
+  final boolean isAtEnd() {
     return at == end;
   }
 
-  boolean isAt(char next) {
+  final boolean isAt(char next) {
     return at < end && bytes[at] == next;
   }
 
   /** Moves past this character, if it is the next. */
-  boolean skip(char next) {
-    boolean found = isAt(next);
-    at += found ? 1 : 0;
-    return found;
-  }
-
-  /** Moves past these bytes, if they are the next. */
-  boolean skip(byte[] next) {
-    int to = at + next.length;
-    boolean found = to <= end && Arrays.equals(bytes, at, to, next, 0, next.length);
-    at = found ? to : at;
-    return found;
-  }
-
-  int position() {
-    return at;
-  }
-
-  boolean hasReadSince(int start, byte[] expected) {
-    return Arrays.equals(bytes, start, at, expected, 0, expected.length);
-  }
-
-  /** The text in quotes that was skipped from this position on. */
-  String quotedSince(int start) {
-    return new String(bytes, start + 1, at - start - 2, ISO_8859_1);
-  }
-
-  boolean hasBracketSince(int start) {
-    for (int i = start; i < at; i++) {
-      if (bytes[i] == '(' || bytes[i] == '[') {
-        return true;
-      }
+  final boolean skip(char next) {
+    if (isAt(next)) {
+      at++;
+      return true;
     }
     return false;
   }
 
-  int nameHashSince(int start) {
-    return nameHash(bytes, start, at);
+  /** Moves past a {@link #word}, if it is the next. */
+  final boolean skipWord(long word) {
+    int length = Long.BYTES - Long.numberOfLeadingZeros(word) / Byte.SIZE;
+    if ((wordAt(bytes, at, end) & maskOf(length)) == word) {
+      at += length;
+      return true;
+    }
+    return false;
   }
 
-  /** Is the same for all ASCII spellings of a name, as it takes only letters and digits. */
-  static int nameHash(byte[] name, int start, int end) {
-    int hash = 0;
-    for (int i = start; i < end; i++) {
-      int lower = name[i] | 0x20;
-      if ((lower >= 'a' && lower <= 'z') || (name[i] >= '0' && name[i] <= '9')) {
-        hash = 31 * hash + lower;
-      }
+  /** Reads a number or a truth value into {@link #primitive}, and says whether it was plain. */
+  final boolean readPrimitive(Scalar.Kind kind) {
+    if (kind.isWhole()) {
+      return readWhole(kind);
     }
-    return hash;
-  }
-
-  void skipSpaces() {
-    while (isAt(' ')) {
-      at++;
+    if (kind == Scalar.Kind.BOOLEAN) {
+      primitive = isAt('t') ? 1 : 0;
+      return skipWord(primitive == 1 ? TRUE : FALSE);
     }
+    return readFloating(kind);
   }
 
   /** Reads a number or a truth value, or else a text in quotes. Null if it is not plain. */
-  @Nullable Object value(Scalar type) {
+  final @Nullable Object value(Scalar type) {
+    int start = at;
+    if (!type.isText()) {
+      return readPrimitive(type.kind()) ? boxed(type) : null;
+    }
+    if (type.kind() == Scalar.Kind.DECIMAL && !isAt('"')) {
+      return skipNumber() ? parse(type, start, at) : null;
+    }
+    return skipQuoted() ? parse(type, start + 1, at - 1) : null;
+  }
+
+  private @Nullable Object boxed(Scalar type) {
     return switch (type.kind()) {
-      case BYTE, SHORT, INT, LONG -> integer(type);
-      case STRING, ENUM, INSTANT -> {
-        int start = at + 1;
-        yield skipQuoted() ? parse(type, start, at - 1) : null;
-      }
-      case FLOAT, DOUBLE -> {
-        int start = at;
-        yield skipNumber() ? parse(type, start, at) : null;
-      }
-      case DECIMAL -> {
-        int start = at;
-        yield isAt('"')
-            ? (skipQuoted() ? parse(type, start + 1, at - 1) : null)
-            : (skipNumber() ? parse(type, start, at) : null);
-      }
-      case BOOLEAN -> skipWord("true") ? Boolean.TRUE : skipWord("false") ? Boolean.FALSE : null;
+      case FLOAT -> Float.valueOf((float) Double.longBitsToDouble(primitive));
+      case DOUBLE -> Double.valueOf(Double.longBitsToDouble(primitive));
+      case BOOLEAN -> Boolean.valueOf(primitive == 1);
+      default -> type.whole(primitive);
     };
   }
 
   /** Reads a value without quotes or padding, up to the delimiter. Null if it is not plain. */
-  @Nullable Object bare(Scalar type, char delimiter) {
+  final @Nullable Object bare(Scalar type, char delimiter) {
     int start = at;
     skipBare(delimiter);
     return at > start && bytes[start] != ' ' && bytes[at - 1] != ' '
@@ -136,106 +157,135 @@ final class PlainText {
   }
 
   /** Moves on to the delimiter, or to the first byte that is not plain. */
-  void skipBare(char delimiter) {
-    int limit = Math.min(end, at + MAX_TOKEN_BYTES);
+  final void skipBare(char delimiter) {
+    int limit = at + Math.min(end - at, MAX_TOKEN_BYTES);
     while (at < limit && bytes[at] != delimiter && isPlain(bytes[at])) {
       at++;
     }
-  }
-
-  /** Moves past a text in quotes, and says whether it was plain. */
-  boolean skipQuoted() {
-    if (!skip('"')) {
-      return false;
-    }
-    skipBare('"');
-    return skip('"');
-  }
-
-  /** Moves past a number, and says whether it was plain. */
-  boolean skipNumber() {
-    int start = at;
-    skip('-');
-    boolean plain = (skip('0') || skipDigits()) && (!skip('.') || skipDigits());
-    if (plain && (skip('e') || skip('E'))) {
-      at += isAt('+') || isAt('-') ? 1 : 0;
-      plain = skipDigits();
-    }
-    return plain && at - start <= MAX_TOKEN_BYTES;
-  }
-
-  boolean skipWord(String word) {
-    for (int i = 0; i < word.length(); i++) {
-      if (at + i == end || bytes[at + i] != word.charAt(i)) {
-        return false;
-      }
-    }
-    at += word.length();
-    return true;
-  }
-
-  private boolean skipDigits() {
-    int start = at;
-    while (at < end && bytes[at] >= '0' && bytes[at] <= '9') {
-      at++;
-    }
-    return at > start;
   }
 
   private static boolean isPlain(byte next) {
     return next >= ' ' && next != '"' && next != '\\';
   }
 
-  /** Nineteen digits can overflow a long, but only into its sign. */
-  private @Nullable Object integer(Scalar type) {
-    boolean negative = skip('-');
+  /** Moves past a text in quotes, and says whether it was plain. */
+  final boolean skipQuoted() {
     int start = at;
-    long value = digits();
-    int count = at - start;
-    if (count == 0 || count > MAX_DIGITS || value < 0 || (count > 1 && bytes[start] == '0')) {
-      return null;
+    if (!skip('"')) {
+      return false;
     }
-    return type.whole(negative ? -value : value);
+    skipPlain();
+    return at - start <= MAX_TOKEN_BYTES && skip('"');
   }
 
-  /** Takes eight bytes at a time, so that a number's length costs no wrongly predicted branch. */
-  private long digits() {
-    long value = 0;
-    while (at + Long.BYTES <= end) {
-      long word = (long) WORDS.get(bytes, at) ^ (EACH_BYTE * '0');
+  /** Moves on to the first byte that is not plain. */
+  final void skipPlain() {
+    for (int from = at; ; from += Long.BYTES) {
+      long word = wordAt(bytes, from, end);
+      long quotes = (word ^ (EACH_BYTE * '"')) - EACH_BYTE;
+      long escapes = (word ^ (EACH_BYTE * '\\')) - EACH_BYTE;
+      // A borrow can only spoil the bytes after the first that is not plain.
+      long others = (word | (word - EACH_BYTE * ' ') | quotes | escapes) & HIGH_BITS;
+      if (others != 0) {
+        at = from + (Long.numberOfTrailingZeros(others) >>> 3);
+        return;
+      }
+    }
+  }
+
+  /** Moves past a number, and says whether it was plain. */
+  final boolean skipNumber() {
+    int start = at;
+    skip('-');
+    int first = at;
+    significand = digits(0);
+    int point = at;
+    boolean plain = point == first + 1 || (point > first && bytes[first] != '0');
+    if (skip('.')) {
+      significand = digits(significand);
+      plain &= at > point + 1;
+    }
+    decimals = at - first <= EXACT_DIGITS ? Math.max(0, at - point - 1) : -1;
+    if (skip('e') || skip('E')) {
+      at += isAt('+') || isAt('-') ? 1 : 0;
+      int exponent = at;
+      digits(0);
+      plain &= at > exponent;
+      decimals = -1;
+    }
+    return plain && at - start <= MAX_TOKEN_BYTES;
+  }
+
+  /** Nineteen digits can overflow a long, but only into its sign. */
+  final boolean readWhole(Scalar.Kind kind) {
+    boolean negative = skip('-');
+    int start = at;
+    long value = digits(0);
+    int count = at - start;
+    primitive = negative ? -value : value;
+    return count > 0
+        && count <= MAX_DIGITS
+        && value >= 0
+        && (bytes[start] != '0' || count == 1)
+        && kind.holds(primitive);
+  }
+
+  private boolean readFloating(Scalar.Kind kind) {
+    int start = at;
+    if (!skipNumber()) {
+      return false;
+    }
+    double value;
+    if (kind == Scalar.Kind.FLOAT) {
+      value = NumberInput.parseFloat(token(start, at), 0, at - start, true);
+    } else if (decimals < 0) {
+      value = NumberInput.parseDouble(token(start, at), 0, at - start, true);
+    } else {
+      double size = (double) significand / TENS[decimals];
+      value = bytes[start] == '-' ? -size : size;
+    }
+    primitive = Double.doubleToRawLongBits(value);
+    return !Double.isInfinite(value);
+  }
+
+  /** Moves past any digits, and appends them to a number, which may overflow. */
+  final long digits(long before) {
+    long value = before;
+    for (int from = at; ; from += Long.BYTES) {
+      long word = wordAt(bytes, from, end) ^ (EACH_BYTE * '0');
       // A carry can only spoil the bytes after the first that is no digit.
-      long others = ((word + EACH_BYTE * (0x80 - 10)) | word) & (EACH_BYTE << 7);
-      int count = Long.numberOfTrailingZeros(others) / Byte.SIZE;
-      if (count > 0) {
-        value = value * TENS[count] + eightDigits(word << (Long.SIZE - Byte.SIZE * count));
-        at += count;
+      long others = ((word + EACH_BYTE * (0x80 - 10)) | word) & HIGH_BITS;
+      if (others != 0) {
+        int count = Long.numberOfTrailingZeros(others) >>> 3;
+        at = from + count;
+        // One shift by all 64 bits would leave the word as it is.
+        long last = word << Byte.SIZE << (Long.SIZE - Byte.SIZE * (count + 1));
+        return value * TENS[count] + eightDigits(last);
       }
-      if (count < Long.BYTES) {
-        return value;
-      }
+      value = value * 100_000_000 + eightDigits(word);
     }
-    for (; at < end && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
-      value = value * 10 + (bytes[at] - '0');
-    }
-    return value;
   }
 
   /** The first digit is in the lowest byte. Joins neighbours, then pairs, then fours. */
   private static long eightDigits(long word) {
-    long pairs = (word * 10 + (word >>> 8)) & 0x00FF00FF00FF00FFL;
-    long fours = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
-    return (fours * 10_000 + (fours >>> 32)) & 0xFFFFFFFFL;
+    long pairs = (word * (10 << 8 | 1) >>> 8) & 0x00FF00FF00FF00FFL;
+    long fours = (pairs * (100 << 16 | 1) >>> 16) & 0x0000FFFF0000FFFFL;
+    return fours * (10_000L << 32 | 1) >>> 32;
+  }
+
+  private char[] token(int start, int stop) {
+    for (int i = start; i < stop; i++) {
+      token[i - start] = (char) bytes[i];
+    }
+    return token;
   }
 
   private @Nullable Object parse(Scalar type, int start, int stop) {
     if (type.kind() == Scalar.Kind.STRING) {
       return new String(bytes, start, stop - start, ISO_8859_1);
     }
-    for (int i = start; i < stop; i++) {
-      token[i - start] = (char) bytes[i];
-    }
     try {
-      return type.parse(token, 0, stop - start);
+      return type.parse(token(start, stop), 0, stop - start);
     } catch (DecodeException forTheParserToReport) {
       return null;
     }

@@ -123,7 +123,7 @@ final class RecordShape implements ValueType {
         hasTwin || component.isAnnotationPresent(Named.class));
   }
 
-  private static MethodHandle canonicalConstructor(Class<?> type) {
+  static MethodHandle canonicalConstructor(Class<?> type) {
     Class<?>[] parameters =
         Arrays.stream(type.getRecordComponents())
             .map(RecordComponent::getType)

@@ -17,17 +17,33 @@ import org.jspecify.annotations.Nullable;
 /** A type whose value is one piece of text. Parsing never rounds, wraps or guesses. */
 record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) implements ValueType {
   enum Kind {
-    BYTE,
-    SHORT,
-    INT,
-    LONG,
-    FLOAT,
-    DOUBLE,
-    BOOLEAN,
-    STRING,
-    ENUM,
-    INSTANT,
-    DECIMAL
+    BYTE(Byte.SIZE),
+    SHORT(Short.SIZE),
+    INT(Integer.SIZE),
+    LONG(Long.SIZE),
+    FLOAT(0),
+    DOUBLE(0),
+    BOOLEAN(0),
+    STRING(0),
+    ENUM(0),
+    INSTANT(0),
+    DECIMAL(0);
+
+    /** 0 unless it is a whole number. */
+    private final int wholeBits;
+
+    Kind(int wholeBits) {
+      this.wholeBits = wholeBits;
+    }
+
+    boolean isWhole() {
+      return wholeBits > 0;
+    }
+
+    boolean holds(long whole) {
+      int unusedBits = Long.SIZE - wholeBits;
+      return isWhole() && whole << unusedBits >> unusedBits == whole;
+    }
   }
 
   /** Arithmetic on a number such as 1e999999999 would not end. */
@@ -98,12 +114,14 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
 
   /** A whole number as this type, or null if it does not fit. */
   @Nullable Object whole(long value) {
+    if (!kind.holds(value)) {
+      return null;
+    }
     return switch (kind) {
-      case BYTE -> value == (byte) value ? Byte.valueOf((byte) value) : null;
-      case SHORT -> value == (short) value ? Short.valueOf((short) value) : null;
-      case INT -> value == (int) value ? Integer.valueOf((int) value) : null;
-      case LONG -> Long.valueOf(value);
-      default -> null;
+      case BYTE -> Byte.valueOf((byte) value);
+      case SHORT -> Short.valueOf((short) value);
+      case INT -> Integer.valueOf((int) value);
+      default -> Long.valueOf(value);
     };
   }
 
@@ -117,7 +135,7 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
   }
 
   boolean isWhole() {
-    return kind.compareTo(Kind.LONG) <= 0;
+    return kind.isWhole();
   }
 
   private static long integer(char[] text, int start, int end, long max) throws DecodeException {
