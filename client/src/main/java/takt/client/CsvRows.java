@@ -15,7 +15,6 @@ import takt.runtime.RowReader;
  * allocating, which a CSV library's strings would not allow.
  */
 public final class CsvRows implements RowWriter {
-  private static final int MAX_DIGITS = 19;
   private static final byte[] TRUE = "true".getBytes(US_ASCII);
   private static final byte[] FALSE = "false".getBytes(US_ASCII);
   private static final byte[] EMPTY = {};
@@ -101,22 +100,8 @@ public final class CsvRows implements RowWriter {
   }
 
   void integer(long value) {
-    reserve(MAX_DIGITS + 1);
-    if (value < 0) {
-      buffer[used++] = '-';
-    }
-    // Every long has a negative counterpart, but not a positive one.
-    long rest = value < 0 ? value : -value;
-    int digits = 1;
-    for (long power = -10; digits < MAX_DIGITS && rest <= power; power *= 10) {
-      digits++;
-    }
-    used += digits;
-    for (int at = used - 1; at >= used - digits; at--) {
-      long tens = rest / 10;
-      buffer[at] = (byte) ('0' + tens * 10 - rest);
-      rest = tens;
-    }
+    reserve(Digits.ROOM_BYTES);
+    used = Digits.write(value, buffer, used);
   }
 
   private void text(byte[] utf8) {

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import takt.client.CsvRows;
-import takt.client.JsonRows;
+import takt.client.JsonText;
 import takt.client.RowWriter;
 import takt.engine.publish.RowCursor;
 import takt.runtime.OutputSchema;
@@ -20,7 +20,7 @@ final class SinkRows extends RowCursor {
     }
   }
 
-  private record Spelling(RowWriter json, RowWriter csv) {}
+  private record Spelling(JsonText json, RowWriter csv) {}
 
   private final Line line = new Line();
   private final OutputSchema schema;
@@ -36,7 +36,7 @@ final class SinkRows extends RowCursor {
 
   @Override
   public byte[] json() {
-    return lineOf(spelling().json());
+    return spelling().json().add(row).take();
   }
 
   @Override
@@ -50,7 +50,7 @@ final class SinkRows extends RowCursor {
       OutputSchema written = new OutputSchema(schema.name(), schema.columns().subList(0, count));
       spellings[count] =
           new Spelling(
-              new JsonRows(written, line), new CsvRows(written, line, CsvRows.LoneNull.BLANK_LINE));
+              new JsonText(written), new CsvRows(written, line, CsvRows.LoneNull.BLANK_LINE));
     }
     return spellings[count];
   }
