@@ -2,7 +2,6 @@ package takt.kafka.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
-import static org.apache.kafka.common.utils.internals.ByteUtils.writeVarint;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -37,7 +36,9 @@ final class RecordBatchPacker {
   private static final int FRAME_BYTES = 32;
 
   private static final int MOST_RAW_BYTES = 8 << 20;
-  private static final int RAW_BUFFER_BYTES = 32 << 10;
+
+  /** Records are put together here on their way to the codec, unless one is larger. */
+  private static final ThreadLocal<byte[]> RAW = ThreadLocal.withInitial(() -> new byte[16 << 10]);
 
   /** One record batch. */
   record Packed(int count, MemoryRecords records) implements Chunk {
@@ -150,8 +151,12 @@ final class RecordBatchPacker {
   private MemoryRecords compress(List<Entry> entries, Compression compression) {
     var out = new ByteBufferOutputStream(Math.min(MOST_RAW_BYTES, 1024 + 32 * entries.size()));
     out.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
-    ByteBuffer raw = ByteBuffer.allocate(Math.min(RAW_BUFFER_BYTES, 128 * entries.size()));
-    try (OutputStream stream = compression.wrapForOutput(out, RecordBatch.CURRENT_MAGIC_VALUE)) {
+    byte[] raw = RAW.get();
+    int used = 0;
+    try (OutputStream stream =
+        compression.type() == CompressionType.LZ4
+            ? new Lz4Frame(out)
+            : compression.wrapForOutput(out, RecordBatch.CURRENT_MAGIC_VALUE)) {
       byte[] headers = plainHeaders;
       long batch = -1;
       for (int index = 0; index < entries.size(); index++) {
@@ -164,13 +169,14 @@ final class RecordBatchPacker {
                   : spell(new RecordHeader(BATCH_HEADER, Long.toString(batch).getBytes(UTF_8)));
         }
         int mostBytes = (int) sizeOf(entry) + headers.length;
-        if (raw.remaining() < mostBytes) {
-          stream.write(raw.array(), 0, raw.position());
-          raw = raw.capacity() < mostBytes ? ByteBuffer.allocate(mostBytes) : raw.clear();
+        if (raw.length - used < mostBytes) {
+          stream.write(raw, 0, used);
+          used = 0;
+          raw = raw.length < mostBytes ? new byte[mostBytes] : raw;
         }
-        putRecord(raw, index, entry, headers);
+        used = putRecord(raw, used, index, entry, headers);
       }
-      stream.write(raw.array(), 0, raw.position());
+      stream.write(raw, 0, used);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -178,14 +184,19 @@ final class RecordBatchPacker {
         out.buffer().flip(), compression.type(), entries.size(), RecordBatch.NO_PRODUCER_ID, 0, 0);
   }
 
-  /** The two zeros are the record's attributes, and its time less the batch's. */
-  private static void putRecord(ByteBuffer to, int index, Entry entry, byte[] headers) {
+  /** Returns the position after the record, as the methods below do. */
+  private static int putRecord(byte[] to, int start, int index, Entry entry, byte[] headers) {
     int bodyBytes = 2 + sizeOfVarint(index) + sizeOf(entry.key()) + sizeOf(entry.value());
-    writeVarint(bodyBytes + headers.length, to);
-    writeVarint(index, to.putShort((short) 0));
-    put(to, entry.key());
-    put(to, entry.value());
-    to.put(headers);
+    int at = putVarint(to, start, bodyBytes + headers.length);
+    to[at++] = 0; // Its attributes.
+    to[at++] = 0; // Its time less the batch's.
+    at = putVarint(to, at, index);
+    at = put(to, at, entry.key());
+    at = put(to, at, entry.value());
+    for (byte next : headers) {
+      to[at++] = next;
+    }
+    return at;
   }
 
   /** Encodes a record's list of headers, which is this one alone or empty. */
@@ -194,18 +205,30 @@ final class RecordBatchPacker {
       return new byte[] {0};
     }
     byte[] name = header.key().getBytes(UTF_8);
-    ByteBuffer bytes = ByteBuffer.allocate(1 + sizeOf(name) + sizeOf(header.value()));
-    writeVarint(1, bytes);
-    put(bytes, name);
-    put(bytes, header.value());
-    return bytes.array();
+    byte[] bytes = new byte[1 + sizeOf(name) + sizeOf(header.value())];
+    int at = putVarint(bytes, 0, 1);
+    at = put(bytes, at, name);
+    put(bytes, at, header.value());
+    return bytes;
   }
 
-  private static void put(ByteBuffer to, byte @Nullable [] bytes) {
-    writeVarint(bytes == null ? -1 : bytes.length, to);
-    if (bytes != null) {
-      to.put(bytes);
+  private static int put(byte[] to, int start, byte @Nullable [] bytes) {
+    if (bytes == null) {
+      return putVarint(to, start, -1);
     }
+    int at = putVarint(to, start, bytes.length);
+    System.arraycopy(bytes, 0, to, at, bytes.length);
+    return at + bytes.length;
+  }
+
+  private static int putVarint(byte[] to, int start, int value) {
+    int at = start;
+    int rest = (value << 1) ^ (value >> 31);
+    for (; (rest & ~0x7F) != 0; rest >>>= 7) {
+      to[at++] = (byte) (rest | 0x80);
+    }
+    to[at] = (byte) rest;
+    return at + 1;
   }
 
   private static int sizeOf(byte @Nullable [] bytes) {
