@@ -43,7 +43,7 @@ final class Digits {
 
   private static int leading(long value, byte[] to, int at) {
     long digits = eightDigits(value);
-    int zeros = Long.numberOfTrailingZeros(digits | 1L << 56) >>> 3;
+    int zeros = Long.numberOfTrailingZeros(digits | (1L << 56)) >>> 3;
     WORDS.set(to, at, (digits | ZEROS) >>> (Byte.SIZE * zeros));
     return at + Long.BYTES - zeros;
   }
@@ -59,10 +59,10 @@ final class Digits {
    */
   private static long eightDigits(long value) {
     long high = value / 10_000;
-    long fours = high | (value - high * 10_000) << 32;
-    long hundreds = (fours * 10_486 >>> 20) & 0x0000007F0000007FL;
-    long pairs = hundreds | (fours - hundreds * 100) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000F000F000F000FL;
-    return tens | (pairs - tens * 10) << 8;
+    long fours = high | ((value - high * 10_000) << 32);
+    long hundreds = ((fours * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | ((fours - hundreds * 100) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | ((pairs - tens * 10) << 8);
   }
 }

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import takt.runtime.OutputSchema;
 import takt.runtime.OutputSchema.Column;
-import takt.runtime.OutputSchema.Type;
 import takt.runtime.RowReader;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.ColumnPacker;
@@ -29,11 +28,11 @@ class JsonRowsTest {
       new OutputSchema(
           "o",
           List.of(
-              new Column("id", Type.INTEGER),
-              new Column("a \"long\"\tnäme 😀", Type.DOUBLE),
-              new Column("twelve_bytes", Type.BOOLEAN),
-              new Column("text", Type.TEXT),
-              new Column("", Type.JSON)));
+              new Column("id", OutputSchema.Type.INTEGER),
+              new Column("a \"long\"\tnäme 😀", OutputSchema.Type.DOUBLE),
+              new Column("twelve_bytes", OutputSchema.Type.BOOLEAN),
+              new Column("text", OutputSchema.Type.TEXT),
+              new Column("", OutputSchema.Type.JSON)));
 
   private final Random random = new Random(5);
 
@@ -109,7 +108,7 @@ class JsonRowsTest {
         json.writeFieldName(new SerializedString(column.name()));
         if (!(row.get(i) instanceof String text)) {
           json.writeObject(row.get(i));
-        } else if (column.type() == Type.JSON) {
+        } else if (column.type() == OutputSchema.Type.JSON) {
           json.writeRawValue(text);
         } else {
           json.writeUTF8String(row.getUtf8(i), 0, row.getUtf8(i).length);

@@ -268,9 +268,9 @@ class PlainText {
 
   /** The first digit is in the lowest byte. Joins neighbours, then pairs, then fours. */
   private static long eightDigits(long word) {
-    long pairs = (word * (10 << 8 | 1) >>> 8) & 0x00FF00FF00FF00FFL;
-    long fours = (pairs * (100 << 16 | 1) >>> 16) & 0x0000FFFF0000FFFFL;
-    return fours * (10_000L << 32 | 1) >>> 32;
+    long pairs = ((word * (10 << 8 | 1)) >>> 8) & 0x00FF00FF00FF00FFL;
+    long fours = ((pairs * (100 << 16 | 1)) >>> 16) & 0x0000FFFF0000FFFFL;
+    return (fours * (10_000L << 32 | 1)) >>> 32;
   }
 
   private char[] token(int start, int stop) {

@@ -53,7 +53,7 @@ class PlainJsonTest {
     A_NAME_OF_OVER_SIXTEEN_BITES
   }
 
-  private record Part(String sku, @Nullable Double unitPrice) {
+  record Part(String sku, @Nullable Double unitPrice) {
     Part {
       if (sku.equals("7")) {
         throw new IllegalArgumentException("no such part");
@@ -138,8 +138,8 @@ class PlainJsonTest {
     member(members, "the_number_of_the_warehouse", "" + random.nextInt(1000));
     member(members, "gift", "" + random.nextBoolean());
     optional(members, "fee", decimal());
-    Instant at = Instant.ofEpochSecond(random.nextInt(), random.nextInt(3) * random.nextInt(1000));
-    member(members, "at", "\"" + at.plusMillis(random.nextInt(2) * random.nextInt(999)) + "\"");
+    Instant at = Instant.ofEpochSecond(random.nextInt(), random.nextLong(3) * random.nextInt(1000));
+    member(members, "at", "\"" + at.plusMillis(random.nextLong(2) * random.nextInt(999)) + "\"");
     member(members, "sum", random.nextBoolean() ? decimal() : "\"" + decimal() + "\"");
     member(members, "main", part());
     member(members, "parts", list(this::part));
