@@ -185,7 +185,7 @@ public final class Committer {
         });
     order = start.checkpoint();
     policy = new CheckpointPolicy(scope, clock, job, host.firstRevision(), root, order);
-    punctuality = new Punctuality(scope, clock, job);
+    punctuality = new Punctuality(clock, job);
     next = start.committed().batch() + 1;
     window = new CommitWindow(job, clock, empty, policy, start.committed().batch());
     scope.execute(this::announce);

@@ -2,32 +2,25 @@ package takt.engine.commit;
 
 import takt.engine.job.JobRecord;
 import takt.engine.log.Manifest;
-import takt.engine.meta.Scope;
 import takt.engine.policy.CommitTuning;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Heartbeat;
 
 /** Watches how soon an attempt's batches are committed. */
 final class Punctuality {
-  private final Scope scope;
   private final ClusterClock clock;
   private final JobRecord job;
   private final long allowedMs;
   private long resumedAtMs = Heartbeat.Timing.NOT_YET;
 
-  /** By the loop's clock. */
-  private long onTimeAtMs;
-
   private long lastDelayMs;
   private double recentDelayMs;
 
-  Punctuality(Scope scope, ClusterClock clock, JobRecord job) {
-    this.scope = scope;
+  Punctuality(ClusterClock clock, JobRecord job) {
     this.clock = clock;
     this.job = job;
     allowedMs =
         CommitTuning.ALLOWED_DELAY_MS * Math.max(100, job.spec().settings().intervalMs()) / 100;
-    onTimeAtMs = scope.millis();
   }
 
   void committed(Manifest manifest) {
@@ -35,16 +28,13 @@ final class Punctuality {
     resumedAtMs = Math.min(resumedAtMs, nowMs);
     lastDelayMs = job.mode().onSchedule() ? nowMs - job.closesAtMs(manifest.lastBatch()) : 0;
     recentDelayMs = Math.max((double) lastDelayMs, CommitTuning.DELAY_DECAY * recentDelayMs);
-    if (lastDelayMs <= allowedMs) {
-      onTimeAtMs = scope.millis();
-    }
   }
 
   Heartbeat.Timing timing(long committed) {
-    boolean late = lastDelayMs > allowedMs || job.isBehind(committed, clock.millis() - allowedMs);
+    long lagMs = Math.max(lastDelayMs, job.lagMs(committed, clock.millis()));
     return new Heartbeat.Timing(
         resumedAtMs,
         Math.max(0, allowedMs - (long) recentDelayMs),
-        late ? Math.max(1, scope.millis() - onTimeAtMs) : 0);
+        lagMs > allowedMs ? lagMs : 0);
   }
 }

@@ -75,12 +75,6 @@ public final class BalanceTuning {
   public static final long LATE_PRICE = 100;
 
   /**
-   * A job that is late for longer than this is not catching up, so {@link #LATE_PRICE} no longer
-   * applies.
-   */
-  public static final long CATCH_UP_MS = 8000;
-
-  /**
    * A flaw that has lasted this long is mended at any price. One pause in this time does not move
    * the p99.
    */

@@ -44,8 +44,8 @@ public final class FailureTuning {
   /** Wrong evictions, and cold code on many workers, multiply the rounds by up to this. */
   public static final int MAX_PATIENCE = 8;
 
-  /** The least patience with a worker that only loads a new twin, and so delays no batch. */
-  public static final int LOADING_PATIENCE = 4;
+  /** The least patience with a worker that works off a backlog, or loads a new twin. */
+  public static final int BUSY_PATIENCE = 4;
 
   /** A worker that is back this soon was evicted wrongly, and patience rises. */
   public static final long WRONG_IF_BACK_MS = 1500;

@@ -47,6 +47,12 @@ public final class ShuffleTuning {
   /** After this a frame is likely not made yet, and is asked for only this often. */
   public static final long SLOW_ASK_MS = 200;
 
+  /**
+   * In a backlog a frame is not asked for until it has been awaited for half of its batch's lag, or
+   * this long. A frozen worker or a newly cut link is found that much later.
+   */
+  public static final long BACKLOG_ASK_MS = 1000;
+
   /** How often a checkpoint's frames are asked for. They hold up no batch. */
   public static final long CHECKPOINT_ASK_MS = 1000;
 

@@ -17,17 +17,11 @@ public final class TwinTuning {
    */
   public static final double ROOMY = 0.1;
 
-  /** Twins are given up once the job has been late this long. It may need their cores. */
-  public static final long LATE_MS = 8000;
-
-  /** The same before its attempt was ever on time. New code and a recovery both start late. */
-  public static final long LATE_AT_FIRST_MS = 20_000;
-
-  /** They are then not tried for this long, since each change costs a rebuild. */
+  /**
+   * After that, or after the job has lost ground, they are not tried for this long, since each
+   * change costs a rebuild.
+   */
   public static final long RETRY_MS = 600_000;
-
-  /** A twin that has been late for longer may not be about to catch up. */
-  public static final long IN_STEP_MS = 1000;
 
   /** The pause before a new twin doubles with each in a row that was never in step. */
   public static final long FIRST_PAUSE_MS = 250;
@@ -37,11 +31,11 @@ public final class TwinTuning {
    */
   public static final long LONGEST_PAUSE_MS = 30_000;
 
-  /** How long the first twin may be late while the other is on time. */
+  /** How long the first twin may be behind while the other is not. */
   public static final long FIRST_LATE_MS = 10_000;
 
   /**
-   * How long the second twin may be late while the first is on time. It has to load and replay when
+   * How long the second twin may be behind while the first is not. It has to load and replay when
    * it is new.
    */
   public static final long SECOND_LATE_MS = 60_000;

@@ -22,12 +22,17 @@ final class AwaitedFrames {
   private long sinceMs;
   private long firstFrameMs = Long.MAX_VALUE;
   private long slowTurnMs;
+  private long quietMs;
 
   AwaitedFrames(long key) {
     this.key = key;
   }
 
-  void open(int[] from, long nowMs, Consumer<FrameTransport.Arrived> whenDone) {
+  /**
+   * @param backlogMs how long ago the frames' batch closed, if the job is behind; else 0
+   */
+  void open(int[] from, long nowMs, long backlogMs, Consumer<FrameTransport.Arrived> whenDone) {
+    quietMs = Math.min(backlogMs / 2, ShuffleTuning.BACKLOG_ASK_MS);
     senders = from;
     done = whenDone;
     sinceMs = nowMs;
@@ -88,6 +93,11 @@ final class AwaitedFrames {
         && senders.length - frames.size() <= Math.max(4, senders.length / 2);
   }
 
+  /** Whether a backlog explains the wait so far, so that an ask would only add to the load. */
+  boolean isMerelyLate(long nowMs) {
+    return waitedMs(nowMs) < quietMs;
+  }
+
   /**
    * Returns true when it is time for the next routine ask. After the first, these times are
    * multiples of the pause, so that one message serves many waits.
@@ -106,7 +116,7 @@ final class AwaitedFrames {
         : ShuffleTuning.SLOW_ASK_MS;
   }
 
-  private boolean isOfBatch() {
+  boolean isOfBatch() {
     return key != FrameKeys.NEWS && key < FrameKeys.FIRST_CHECKPOINT;
   }
 }

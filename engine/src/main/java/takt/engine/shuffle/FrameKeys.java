@@ -34,6 +34,10 @@ public final class FrameKeys {
     return receipt(batch) - 1;
   }
 
+  static long batchOf(long key) {
+    return key / POINTS;
+  }
+
   /** A batch's last key. */
   public static long receipt(long batch) {
     return batch * POINTS + POINTS - 1;

@@ -2,6 +2,7 @@ package takt.engine.shuffle;
 
 import static java.util.Objects.requireNonNull;
 
+import takt.engine.policy.LagTuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -32,7 +33,8 @@ import takt.runtime.Parcel;
  * Delivers an attempt's frames, even if links stall, break or never open.
  *
  * <p>Nothing is acknowledged. A sender keeps each frame until its batch is committed, and a
- * receiver that has waited too long asks for it through a third worker. A peer that answers on no
+ * receiver that has waited too long asks for it through a third worker. It waits longer in a
+ * backlog, where a late frame is seldom a lost one. A peer that answers on no
  * path is reported to the coordinator. A {@link LargeFrame} goes in pieces. Parcels that are sent
  * are only lent, and those that arrive stay valid, until their key is {@linkplain #forgetThrough
  * forgotten}.
@@ -66,8 +68,7 @@ public final class FrameTransport {
   private final Scope scope;
   private final Messenger messenger;
   private final ClusterClock clock;
-  private final long job;
-  private final Fence fence;
+  private final JobRecord job;
   private final ShuffleRoutes routes;
   private final PeerPaths[] peers;
   private final FrameOutbox outbox;
@@ -95,8 +96,7 @@ public final class FrameTransport {
     this.scope = scope;
     this.messenger = messenger;
     this.clock = clock;
-    this.job = job.id();
-    this.fence = job.fence();
+    this.job = job;
     this.routes = routes;
     this.doubts = doubts;
     detours = new Detours(routes, roster, scope.world().random());
@@ -119,7 +119,7 @@ public final class FrameTransport {
   /** Sends a frame, to this worker itself if need be. */
   public void send(int rank, long key, List<Parcel> parcels, byte[] body) {
     ShuffleFrame frame =
-        new ShuffleFrame(job, fence, key, routes.self(), clock.millis(), false, parcels, body);
+        new ShuffleFrame(job.id(), job.fence(), key, routes.self(), clock.millis(), false, parcels, body);
     if (rank == routes.self()) {
       receive(frame);
       return;
@@ -146,7 +146,8 @@ public final class FrameTransport {
   /** Calls back, perhaps at once, when each of the senders' frames for the key has come. */
   public void expect(long key, int[] senders, Consumer<Arrived> done) {
     AwaitedFrames wait = waits.computeIfAbsent(key, AwaitedFrames::new);
-    wait.open(senders, scope.millis(), done);
+    long lagMs = wait.isOfBatch() ? job.lagMs(FrameKeys.batchOf(key) - 1, clock.millis()) : 0;
+    wait.open(senders, scope.millis(), lagMs < LagTuning.BEHIND_MS ? 0 : lagMs, done);
     if (!finishIfComplete(wait) && !ticking) {
       ticking = true;
       scope.after(ShuffleTuning.TICK_MS, this::tick);
@@ -223,10 +224,7 @@ public final class FrameTransport {
   }
 
   private void heard(int rank, boolean detoured) {
-    peers[rank].heard();
-    if (!detoured) {
-      peers[rank].heardDirectly();
-    }
+    peers[rank].delivered(detoured);
   }
 
   public void receive(Messenger.Route from, ShuffleFrame.Ask ask) {
@@ -316,7 +314,9 @@ public final class FrameTransport {
       }
       boolean slowTurn = wait.takeSlowTurn(nowMs);
       for (int sender : wait.senders) {
-        if (sender != routes.self() && !wait.frames.containsKey(sender)) {
+        if (sender != routes.self()
+            && !wait.frames.containsKey(sender)
+            && (!wait.isMerelyLate(nowMs) || peers[sender].comesByDetour())) {
           List<AwaitedFrames> its = lacking.computeIfAbsent(sender, rank -> new ArrayList<>());
           boolean isOldest = its.stream().allMatch(earlier -> earlier.key == FrameKeys.NEWS);
           if (slowTurn
@@ -369,7 +369,7 @@ public final class FrameTransport {
 
   private ShuffleFrame.Ask newAsk(long[] keys, boolean needsAnswer) {
     return new ShuffleFrame.Ask(
-        job, fence, routes.self(), routes.seat(routes.self()), keys, clock.millis(), needsAnswer);
+        job.id(), job.fence(), routes.self(), routes.seat(routes.self()), keys, clock.millis(), needsAnswer);
   }
 
   private static long[] keys(int sender, Stream<AwaitedFrames> some) {

@@ -15,6 +15,7 @@ final class PeerPaths {
   /** Whether nothing has come directly since the peer missed a frame. */
   private boolean seemsCut;
 
+  private boolean comesByDetour;
   private double usualLagMs;
   private long askedAtMs = Long.MIN_VALUE;
   private int tries;
@@ -30,8 +31,15 @@ final class PeerPaths {
     unanswered = 0;
   }
 
-  void heardDirectly() {
-    seemsCut = false;
+  void delivered(boolean detoured) {
+    heard();
+    seemsCut &= detoured;
+    comesByDetour = detoured;
+  }
+
+  /** Whether its last frame came through a third worker, so that the link may be cut. */
+  boolean comesByDetour() {
+    return comesByDetour;
   }
 
   /**

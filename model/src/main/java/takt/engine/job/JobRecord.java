@@ -197,6 +197,11 @@ public record JobRecord(
     return mode().onSchedule() && closesAtMs(committed + 1) < timeMs;
   }
 
+  /** The time since the batch after this one closed; 0 if it has not, or no clock says so. */
+  public long lagMs(long committed, long nowMs) {
+    return hasSchedule() ? Math.max(0, nowMs - closesAtMs(committed + 1)) : 0;
+  }
+
   /** Whether an attempt may commit. */
   public boolean names(Fence attempt) {
     return attempt.equals(fence) || attempt.equals(twin);

@@ -84,7 +84,7 @@ public final class Balancer {
     onSchedule = job.mode().onSchedule();
     paced = job.mode().paced();
     leastGain = ModeTuning.of(job.mode()).leastGain();
-    pauses = new PausePrice(onSchedule);
+    pauses = new PausePrice(() -> onSchedule && !readyWorkers.lag().needsAllWorkers());
     pairs = new MovePartners(onSchedule && job.spec().settings().partialRecovery());
     weights = new long[job.spec().settings().keyGroups()];
     Arrays.fill(weights, 1);
@@ -228,11 +228,7 @@ public final class Balancer {
       readyWorkers.spread().review(holders, micros / 1e6, measuredMs);
       readyWorkers
           .halves()
-          .review(
-              holders,
-              micros / 1e6 / lanes,
-              readyWorkers.spread().heapShare(holders),
-              moment.timing().lateForMs());
+          .review(holders, micros / 1e6 / lanes, readyWorkers.spread().heapShare(holders));
     }
   }
 
@@ -287,7 +283,7 @@ public final class Balancer {
     // a tenth of that counts, since it gains only a little latency.
     double gain =
         starved
-            ? stolen / (pauses.isPromised(moment.timing()) ? 1000.0 : 100.0)
+            ? stolen / (pauses.isPromised() ? 1000.0 : 100.0)
             : BalanceTuning.NARROWING_GAIN;
     long lastedMs = moment.lastedMs(starvedSinceMs);
     if (starved && lastedMs < BalanceTuning.LASTING_MS) {
@@ -321,7 +317,7 @@ public final class Balancer {
     }
     // A worker meets cold code in its first attempt, and again with its first key groups. On few
     // workers attempts are cheap, so it joins without any, and gets them in a second short pause.
-    boolean behind = onSchedule && !pauses.isPromised(moment.timing());
+    boolean behind = readyWorkers.lag().needsAllWorkers();
     if (comers.length == 0 || workers > Grid.DIRECT_LIMIT || behind) {
       if (!onSchedule) {
         // Evens out fully in one step. Without a schedule a long pause makes no batch late, and

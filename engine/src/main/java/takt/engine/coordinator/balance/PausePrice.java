@@ -1,5 +1,6 @@
 package takt.engine.coordinator.balance;
 
+import java.util.function.BooleanSupplier;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.protocol.Heartbeat;
 
@@ -28,27 +29,26 @@ final class PausePrice {
     }
   }
 
-  private final boolean onSchedule;
+  private final BooleanSupplier promised;
 
   /** How much longer than {@link Case#guessMs} pauses have lately been. */
   private long excessMs;
 
-  PausePrice(boolean onSchedule) {
-    this.onSchedule = onSchedule;
+  PausePrice(BooleanSupplier promised) {
+    this.promised = promised;
   }
 
   boolean isWorthIt(Case move, Heartbeat.Timing timing) {
     long pauseMs = Math.max(move.guessMs() / 2, move.guessMs() + excessMs);
-    boolean promised = isPromised(timing) && !move.saturated();
-    long lateMs = promised ? Math.max(0, pauseMs - timing.slackMs()) : 0;
+    long lateMs = isPromised() && !move.saturated() ? Math.max(0, pauseMs - timing.slackMs()) : 0;
     return move.gain() * move.lastedMs()
             >= BalanceTuning.PRICE * pauseMs + BalanceTuning.LATE_PRICE * lateMs
         || move.lastedMs() >= BalanceTuning.LONGEST_WAIT_MS;
   }
 
   /** Whether the job is on time, or may soon be again. */
-  boolean isPromised(Heartbeat.Timing timing) {
-    return onSchedule && timing.lateForMs() < BalanceTuning.CATCH_UP_MS;
+  boolean isPromised() {
+    return promised.getAsBoolean();
   }
 
   /**

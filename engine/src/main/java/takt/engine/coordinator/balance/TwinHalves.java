@@ -22,20 +22,18 @@ public final class TwinHalves {
   private final LeaderTerm term;
   private final Supplier<JobRecord> job;
   private final Spread spread;
+  private final Lag lag;
   private long rosterVersion = -1;
   private BitSet odd = new BitSet();
   private boolean oneHost;
-
-  /** From this time on, the first attempt's load no longer shows its start or its catch-up. */
-  private long settledAtMs = Long.MAX_VALUE;
-
   private boolean roomy;
   private long retryAtMs = Long.MIN_VALUE;
 
-  public TwinHalves(LeaderTerm term, Supplier<JobRecord> job, Spread spread) {
+  public TwinHalves(LeaderTerm term, Supplier<JobRecord> job, Spread spread, Lag lag) {
     this.term = term;
     this.job = job;
     this.spread = spread;
+    this.lag = lag;
   }
 
   /**
@@ -48,6 +46,7 @@ public final class TwinHalves {
     Settings.Twin request = record.spec().settings().twin();
     if (request == Settings.Twin.OFF
         || !record.traits().allowsTwins()
+        || lag.needsAllWorkers()
         || spread.isReplayingLong()) {
       return false;
     }
@@ -80,34 +79,24 @@ public final class TwinHalves {
     return half(these, isOdd(those)).isEmpty();
   }
 
-  /** Says that the first attempt starts anew. Its backlog then says nothing about the room. */
-  public void firstRestarts() {
-    settledAtMs = Long.MAX_VALUE;
-  }
-
   /**
    * Takes the load of the job's first attempt.
    *
    * @param busy the mean lane's share of its time
    * @param heap the largest share of a heap that state takes
    */
-  void review(BitSet holders, double busy, double heap, long lateForMs) {
-    long nowMs = term.scope().millis();
-    if (lateForMs == 0) {
-      long heardMs = Heartbeat.intervalMs(term.roster().members().size());
-      settledAtMs = Math.min(settledAtMs, nowMs + BalanceTuning.MEASURED_MS + heardMs);
-    }
+  void review(BitSet holders, double busy, double heap) {
     roomy =
         !isInOneHalf(holders)
             && busy < TwinTuning.ROOMY
             && heap < TwinTuning.ROOMY
-            && lateForMs == 0;
-    boolean slow =
-        nowMs >= settledAtMs
-            ? busy > TwinTuning.BUSY_TIGHT || lateForMs > TwinTuning.LATE_MS
-            : lateForMs > TwinTuning.LATE_AT_FIRST_MS;
-    if (slow || heap > SpreadTuning.HEAP_TIGHT) {
-      retryAtMs = nowMs + TwinTuning.RETRY_MS;
+            && lag.isOnTime();
+    long heardMs = Heartbeat.intervalMs(term.roster().members().size());
+    boolean isUsual = lag.steadyMs() >= BalanceTuning.MEASURED_MS + heardMs;
+    if (lag.losesGround()
+        || (isUsual && busy > TwinTuning.BUSY_TIGHT)
+        || heap > SpreadTuning.HEAP_TIGHT) {
+      retryAtMs = term.scope().millis() + TwinTuning.RETRY_MS;
     }
   }
 

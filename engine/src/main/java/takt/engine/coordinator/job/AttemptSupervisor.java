@@ -2,6 +2,7 @@ package takt.engine.coordinator.job;
 
 import static java.util.Objects.requireNonNull;
 
+import takt.engine.policy.LagTuning;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -24,7 +25,6 @@ import takt.engine.policy.BalanceTuning;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.RecoveryTuning;
-import takt.engine.policy.TwinTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
@@ -59,7 +59,6 @@ public final class AttemptSupervisor {
   private long rebuiltAtMs = Long.MIN_VALUE;
   private long plannedAtMs;
   private long resendAtMs;
-  private final long begunAtMs;
   private boolean second;
 
   /**
@@ -97,7 +96,6 @@ public final class AttemptSupervisor {
     this.readyWorkers = readyWorkers;
     this.job = job;
     this.sessions = sessions;
-    begunAtMs = scope.millis();
     othersBelow = job.fence();
     earlier = previous == null ? null : previous.earlier;
     balancer = previous == null ? new Balancer(term, readyWorkers, job) : previous.balancer;
@@ -128,9 +126,6 @@ public final class AttemptSupervisor {
     checkpointed = fenced.head().checkpoint().batch();
     fallback = fenced.fallback();
     spent = fenced.spent();
-    if (!second) {
-      readyWorkers.halves().firstRestarts();
-    }
     balancer.begins(request, fenced.head().committed());
     GroupPlanner planner = plannerFrom(fenced.head().committed());
     recovery =
@@ -239,7 +234,7 @@ public final class AttemptSupervisor {
         && scope.millis() - running.sinceMs() >= 2 * BalanceTuning.CALM_MS
         && commits != null
         && commits.committed() > startedAfter
-        && commits.timing().lateForMs() == 0;
+        && commits.timing().lagMs() == 0;
   }
 
   /** Whether the checkpoint is lost, and the next does not count yet. */
@@ -253,13 +248,18 @@ public final class AttemptSupervisor {
 
   /** Whether it has run batches of its own, and is on time or nearly so. */
   public boolean isInStep() {
-    return hasOwnBatches() && !isHeld && lateForMs() < TwinTuning.IN_STEP_MS;
+    return isLive() && lagMs() < LagTuning.BEHIND_MS;
+  }
+
+  /** Whether it commits batches of its own. */
+  boolean isLive() {
+    return hasOwnBatches() && !isHeld;
   }
 
   /** Whether it has run about as far as its twin, even if both are late. */
   boolean isLevelWith(AttemptSupervisor twin) {
     long behindMs = (twin.committed() - committed()) * job.spec().settings().intervalMs();
-    return hasOwnBatches() && !isHeld && behindMs < TwinTuning.IN_STEP_MS;
+    return isLive() && behindMs < LagTuning.BEHIND_MS;
   }
 
   /** Whether it is a second twin that still loads its state, and so delays nobody. */
@@ -275,12 +275,16 @@ public final class AttemptSupervisor {
     return commits == null ? startedAfter : commits.committed();
   }
 
-  /**
-   * How long it has been late, by its committer's last heartbeat. Before the first, that is the
-   * time since it began.
-   */
-  long lateForMs() {
-    return commits == null ? scope.millis() - begunAtMs : commits.timing().lateForMs();
+  /** False only while it is being adopted. */
+  boolean knowsItsStart() {
+    return recovery != null || running != null;
+  }
+
+  /** By its committer's last heartbeat, and before the first by the log's head at its start. */
+  long lagMs() {
+    return commits == null
+        ? job.lagMs(startedAfter, term.context().clock().millis())
+        : commits.timing().lagMs();
   }
 
   BitSet holders() {
@@ -531,12 +535,16 @@ public final class AttemptSupervisor {
       return;
     }
     if (owner.hasTwin()) {
-      timing = new Heartbeat.Timing(timing.resumedAtMs(), Long.MAX_VALUE, timing.lateForMs());
+      timing = new Heartbeat.Timing(timing.resumedAtMs(), Long.MAX_VALUE, timing.lagMs());
     }
-    RestartRequest request =
-        isStuck(latest)
-            ? balancer.admit(now.layout())
-            : balancer.review(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
+    RestartRequest request = null;
+    if (!isStuck(latest)) {
+      request = balancer.review(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
+    } else if (calmMs >= BalanceTuning.CALM_MS + (nowMs - calmMs - now.sinceMs())) {
+      // Heavy batches make a rebuild long, and the first commit too. A new attempt would discard
+      // them, so they get as long as the rebuild took.
+      request = balancer.admit(now.layout());
+    }
     if (request != null) {
       owner.replace(this, request);
     }

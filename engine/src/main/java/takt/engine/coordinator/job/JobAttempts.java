@@ -1,5 +1,6 @@
 package takt.engine.coordinator.job;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -131,8 +132,18 @@ final class JobAttempts {
     previous = null;
   }
 
-  /** Returns whether any attempt runs. */
-  boolean review() {
+  /**
+   * Judges the job's lag, which is that of its foremost attempt, and then the twins. Returns
+   * whether any attempt runs.
+   */
+  boolean review(boolean cold) {
+    List<AttemptSupervisor> all = running();
+    all.stream()
+        .filter(AttemptSupervisor::knowsItsStart)
+        .min(Comparator.comparingLong(AttemptSupervisor::lagMs))
+        .ifPresent(
+            ahead ->
+                readyWorkers.lag().review(scope.millis(), ahead.lagMs(), ahead.isLive(), cold));
     if (first == null) {
       return false;
     }

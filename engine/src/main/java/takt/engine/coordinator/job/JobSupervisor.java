@@ -108,8 +108,9 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
     return record().state().isActive() && attempts.mayNeed(seat);
   }
 
-  public boolean isLoadingTwinOn(int seat) {
-    return attempts.isLoadingTwinOn(seat);
+  /** Whether this worker works off a backlog: the job's own, or a new twin's. */
+  public boolean hasBacklogOn(int seat) {
+    return readyWorkers.lag().isBehind() || attempts.isLoadingTwinOn(seat);
   }
 
   boolean goesOnWithout(int seat) {
@@ -347,7 +348,7 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
         && (readyWorkers.maybeExclude() || slowWorkers.review(isCold(), attempts.first()))) {
       rosterChanged();
     }
-    if (attempts.review()) {
+    if (attempts.review(isCold())) {
       proceed();
     }
     standstill.review(attempts.hasTwin());

@@ -2,6 +2,7 @@ package takt.engine.coordinator.job;
 
 import static java.util.Objects.requireNonNull;
 
+import takt.engine.coordinator.balance.Lag;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -41,19 +42,22 @@ public record ReadyWorkers(
     Spread spread,
     SpareLoaders spares,
     TwinHalves halves,
-    MemoryNeed memory) {
+    MemoryNeed memory,
+    Lag lag) {
   static ReadyWorkers of(LeaderTerm term, Scope scope, Supplier<JobRecord> job) {
     Spread spread = new Spread(term, job);
     Exclusions exclusions = new Exclusions();
     SpareLoaders spares = new SpareLoaders(term, job.get().id(), spread, exclusions);
+    Lag lag = new Lag(scope.millis());
     return new ReadyWorkers(
         term,
         () -> job.get().spec(),
         exclusions,
         spread,
         spares,
-        new TwinHalves(term, job, spread),
-        new MemoryNeed(term, scope, job.get().id()));
+        new TwinHalves(term, job, spread, lag),
+        new MemoryNeed(term, scope, job.get().id()),
+        lag);
   }
 
   /**
@@ -96,7 +100,7 @@ public record ReadyWorkers(
 
   /**
    * The workers that are up and should have no part in the job: the starved, and those beyond its
-   * spread.
+   * spread. While it is behind, none of them is one that has key groups.
    *
    * @param holders those that have some of its key groups
    */
@@ -108,7 +112,7 @@ public record ReadyWorkers(
         halves.isWanted(candidates, holders)
             ? halves.own(candidates, holders)
             : spread.choose(candidates, holders));
-    return out;
+    return unlessNeeded(out, holders);
   }
 
   boolean wantsTwins(BitSet holders) {
@@ -135,7 +139,15 @@ public record ReadyWorkers(
   }
 
   private BitSet starved(BitSet holders) {
-    return StarvedWorkers.of(term.roster(), term.context().heartbeatTable(), holders);
+    return unlessNeeded(
+        StarvedWorkers.of(term.roster(), term.context().heartbeatTable(), holders), holders);
+  }
+
+  private BitSet unlessNeeded(BitSet out, BitSet holders) {
+    if (lag.isBehind()) {
+      out.andNot(holders);
+    }
+    return out;
   }
 
   /**

@@ -31,6 +31,10 @@ final class Twins {
   private @Nullable AttemptSupervisor second;
   private RestartRequest request = new RestartRequest("a twin starts");
   private long startedAtMs;
+
+  /** When both twins were last in step, or neither was. */
+  private long levelAtMs;
+
   private boolean wasInStep;
   private long pauseMs = TwinTuning.FIRST_PAUSE_MS;
   private long startAtMs = Long.MIN_VALUE;
@@ -79,6 +83,7 @@ final class Twins {
   void adopt(JobRecord record) {
     if (record.twin() != null) {
       startedAtMs = scope.millis();
+      levelAtMs = startedAtMs;
       AttemptSupervisor adopted =
           AttemptSupervisor.second(
               term, scope.child(), owner, readyWorkers, record, readyWorkers.sessions(), null);
@@ -113,11 +118,15 @@ final class Twins {
       return;
     }
     wasInStep |= now.isInStep();
+    if (first.isInStep() == now.isInStep()) {
+      levelAtMs = scope.millis();
+    }
+    long apartMs = scope.millis() - levelAtMs;
     if (!readyWorkers.wantsTwins(first.holders())) {
       owner.replace(now, new RestartRequest("there is no room for twins"));
-    } else if (first.isInStep() && now.lateForMs() > TwinTuning.SECOND_LATE_MS) {
+    } else if (first.isInStep() && apartMs > TwinTuning.SECOND_LATE_MS) {
       owner.replace(now, new RestartRequest("the second twin stays behind"));
-    } else if (now.isInStep() && first.lateForMs() > TwinTuning.FIRST_LATE_MS) {
+    } else if (now.isInStep() && apartMs > TwinTuning.FIRST_LATE_MS) {
       owner.replace(first, new RestartRequest("the first twin stays behind"));
     }
   }
@@ -128,6 +137,7 @@ final class Twins {
         || record.state() != JobState.RUNNING
         || term.room().pausesJobs()
         || scope.millis() < startAtMs
+        || !readyWorkers.lag().isOnTime()
         || !first.isInStep()
         || first.lacksCheckpoint()
         || !first.hasOutlivedOthers()) {
@@ -161,6 +171,7 @@ final class Twins {
         AttemptSupervisor.second(term, its, owner, readyWorkers, record, team, first);
     second = started;
     startedAtMs = scope.millis();
+    levelAtMs = startedAtMs;
     // A second twin does not fall back on an older checkpoint. The first has the state in memory,
     // and its next attempt saves all of it.
     CheckpointFallback fallback =

@@ -1,5 +1,6 @@
 package takt.engine.coordinator.membership;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,16 +25,18 @@ import takt.engine.protocol.Heartbeat;
 /**
  * Decides whether a suspected worker is lost, by pinging it in rounds. A wrong verdict costs only
  * time, so it decides quickly. It allows more rounds after it has been wrong, while a job's code is
- * cold, and when most workers are silent, since the fault may then be this coordinator's.
+ * cold, for a worker with a backlog, and when most workers are silent, since the fault may then be this coordinator's.
  */
 final class FailureDetector {
   /** Reports that a worker is silent to its peers, although it may answer the coordinator. */
   private static final class Accusation {
     final Set<Integer> reporters = new TreeSet<>();
     final long firstMs;
+    final boolean wasBusy;
     long lastMs;
 
-    Accusation(long nowMs) {
+    Accusation(long nowMs, boolean wasBusy) {
+      this.wasBusy = wasBusy;
       firstMs = nowMs;
     }
   }
@@ -47,6 +50,9 @@ final class FailureDetector {
 
   /** The number of the first ping that each worker has not answered. */
   private final Map<Integer, Long> owed = new HashMap<>();
+
+  /** Those that were {@linkplain #isBusy busy} already when the doubt about them began. */
+  private final BitSet busy = new BitSet();
 
   private final Set<Integer> throughPeers = new TreeSet<>();
   private final Map<Integer, Long> nextPeerCheckMs = new HashMap<>();
@@ -93,7 +99,9 @@ final class FailureDetector {
 
   /** Starts to ping a worker with the next round. */
   void doubt(int seat) {
-    rounds.putIfAbsent(seat, 0);
+    if (rounds.putIfAbsent(seat, 0) == null) {
+      busy.set(seat, isBusy(seat));
+    }
     owed.putIfAbsent(seat, pings + 1);
     if (!ticking) {
       ticking = true;
@@ -132,11 +140,11 @@ final class FailureDetector {
   void accused(int seat, int reporter) {
     long nowMs = scope.millis();
     accusations.values().removeIf(old -> nowMs - old.lastMs > FailureTuning.ACCUSATION_LAPSES_MS);
-    Accusation accusation = accusations.computeIfAbsent(seat, s -> new Accusation(nowMs));
+    Accusation accusation = accusations.computeIfAbsent(seat, s -> new Accusation(nowMs, busy.get(seat)));
     accusation.reporters.add(reporter);
     accusation.lastMs = nowMs;
     boolean anyUnanswered = rounds.values().stream().anyMatch(count -> count > 1);
-    if (nowMs - accusation.firstMs >= accusedMs() && !anyUnanswered) {
+    if (nowMs - accusation.firstMs >= accusedMs(accusation) && !anyUnanswered) {
       List<Integer> suspects = new ArrayList<>(accusations.keySet());
       accusations.values().forEach(each -> suspects.addAll(each.reporters));
       int worst =
@@ -183,9 +191,9 @@ final class FailureDetector {
    * How long accusations must last. Patience adds to it and does not multiply it, or this wait
    * alone would use up the 10 s that a job has to catch up.
    */
-  private long accusedMs() {
+  private long accusedMs(Accusation accusation) {
     return FailureTuning.ACCUSED_MS
-        + FailureTuning.PING_ROUND_MS * FailureTuning.ACCUSED_ROUNDS * (patience() - 1);
+        + FailureTuning.PING_ROUND_MS * FailureTuning.ACCUSED_ROUNDS * (patience(accusation.wasBusy) - 1);
   }
 
   /**
@@ -193,10 +201,11 @@ final class FailureDetector {
    * healthy worker can stall for seconds while it compiles: the slowest of many workers, or one
    * that starts many jobs at once.
    */
-  private int patience() {
+  private int patience(boolean isBusy) {
     int cold = (int) term.jobs().stream().filter(JobSupervisor::isCold).count();
     int forCold = cold == 0 ? 1 : cold + (term.roster().members().size() - 1) / Grid.DIRECT_LIMIT;
-    return Math.max(patience, Math.min(FailureTuning.MAX_PATIENCE, forCold));
+    int forLoad = Math.max(forCold, isBusy ? FailureTuning.BUSY_PATIENCE : 1);
+    return Math.max(patience, Math.min(FailureTuning.MAX_PATIENCE, forLoad));
   }
 
   /**
@@ -336,7 +345,7 @@ final class FailureDetector {
     boolean accused =
         accusation != null
             && scope.millis() - accusation.lastMs <= FailureTuning.ACCUSATION_LAPSES_MS;
-    int patience = Math.max(patience(), isOnlyLoading(seat) ? FailureTuning.LOADING_PATIENCE : 1);
+    int patience = patience(busy.get(seat));
     // The first rounds overlap with the peers' own asks, so a patient inquiry gets that many more.
     int accusedRounds = FailureTuning.ACCUSED_ROUNDS * (patience == 1 ? 1 : patience + 1);
     return Math.max(
@@ -345,12 +354,13 @@ final class FailureDetector {
   }
 
   /**
-   * Whether a worker only loads new twins. It then gets more patience: filling its heap can stall
-   * it for a second, and no batch waits for it.
+   * Whether all of a worker's jobs have a backlog on it. It then gets more patience: running flat
+   * out can stall it for seconds, it makes no batch late that would be on time, and a rebuild would
+   * cost more than the wait.
    */
-  private boolean isOnlyLoading(int seat) {
+  private boolean isBusy(int seat) {
     List<JobSupervisor> jobs = term.jobs().stream().filter(job -> job.mayNeed(seat)).toList();
-    return !jobs.isEmpty() && jobs.stream().allMatch(job -> job.isLoadingTwinOn(seat));
+    return !jobs.isEmpty() && jobs.stream().allMatch(job -> job.hasBacklogOn(seat));
   }
 
   /** Whether a worker has not answered a ping, or its heartbeat is overdue. */

@@ -61,7 +61,6 @@ final class BatchRun {
   private final BatchSums sums;
   private final PendingCuts pendingCuts;
   private final long cutAtMs;
-  private final long lateMs;
   private @Nullable List<Parcel> input = List.of();
   private int stagesStarted;
   private int stagesDone;
@@ -90,7 +89,6 @@ final class BatchRun {
     this.liveBatches = liveBatches;
     this.step = step;
     this.stages = stages;
-    this.lateMs = lateMs;
     this.listener = listener;
     scope = context.scope.child();
     pendingCuts = new PendingCuts(context, scope);
@@ -195,7 +193,7 @@ final class BatchRun {
     long tookMs = scope.millis() - startedMs;
     sums.took(context.holdup(Holdup.Kind.STAGE, tookMs, stage));
     stagesMs += tookMs;
-    context.delays.computed(stagesMs, lateMs);
+    context.delays.computed(stagesMs);
     if (splits) {
       splits = false;
       shuffleAside(stage);

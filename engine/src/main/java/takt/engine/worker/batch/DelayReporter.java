@@ -57,13 +57,8 @@ final class DelayReporter {
     }
   }
 
-  /**
-   * A batch's stages have taken this long so far, with their waits for the lanes.
-   *
-   * @param lateMs how late it began, which is this worker's fault if it cannot keep up
-   */
-  void computed(long stagesMs, long lateMs) {
-    long ms = stagesMs + (stagesMs > job.spec().settings().intervalMs() ? lateMs : 0);
+  /** A batch's stages have taken this long so far, with their waits for the lanes. */
+  void computed(long ms) {
     if (gathers(ms)) {
       slowMs = Math.max(slowMs, ms);
     }

@@ -9,9 +9,9 @@ import takt.engine.protocol.Heartbeat;
 class PausePriceTest {
   private static final Heartbeat.Timing ON_TIME = new Heartbeat.Timing(0, 160, 0);
   private static final Heartbeat.Timing CATCHING_UP = new Heartbeat.Timing(0, 0, 4_000);
-  private static final Heartbeat.Timing OVERLOADED = new Heartbeat.Timing(0, 0, 9_000);
 
-  private final PausePrice pauses = new PausePrice(true);
+  private boolean overloaded;
+  private final PausePrice pauses = new PausePrice(() -> !overloaded);
 
   @Test
   void aPauseThatFitsTheSlackIsTakenSoonButNotDuringACatchUp() {
@@ -28,7 +28,8 @@ class PausePriceTest {
   @Test
   void anOverloadedJobHasNoPromiseToLose() {
     assertThat(waitSeconds(0.5, 600, ON_TIME)).isGreaterThan(120);
-    assertThat(waitSeconds(0.5, 600, OVERLOADED)).isEqualTo(5);
+    overloaded = true;
+    assertThat(waitSeconds(0.5, 600, CATCHING_UP)).isEqualTo(5);
   }
 
   @Test

@@ -1,0 +1,90 @@
+package takt.engine.coordinator.balance;
+
+import takt.engine.policy.LagTuning;
+
+/**
+ * Judges a job's lag: the time since its oldest uncommitted batch closed. It belongs to the job, so
+ * no new attempt resets it. Every remedy that costs work asks here first, since that work would add
+ * to an overload.
+ */
+public final class Lag {
+  private long lagMs;
+  private long reviewedAtMs;
+  private long behindAtMs;
+
+  /** The time spent on live batches since the job was last on time. */
+  private long triedMs;
+
+  /** The lag at the start of this sample of live running, and how long that has lasted. */
+  private long sampleLagMs;
+
+  private long sampleMs;
+  private boolean losesGround;
+  private boolean needsAllWorkers;
+
+  public Lag(long nowMs) {
+    reviewedAtMs = nowMs;
+    behindAtMs = nowMs;
+  }
+
+  /**
+   * @param lagMs 0 if the job is on time
+   * @param live whether an attempt commits batches. A recovery says nothing about its pace.
+   * @param cold whether its code is still being compiled, so that it will get quicker by itself
+   */
+  public void review(long nowMs, long lagMs, boolean live, boolean cold) {
+    long passedMs = nowMs - reviewedAtMs;
+    reviewedAtMs = nowMs;
+    this.lagMs = lagMs;
+    if (cold || isBehind()) {
+      behindAtMs = nowMs;
+    }
+    if (lagMs == 0) {
+      triedMs = 0;
+      losesGround = false;
+      needsAllWorkers = false;
+    }
+    if (!live || sampleLagMs == 0 || lagMs == 0) {
+      beginSample(live ? lagMs : 0);
+      return;
+    }
+    triedMs += passedMs;
+    sampleMs += passedMs;
+    boolean isOverdue = triedMs >= LagTuning.CATCH_UP_MS;
+    if (sampleMs >= LagTuning.SAMPLE_MS) {
+      boolean counts = isOverdue || (!cold && sampleLagMs >= LagTuning.BEHIND_MS);
+      losesGround = counts && lagMs >= sampleLagMs;
+      beginSample(lagMs);
+    }
+    needsAllWorkers |= losesGround || isOverdue;
+  }
+
+  public boolean isOnTime() {
+    return lagMs == 0;
+  }
+
+  /** Whether it has a backlog, so that its workers run flat out and may be slow to answer. */
+  public boolean isBehind() {
+    return lagMs >= LagTuning.BEHIND_MS;
+  }
+
+  /** Whether it does not catch up in time as it runs. That then holds until it is on time. */
+  public boolean needsAllWorkers() {
+    return needsAllWorkers;
+  }
+
+  /** Whether its input comes faster than it computes, as opposed to a backlog that shrinks. */
+  boolean losesGround() {
+    return losesGround;
+  }
+
+  /** For how long its load has been that of its input, with no backlog and no cold code. */
+  long steadyMs() {
+    return reviewedAtMs - behindAtMs;
+  }
+
+  private void beginSample(long fromLagMs) {
+    sampleLagMs = fromLagMs;
+    sampleMs = 0;
+  }
+}
