@@ -41,6 +41,11 @@ public interface World {
     return 0;
   }
 
+  /** The CPU time that the loop's thread has had so far. For that thread only. */
+  default long loopCpuMs() {
+    return 0;
+  }
+
   /**
    * How many records each one stands for. It is 1 but in the simulator's drills, which stay true
    * only if a limit that counts records, or their bytes, is divided by it.

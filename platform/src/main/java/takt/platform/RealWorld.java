@@ -1,5 +1,6 @@
 package takt.platform;
 
+import java.lang.management.ManagementFactory;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.util.ResourceLeakDetector;
@@ -227,6 +228,11 @@ public final class RealWorld implements World, AutoCloseable {
   @Override
   public int stolenPercent() {
     return stolen.percent();
+  }
+
+  @Override
+  public long loopCpuMs() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000_000;
   }
 
   @Override

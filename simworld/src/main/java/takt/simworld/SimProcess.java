@@ -136,6 +136,11 @@ public final class SimProcess implements World {
   }
 
   @Override
+  public long loopCpuMs() {
+    return loopThread == null ? 0 : loopThread.ranNanos / 1_000_000;
+  }
+
+  @Override
   public int recordScale() {
     return sim.scale.factor();
   }

@@ -44,6 +44,8 @@ final class SimThread {
   /** Its time on a core, as the scheduler counts it. */
   long hadNanos;
 
+  long ranNanos;
+
   SimThread(Simulation sim, SimProcess process, SimCpu cpu) {
     this.sim = sim;
     this.process = process;
@@ -114,6 +116,7 @@ final class SimThread {
       tookNanos = playSteps(sliceNanos);
     }
     playedUntilNanos = sim.nanos() + tookNanos;
+    ranNanos += tookNanos;
     pace = (pace * PACE_MEMORY_NANOS + tookNanos + waitedNanos) / (PACE_MEMORY_NANOS + tookNanos);
     return tookNanos;
   }

@@ -18,7 +18,7 @@ public final class StragglerTuning {
   public static final int SLOW_SECONDS = 4;
 
   /**
-   * The seconds needed for either while code is being compiled, and for pauses when the last
+   * The seconds needed for either while code is being compiled or in an older backlog, and for pauses when the last
    * exclusion has not helped.
    */
   public static final int DOUBTFUL_SECONDS = 7;
@@ -46,6 +46,9 @@ public final class StragglerTuning {
    * its batches, so it needs this one.
    */
   public static final long PULSE_MS = 50;
+
+  /** A loop that has run for one part in so many of a delay was busy. It may share its core. */
+  public static final int AT_WORK_ONE_IN = 4;
 
   /** That timer then runs this long. */
   public static final long PULSE_FOR_MS = 3000;

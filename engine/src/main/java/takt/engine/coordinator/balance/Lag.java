@@ -11,6 +11,7 @@ public final class Lag {
   private long lagMs;
   private long reviewedAtMs;
   private long behindAtMs;
+  private long behindForMs;
 
   /** The time spent on live batches since the job was last on time. */
   private long triedMs;
@@ -36,6 +37,7 @@ public final class Lag {
     long passedMs = nowMs - reviewedAtMs;
     reviewedAtMs = nowMs;
     this.lagMs = lagMs;
+    behindForMs = isBehind() ? behindForMs + passedMs : 0;
     if (cold || isBehind()) {
       behindAtMs = nowMs;
     }
@@ -66,6 +68,10 @@ public final class Lag {
   /** Whether it has a backlog, so that its workers run flat out and may be slow to answer. */
   public boolean isBehind() {
     return lagMs >= LagTuning.BEHIND_MS;
+  }
+
+  long behindForMs() {
+    return behindForMs;
   }
 
   /** Whether it does not catch up in time as it runs. That then holds until it is on time. */

@@ -87,14 +87,19 @@ public final class SlowWorkers {
    * count, since slowness that reappears elsewhere has probably moved with the key groups.
    */
   private boolean isProved(Charge charge, boolean cold) {
+    // A backlog that is older than the charge is not this worker's doing, and may explain it.
+    boolean doubtful =
+        cold
+            || readyWorkers.lag().behindForMs()
+                > 1000L * charge.seconds() + 2 * StragglerTuning.GATHER_MS;
     if (charge.pausedSeconds()
-        >= (cold || onTrial ? StragglerTuning.DOUBTFUL_SECONDS : StragglerTuning.PAUSED_SECONDS)) {
+        >= (doubtful || onTrial ? StragglerTuning.DOUBTFUL_SECONDS : StragglerTuning.PAUSED_SECONDS)) {
       return true;
     }
     // Waits a heartbeat's interval longer, so that the worker's load is known by then.
     long heardSeconds = Heartbeat.intervalMs(term.roster().members().size()) / 1000;
     long needed =
-        cold
+        doubtful
             ? StragglerTuning.DOUBTFUL_SECONDS
             : Math.min(
                 StragglerTuning.DOUBTFUL_SECONDS, StragglerTuning.SLOW_SECONDS + heardSeconds);
@@ -116,10 +121,15 @@ public final class SlowWorkers {
             > Math.min(
                 BalanceTuning.BUSY_MICROS_A_SECOND,
                 StragglerTuning.TIMES_THE_USUAL_COST * usualLoad);
-    // A slow machine is slow at all its key groups, while a hot key slows only one.
+    // A slow machine is slow at all its key groups, while a hot key slows only one. A job that is
+    // late needs even a slowish one, and moving some of its key groups costs less than a rebuild.
+    int times =
+        readyWorkers.lag().isOnTime()
+            ? StragglerTuning.TIMES_THE_USUAL_COST
+            : StragglerTuning.TIMES_THE_MEDIAN;
     boolean slowAtAll =
         own.length >= StragglerTuning.FEWEST_GROUPS_TO_TELL
-            && median(Arrays.stream(own)) > StragglerTuning.TIMES_THE_USUAL_COST * usualGroup;
+            && median(Arrays.stream(own)) > times * usualGroup;
     return busy && !slowAtAll;
   }
 

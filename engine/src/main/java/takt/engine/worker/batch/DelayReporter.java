@@ -86,14 +86,21 @@ final class DelayReporter {
     return true;
   }
 
+  /** A late pulse is a pause only if the loop was not at work meanwhile. */
   private void pulse() {
+    long cpuMs = scope.world().loopCpuMs();
     long dueMs = scope.millis() + StragglerTuning.PULSE_MS;
     pulsing = dueMs < pulseUntilMs;
     if (pulsing) {
       scope.after(
           StragglerTuning.PULSE_MS,
           () -> {
-            paused(scope.millis() - dueMs);
+            long lateMs = scope.millis() - dueMs;
+            if (StragglerTuning.AT_WORK_ONE_IN * (scope.world().loopCpuMs() - cpuMs) < lateMs) {
+              paused(lateMs);
+            } else {
+              computed(lateMs);
+            }
             pulse();
           });
     }
