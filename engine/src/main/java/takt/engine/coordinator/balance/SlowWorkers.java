@@ -88,10 +88,9 @@ public final class SlowWorkers {
    */
   private boolean isProved(Charge charge, boolean cold) {
     // A backlog that is older than the charge is not this worker's doing, and may explain it.
-    boolean doubtful =
-        cold
-            || readyWorkers.lag().behindForMs()
-                > 1000L * charge.seconds() + 2 * StragglerTuning.GATHER_MS;
+    boolean inBacklog =
+        readyWorkers.lag().behindForMs() > 1000L * charge.seconds() + 2 * StragglerTuning.GATHER_MS;
+    boolean doubtful = cold || inBacklog;
     if (charge.pausedSeconds()
         >= (doubtful || onTrial ? StragglerTuning.DOUBTFUL_SECONDS : StragglerTuning.PAUSED_SECONDS)) {
       return true;
@@ -103,10 +102,10 @@ public final class SlowWorkers {
             ? StragglerTuning.DOUBTFUL_SECONDS
             : Math.min(
                 StragglerTuning.DOUBTFUL_SECONDS, StragglerTuning.SLOW_SECONDS + heardSeconds);
-    return !onTrial && charge.seconds() >= needed && !isLateByItsLoad(charge.seat());
+    return !onTrial && charge.seconds() >= needed && !isLateByItsLoad(charge.seat(), inBacklog);
   }
 
-  private boolean isLateByItsLoad(int seat) {
+  private boolean isLateByItsLoad(int seat, boolean inBacklog) {
     long[] own = readyWorkers.loadOn(seat).microsPerSecond();
     List<long[]> others =
         readyWorkers.sessions().keySet().stream()
@@ -117,7 +116,7 @@ public final class SlowWorkers {
     long usualLoad = median(others.stream().mapToLong(groups -> Arrays.stream(groups).sum()));
     long usualGroup = median(others.stream().flatMapToLong(Arrays::stream));
     boolean busy =
-        Arrays.stream(own).sum()
+        (inBacklog && usualLoad >= BalanceTuning.FELT_MICROS_A_SECOND) || Arrays.stream(own).sum()
             > Math.min(
                 BalanceTuning.BUSY_MICROS_A_SECOND,
                 StragglerTuning.TIMES_THE_USUAL_COST * usualLoad);

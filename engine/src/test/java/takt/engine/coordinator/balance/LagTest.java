@@ -1,0 +1,75 @@
+package takt.engine.coordinator.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LagTest {
+  private final Lag lag = new Lag(0);
+  private long nowMs;
+  private long lagMs;
+  private boolean cold;
+
+  @Test
+  void aRecoveryAndItsCatchUpNeedNoMoreWorkers() {
+    recover(4000);
+    assertThat(lag.isBehind()).isTrue();
+    run(3000, -1);
+    assertThat(lag.needsAllWorkers()).isFalse();
+  }
+
+  @Test
+  void aGrowingBacklogNeedsAllWorkersUntilItIsGone() {
+    run(7000, 0.5);
+    assertThat(lag.losesGround()).isTrue();
+    recover(1000);
+    run(4250, -1);
+    assertThat(lag.needsAllWorkers()).isTrue();
+    run(250, -1);
+    assertThat(lag.isOnTime()).isTrue();
+    assertThat(lag.needsAllWorkers()).isFalse();
+  }
+
+  @Test
+  void restartsDoNotHideAnOverload() {
+    for (int attempt = 0; attempt < 8; attempt++) {
+      recover(1000);
+      run(1500, 0.1);
+    }
+    assertThat(lag.needsAllWorkers()).isTrue();
+  }
+
+  @Test
+  void aLongCatchUpNeedsAllWorkersButIsNoOverload() {
+    recover(60_000);
+    run(9000, -1);
+    assertThat(lag.needsAllWorkers()).isTrue();
+    assertThat(lag.losesGround()).isFalse();
+  }
+
+  @Test
+  void coldCodeGetsTheWholeTimeToCatchUp() {
+    cold = true;
+    run(7000, 0.5);
+    assertThat(lag.needsAllWorkers()).isFalse();
+    run(2000, 0.5);
+    assertThat(lag.needsAllWorkers()).isTrue();
+  }
+
+  private void recover(long ms) {
+    pass(ms, 1, false);
+  }
+
+  /** The lag changes by {@code slope} ms in each ms. */
+  private void run(long ms, double slope) {
+    pass(ms, slope, true);
+  }
+
+  private void pass(long ms, double slope, boolean live) {
+    for (long passedMs = 0; passedMs < ms; passedMs += 250) {
+      nowMs += 250;
+      lagMs = Math.max(0, lagMs + (long) (250 * slope));
+      lag.review(nowMs, lagMs, live, cold);
+    }
+  }
+}

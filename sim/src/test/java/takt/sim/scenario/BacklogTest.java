@@ -1,0 +1,134 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.job.Settings;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.simworld.SimMachine;
+
+/** What the cluster does, and leaves undone, while a job is behind. */
+class BacklogTest {
+  private static final int PASS_ON_TAG = 1;
+
+  /** With one partition a worker, a batch then takes 120 ms. */
+  private static final long TOO_COSTLY_NANOS = 30_000_000;
+
+  @ParameterizedTest
+  @EnumSource(names = {"AUTO", "ON"})
+  void aJobThatLosesGroundGetsItsTwinsWorkers(Settings.Twin twin) {
+    Run run = submit(8, Settings.DEFAULT.withTwin(twin)).until(60);
+    assertThat(job(run).twinInStep()).isTrue();
+    run.owner().job().log().setCost(TOO_COSTLY_NANOS / 3 * 2);
+    run.sim().runFor(10_000);
+    assertThat(job(run).workers()).isEqualTo(8);
+    assertThat(job(run).twinWorkers()).isZero();
+  }
+
+  @Test
+  void noTwinStartsUntilTheBacklogIsGone() {
+    Run run = submit(8, Settings.DEFAULT.withTwin(Settings.Twin.ON)).until(60);
+    run.owner().job().log().setCost(5_000_000);
+    run.trial().cluster().workers().forEach(worker -> worker.machine().kill());
+    run.sim().runFor(5000);
+    run.trial().cluster().workers().forEach(worker -> worker.start());
+    run.until(70);
+    run.trial().await(() -> run.ledger().record().twin() != null, 30_000, () -> "no twin starts");
+    assertThat(lagMs(run)).isLessThan(400);
+  }
+
+  @Test
+  void aWorkerThatStallsInABacklogStays() {
+    Run run = overloaded(4);
+    long attempt = run.ledger().record().fence().attempt();
+    worker(run, 1).freeze();
+    run.sim().runFor(2000);
+    worker(run, 1).thaw();
+    run.sim().runFor(12_000);
+    assertThat(events(run)).noneMatch(text -> text.contains("is down"));
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
+  }
+
+  @Test
+  void oneThatStaysFrozenIsStillFound() {
+    Run run = overloaded(4);
+    worker(run, 1).freeze();
+    run.sim().runFor(4000);
+    assertThat(job(run).workers()).isEqualTo(3);
+  }
+
+  @Test
+  void aWorkerThatIsSlowerThanOthersStays() {
+    Run run = overloaded(8);
+    worker(run, 1).slowDown(2.5);
+    run.sim().runFor(15_000);
+    assertThat(events(run)).noneMatch(text -> text.startsWith("goes on without"));
+  }
+
+  @Test
+  void aStarvedWorkerKeepsItsKeyGroups() {
+    Run run = overloaded(26);
+    worker(run, 3).steal(40);
+    run.sim().runFor(15_000);
+    assertThat(events(run)).noneMatch(text -> text.contains("short of CPU time"));
+  }
+
+  @Test
+  void nobodyAsksForAFrameThatIsMerelyLate() {
+    Run run = overloaded(9);
+    long[] asks = {0};
+    run.sim()
+        .network()
+        .tap((from, to, message) -> asks[0] += LinksTest.is(PASS_ON_TAG, message) ? 1 : 0);
+    worker(run, 1).freeze();
+    run.sim().runFor(150);
+    worker(run, 1).thaw();
+    run.sim().runFor(200);
+    assertThat(asks[0]).as("messages by detours").isZero();
+  }
+
+  @Test
+  void aCutLinkIsStillRoutedAround() {
+    Run run = overloaded(4);
+    long attempt = run.ledger().record().fence().attempt();
+    long committed = run.ledger().head().committed();
+    run.sim().network().cut(worker(run, 1), worker(run, 2));
+    run.sim().runFor(6000);
+    assertThat(run.ledger().head().committed()).isGreaterThan(committed + 35);
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
+  }
+
+  private static Run overloaded(int workers) {
+    Run run = submit(workers, Runs.ONE_ATTEMPT).until(30);
+    run.owner().job().log().setCost(TOO_COSTLY_NANOS);
+    run.trial().await(() -> lagMs(run) > 2500, 30_000, () -> "the job keeps up");
+    return run;
+  }
+
+  private static Run submit(int workers, Settings settings) {
+    return Runs.paced(
+        Runs.cluster(1, workers), new Fraud(500), Traffic.steady(workers, 1000, 4), settings);
+  }
+
+  private static long lagMs(Run run) {
+    return run.ledger().record().lagMs(run.ledger().head().committed(), run.sim().unixMs());
+  }
+
+  private static SimMachine worker(Run run, int index) {
+    return run.trial().cluster().workers().get(index).machine();
+  }
+
+  private static ClusterView.Job job(Run run) {
+    return Runs.clusterView(run.trial()).jobs().get(0);
+  }
+
+  private static List<String> events(Run run) {
+    return Runs.clusterView(run.trial()).events().stream().map(ClusterView.Event::text).toList();
+  }
+}
