@@ -116,7 +116,7 @@ final class AwaitedFrames {
         : ShuffleTuning.SLOW_ASK_MS;
   }
 
-  boolean isOfBatch() {
+  private boolean isOfBatch() {
     return key != FrameKeys.NEWS && key < FrameKeys.FIRST_CHECKPOINT;
   }
 }

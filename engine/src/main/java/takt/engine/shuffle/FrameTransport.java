@@ -146,12 +146,20 @@ public final class FrameTransport {
   /** Calls back, perhaps at once, when each of the senders' frames for the key has come. */
   public void expect(long key, int[] senders, Consumer<Arrived> done) {
     AwaitedFrames wait = waits.computeIfAbsent(key, AwaitedFrames::new);
-    long lagMs = wait.isOfBatch() ? job.lagMs(FrameKeys.batchOf(key) - 1, clock.millis()) : 0;
+    long lagMs = lagMs(key);
     wait.open(senders, scope.millis(), lagMs < LagTuning.BEHIND_MS ? 0 : lagMs, done);
     if (!finishIfComplete(wait) && !ticking) {
       ticking = true;
       scope.after(ShuffleTuning.TICK_MS, this::tick);
     }
+  }
+
+  /** How long ago the batch closed that waits for this key. News is of the oldest one here. */
+  private long lagMs(long key) {
+    long waiting = key == FrameKeys.NEWS && forgottenBatches >= 0 ? forgottenBatches + 1 : key;
+    return waiting == FrameKeys.NEWS || waiting >= FrameKeys.FIRST_CHECKPOINT
+        ? 0
+        : job.lagMs(FrameKeys.batchOf(waiting) - 1, clock.millis());
   }
 
   public void receive(ShuffleFrame frame) {

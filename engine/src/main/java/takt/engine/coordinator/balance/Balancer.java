@@ -137,8 +137,11 @@ public final class Balancer {
     int[] comers = comers(layout, sidelined);
     IntPredicate leavers =
         seat -> sidelined.get(seat) || roster.member(seat).standing() != Roster.Standing.UP;
+    // A job that needs the comers does not wait for a checkpoint to free their partners.
+    MovePartners bound =
+        comers.length > 0 && readyWorkers.lag().needsAllWorkers() ? pairs.unpaired() : pairs;
     Supplier<LaneLoads> measured =
-        () -> new LaneLoads(roster, layout, comers, leavers, readyWorkers::loadOn, pairs.copy());
+        () -> new LaneLoads(roster, layout, comers, leavers, readyWorkers::loadOn, bound.copy());
     LaneLoads loads = measured.get();
     weights = loads.weights();
     if (loads.takers() == 0) {

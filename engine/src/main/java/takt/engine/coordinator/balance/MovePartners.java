@@ -22,9 +22,13 @@ final class MovePartners {
 
   /** A copy to plan moves with. */
   MovePartners copy() {
-    MovePartners copy = new MovePartners(limited);
+    MovePartners copy = unpaired();
     copy.partners.putAll(partners);
     return copy;
+  }
+
+  MovePartners unpaired() {
+    return new MovePartners(limited);
   }
 
   boolean allow(int seat, int other) {

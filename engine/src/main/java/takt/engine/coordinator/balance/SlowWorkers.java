@@ -90,15 +90,16 @@ public final class SlowWorkers {
     // A backlog that is older than the charge is not this worker's doing, and may explain it.
     boolean inBacklog =
         readyWorkers.lag().behindForMs() > 1000L * charge.seconds() + 2 * StragglerTuning.GATHER_MS;
-    boolean doubtful = cold || inBacklog;
     if (charge.pausedSeconds()
-        >= (doubtful || onTrial ? StragglerTuning.DOUBTFUL_SECONDS : StragglerTuning.PAUSED_SECONDS)) {
+        >= (cold || onTrial || inBacklog
+            ? StragglerTuning.DOUBTFUL_SECONDS
+            : StragglerTuning.PAUSED_SECONDS)) {
       return true;
     }
     // Waits a heartbeat's interval longer, so that the worker's load is known by then.
     long heardSeconds = Heartbeat.intervalMs(term.roster().members().size()) / 1000;
     long needed =
-        doubtful
+        cold
             ? StragglerTuning.DOUBTFUL_SECONDS
             : Math.min(
                 StragglerTuning.DOUBTFUL_SECONDS, StragglerTuning.SLOW_SECONDS + heardSeconds);
