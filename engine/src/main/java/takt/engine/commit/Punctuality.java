@@ -33,8 +33,6 @@ final class Punctuality {
   Heartbeat.Timing timing(long committed) {
     long lagMs = Math.max(lastDelayMs, job.lagMs(committed, clock.millis()));
     return new Heartbeat.Timing(
-        resumedAtMs,
-        Math.max(0, allowedMs - (long) recentDelayMs),
-        lagMs > allowedMs ? lagMs : 0);
+        resumedAtMs, Math.max(0, allowedMs - (long) recentDelayMs), lagMs > allowedMs ? lagMs : 0);
   }
 }

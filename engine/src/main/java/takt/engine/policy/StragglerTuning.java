@@ -18,8 +18,8 @@ public final class StragglerTuning {
   public static final int SLOW_SECONDS = 4;
 
   /**
-   * The seconds needed for either while code is being compiled, and for pauses in an older backlog or when the last
-   * exclusion has not helped.
+   * The seconds needed for either while code is being compiled, and for pauses in an older backlog
+   * or when the last exclusion has not helped.
    */
   public static final int DOUBTFUL_SECONDS = 7;
 

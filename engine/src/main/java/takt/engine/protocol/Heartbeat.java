@@ -119,8 +119,8 @@ public record Heartbeat(
    *
    * @param resumedAtMs when it first committed, by the cluster's clock
    * @param slackMs how much longer its recent batches could have taken without being late
-   * @param lagMs 0 if it is on time, and else the time since its oldest uncommitted batch closed, or
-   *     that the last one took to its commit if that is more
+   * @param lagMs 0 if it is on time, and else the time since its oldest uncommitted batch closed,
+   *     or that the last one took to its commit if that is more
    */
   public record Timing(long resumedAtMs, long slackMs, long lagMs) {
     public static final long NOT_YET = Long.MAX_VALUE;

@@ -2,7 +2,6 @@ package takt.engine.shuffle;
 
 import static java.util.Objects.requireNonNull;
 
-import takt.engine.policy.LagTuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -16,7 +15,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import takt.base.Fence;
 import takt.base.Messenger;
 import takt.base.Network;
 import takt.base.Roster;
@@ -24,6 +22,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.log.Holdup;
 import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
+import takt.engine.policy.LagTuning;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.ClusterClock;
 import takt.runtime.JobFailedException;
@@ -34,10 +33,9 @@ import takt.runtime.Parcel;
  *
  * <p>Nothing is acknowledged. A sender keeps each frame until its batch is committed, and a
  * receiver that has waited too long asks for it through a third worker. It waits longer in a
- * backlog, where a late frame is seldom a lost one. A peer that answers on no
- * path is reported to the coordinator. A {@link LargeFrame} goes in pieces. Parcels that are sent
- * are only lent, and those that arrive stay valid, until their key is {@linkplain #forgetThrough
- * forgotten}.
+ * backlog, where a late frame is seldom a lost one. A peer that answers on no path is reported to
+ * the coordinator. A {@link LargeFrame} goes in pieces. Parcels that are sent are only lent, and
+ * those that arrive stay valid, until their key is {@linkplain #forgetThrough forgotten}.
  */
 public final class FrameTransport {
   /** The most that a frame's body may have. The rest of a message is for what frames it. */
@@ -119,7 +117,8 @@ public final class FrameTransport {
   /** Sends a frame, to this worker itself if need be. */
   public void send(int rank, long key, List<Parcel> parcels, byte[] body) {
     ShuffleFrame frame =
-        new ShuffleFrame(job.id(), job.fence(), key, routes.self(), clock.millis(), false, parcels, body);
+        new ShuffleFrame(
+            job.id(), job.fence(), key, routes.self(), clock.millis(), false, parcels, body);
     if (rank == routes.self()) {
       receive(frame);
       return;
@@ -377,7 +376,13 @@ public final class FrameTransport {
 
   private ShuffleFrame.Ask newAsk(long[] keys, boolean needsAnswer) {
     return new ShuffleFrame.Ask(
-        job.id(), job.fence(), routes.self(), routes.seat(routes.self()), keys, clock.millis(), needsAnswer);
+        job.id(),
+        job.fence(),
+        routes.self(),
+        routes.seat(routes.self()),
+        keys,
+        clock.millis(),
+        needsAnswer);
   }
 
   private static long[] keys(int sender, Stream<AwaitedFrames> some) {

@@ -31,7 +31,6 @@ class OverloadTest {
   }
 
   @Test
-  @KnownBug(id = "O2", failsWith = "the lag outlasts the surge")
   void aSurgeLeavesNoLag() {
     for (long seed = 3; seed <= 5; seed++) {
       requireCatchUp(seed, SURGE);

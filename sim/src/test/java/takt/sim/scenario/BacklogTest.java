@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
+import takt.engine.policy.ShuffleTuning;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -82,6 +83,8 @@ class BacklogTest {
   @Test
   void nobodyAsksForAFrameThatIsMerelyLate() {
     Run run = overloaded(9);
+    // Detours that began before the backlog last this long.
+    run.sim().runFor(ShuffleTuning.NEWS_BOTH_WAYS_MS);
     long[] asks = {0};
     run.sim()
         .network()

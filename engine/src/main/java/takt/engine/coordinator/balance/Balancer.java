@@ -285,9 +285,7 @@ public final class Balancer {
     // The slowest worker sets the pace, so the gain is its stolen share. For a job that is on time
     // a tenth of that counts, since it gains only a little latency.
     double gain =
-        starved
-            ? stolen / (pauses.isPromised() ? 1000.0 : 100.0)
-            : BalanceTuning.NARROWING_GAIN;
+        starved ? stolen / (pauses.isPromised() ? 1000.0 : 100.0) : BalanceTuning.NARROWING_GAIN;
     long lastedMs = moment.lastedMs(starvedSinceMs);
     if (starved && lastedMs < BalanceTuning.LASTING_MS) {
       return null;

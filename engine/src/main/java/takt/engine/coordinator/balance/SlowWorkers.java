@@ -37,6 +37,7 @@ public final class SlowWorkers {
   private boolean onTrial;
 
   private long troubledAtMs;
+  private boolean hasSuspect;
 
   public SlowWorkers(
       LeaderTerm term, Scope scope, ReadyWorkers readyWorkers, Supplier<JobRecord> job) {
@@ -72,6 +73,11 @@ public final class SlowWorkers {
         charges.stream()
             .filter(charge -> readyWorkers.sessionOn(charge.seat()) != 0 && isProved(charge, cold))
             .toList();
+    hasSuspect =
+        !onTrial
+            && !cold
+            && readyWorkers.lag().needsAllWorkers()
+            && charges.stream().anyMatch(this::isNearlyProved);
     if (guilty.isEmpty()
         || (attempt != null && attempt.lacksCheckpoint())
         || out.size() + guilty.size() > mostOut()) {
@@ -80,6 +86,20 @@ public final class SlowWorkers {
     onTrial = true;
     guilty.forEach(this::leaveOut);
     return true;
+  }
+
+  /**
+   * Whether a backlog seems to be one worker's doing. Key groups are then not moved, since the move
+   * would wait for that worker, and end the attempt that the evidence is of.
+   */
+  public boolean hasSuspect() {
+    return hasSuspect;
+  }
+
+  private boolean isNearlyProved(Charge charge) {
+    return charge.seconds() > 1
+        && charge.seconds() < StragglerTuning.SLOW_SECONDS
+        && !isLateByItsLoad(charge.seat(), true);
   }
 
   /**
@@ -117,10 +137,11 @@ public final class SlowWorkers {
     long usualLoad = median(others.stream().mapToLong(groups -> Arrays.stream(groups).sum()));
     long usualGroup = median(others.stream().flatMapToLong(Arrays::stream));
     boolean busy =
-        (inBacklog && usualLoad >= BalanceTuning.FELT_MICROS_A_SECOND) || Arrays.stream(own).sum()
-            > Math.min(
-                BalanceTuning.BUSY_MICROS_A_SECOND,
-                StragglerTuning.TIMES_THE_USUAL_COST * usualLoad);
+        (inBacklog && usualLoad >= BalanceTuning.FELT_MICROS_A_SECOND)
+            || Arrays.stream(own).sum()
+                > Math.min(
+                    BalanceTuning.BUSY_MICROS_A_SECOND,
+                    StragglerTuning.TIMES_THE_USUAL_COST * usualLoad);
     // A slow machine is slow at all its key groups, while a hot key slows only one. A job that is
     // late needs even a slowish one, and moving some of its key groups costs less than a rebuild.
     int times =

@@ -2,7 +2,6 @@ package takt.engine.coordinator.job;
 
 import static java.util.Objects.requireNonNull;
 
-import takt.engine.policy.LagTuning;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +23,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
+import takt.engine.policy.LagTuning;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.Control;

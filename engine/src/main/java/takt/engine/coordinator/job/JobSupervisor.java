@@ -330,7 +330,7 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
 
   @Override
   public boolean mayRearrange() {
-    return !writing && attempts.mayRearrange();
+    return !writing && !slowWorkers.hasSuspect() && attempts.mayRearrange();
   }
 
   @Override

@@ -2,7 +2,6 @@ package takt.engine.coordinator.job;
 
 import static java.util.Objects.requireNonNull;
 
-import takt.engine.coordinator.balance.Lag;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -20,6 +19,7 @@ import takt.base.Fence;
 import takt.base.Roster;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.balance.Lag;
 import takt.engine.coordinator.balance.MemoryNeed;
 import takt.engine.coordinator.balance.SpareLoaders;
 import takt.engine.coordinator.balance.Spread;

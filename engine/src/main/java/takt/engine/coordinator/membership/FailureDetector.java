@@ -1,8 +1,8 @@
 package takt.engine.coordinator.membership;
 
-import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +25,8 @@ import takt.engine.protocol.Heartbeat;
 /**
  * Decides whether a suspected worker is lost, by pinging it in rounds. A wrong verdict costs only
  * time, so it decides quickly. It allows more rounds after it has been wrong, while a job's code is
- * cold, for a worker with a backlog, and when most workers are silent, since the fault may then be this coordinator's.
+ * cold, for a worker with a backlog, and when most workers are silent, since the fault may then be
+ * this coordinator's.
  */
 final class FailureDetector {
   /** Reports that a worker is silent to its peers, although it may answer the coordinator. */
@@ -140,7 +141,8 @@ final class FailureDetector {
   void accused(int seat, int reporter) {
     long nowMs = scope.millis();
     accusations.values().removeIf(old -> nowMs - old.lastMs > FailureTuning.ACCUSATION_LAPSES_MS);
-    Accusation accusation = accusations.computeIfAbsent(seat, s -> new Accusation(nowMs, busy.get(seat)));
+    Accusation accusation =
+        accusations.computeIfAbsent(seat, s -> new Accusation(nowMs, busy.get(seat)));
     accusation.reporters.add(reporter);
     accusation.lastMs = nowMs;
     boolean anyUnanswered = rounds.values().stream().anyMatch(count -> count > 1);
@@ -193,7 +195,9 @@ final class FailureDetector {
    */
   private long accusedMs(Accusation accusation) {
     return FailureTuning.ACCUSED_MS
-        + FailureTuning.PING_ROUND_MS * FailureTuning.ACCUSED_ROUNDS * (patience(accusation.wasBusy) - 1);
+        + FailureTuning.PING_ROUND_MS
+            * FailureTuning.ACCUSED_ROUNDS
+            * (patience(accusation.wasBusy) - 1);
   }
 
   /**
