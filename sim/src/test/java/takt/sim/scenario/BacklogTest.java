@@ -8,7 +8,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
-import takt.engine.policy.ShuffleTuning;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -83,17 +82,15 @@ class BacklogTest {
   @Test
   void nobodyAsksForAFrameThatIsMerelyLate() {
     Run run = overloaded(9);
-    // Detours that began before the backlog last this long.
-    run.sim().runFor(ShuffleTuning.NEWS_BOTH_WAYS_MS);
     long[] asks = {0};
     run.sim()
         .network()
-        .tap((from, to, message) -> asks[0] += LinksTest.is(PASS_ON_TAG, message) ? 1 : 0);
+        .tap((from, to, message) -> asks[0] += isAskByDetour(message) ? 1 : 0);
     worker(run, 1).freeze();
     run.sim().runFor(150);
     worker(run, 1).thaw();
     run.sim().runFor(200);
-    assertThat(asks[0]).as("messages by detours").isZero();
+    assertThat(asks[0]).as("asks").isZero();
   }
 
   @Test
@@ -105,6 +102,13 @@ class BacklogTest {
     run.sim().runFor(6000);
     assertThat(run.ledger().head().committed()).isGreaterThan(committed + 35);
     assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
+  }
+
+  /** A message to pass on has its tag, the address, and the length of the one that it holds. */
+  private static boolean isAskByDetour(byte[] message) {
+    if (!LinksTest.is(PASS_ON_TAG, message)) return false;
+    System.out.println("DBG " + java.util.Arrays.toString(java.util.Arrays.copyOf(message, 20)) + message.length);
+    return true;
   }
 
   private static Run overloaded(int workers) {

@@ -310,15 +310,19 @@ public final class Balancer {
     waiting = comers.length;
     long lastedMs = moment.lastedMs(unevenSinceMs);
     boolean urgent = readyWorkers.spread().needsMemory();
+    boolean behind = readyWorkers.lag().needsAllWorkers();
+    boolean mayLackLinks =
+        Arrays.stream(comers)
+            .anyMatch(
+                seat -> !behind || term.membership().hasArrivedWithin(seat, BalanceTuning.LINKS_MS));
     if (!filling
-        || (waiting > 0 && lastedMs < BalanceTuning.LINKS_MS)
+        || (mayLackLinks && lastedMs < BalanceTuning.LINKS_MS)
         || !pauses.isWorthIt(
             new PausePrice.Case(gain, lastedMs, workers, 0, urgent), moment.timing())) {
       return null;
     }
     // A worker meets cold code in its first attempt, and again with its first key groups. On few
     // workers attempts are cheap, so it joins without any, and gets them in a second short pause.
-    boolean behind = readyWorkers.lag().needsAllWorkers();
     if (comers.length == 0 || workers > Grid.DIRECT_LIMIT || behind) {
       if (!onSchedule) {
         // Evens out fully in one step. Without a schedule a long pause makes no batch late, and

@@ -37,7 +37,7 @@ public final class Lag {
     long passedMs = nowMs - reviewedAtMs;
     reviewedAtMs = nowMs;
     this.lagMs = lagMs;
-    behindForMs = isBehind() ? behindForMs + passedMs : 0;
+    behindForMs = isBehind() || (behindForMs > 0 && lagMs > 0) ? behindForMs + passedMs : 0;
     if (cold || isBehind()) {
       behindAtMs = nowMs;
     }
@@ -54,7 +54,7 @@ public final class Lag {
     sampleMs += passedMs;
     boolean isOverdue = triedMs >= LagTuning.CATCH_UP_MS;
     if (sampleMs >= LagTuning.SAMPLE_MS) {
-      boolean counts = isOverdue || (!cold && sampleLagMs >= LagTuning.BEHIND_MS);
+      boolean counts = isOverdue || (!cold && isBehind());
       losesGround = counts && lagMs >= sampleLagMs;
       beginSample(lagMs);
     }
@@ -70,6 +70,7 @@ public final class Lag {
     return lagMs >= LagTuning.BEHIND_MS;
   }
 
+  /** The age of its backlog, which lasts until it is on time; 0 if it has none. */
   long behindForMs() {
     return behindForMs;
   }

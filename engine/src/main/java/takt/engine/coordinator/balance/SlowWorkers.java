@@ -1,5 +1,7 @@
 package takt.engine.coordinator.balance;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -26,11 +28,18 @@ import takt.engine.protocol.Heartbeat;
  * job they are lost, so a twin that has one is replaced.
  */
 public final class SlowWorkers {
+  /** A backlog this old has begun before the delays that are now reported. */
+  private static final long BACKLOG_MS = 2 * StragglerTuning.GATHER_MS;
+
   private final LeaderTerm term;
   private final Scope scope;
   private final ReadyWorkers readyWorkers;
   private final Supplier<JobRecord> job;
   private final DelayEvidence evidence = new DelayEvidence();
+
+  /** When each worker's load last explained its delays. */
+  private final Map<Integer, Long> busyAtMs = new HashMap<>();
+
   private final Set<Integer> out = new TreeSet<>();
 
   /** Whether the job has not yet been on time for a while since a worker was left out. */
@@ -38,6 +47,7 @@ public final class SlowWorkers {
 
   private long troubledAtMs;
   private boolean hasSuspect;
+  private boolean hadBacklog;
 
   public SlowWorkers(
       LeaderTerm term, Scope scope, ReadyWorkers readyWorkers, Supplier<JobRecord> job) {
@@ -61,7 +71,11 @@ public final class SlowWorkers {
     boolean onTime = attempt != null && attempt.isOnTime();
     JobRecord record = job.get();
     long nowMs = scope.millis();
-    evidence.keep(fence -> record.state() == JobState.RUNNING && record.names(fence), nowMs);
+    // The delays of a backlog end with it.
+    boolean hasCaughtUp = hadBacklog && readyWorkers.lag().isOnTime();
+    hadBacklog = readyWorkers.lag().behindForMs() > BACKLOG_MS;
+    evidence.keep(
+        fence -> !hasCaughtUp && record.state() == JobState.RUNNING && record.names(fence), nowMs);
     out.removeIf(seat -> !readyWorkers.exclusions().has(seat));
     out.forEach(this::probe);
     List<Charge> charges = evidence.charges(Control.HeldUp.harmfulMs(record));
@@ -109,12 +123,15 @@ public final class SlowWorkers {
   private boolean isProved(Charge charge, boolean cold) {
     // A backlog that is older than the charge is not this worker's doing, and may explain it.
     boolean inBacklog =
-        readyWorkers.lag().behindForMs() > 1000L * charge.seconds() + 2 * StragglerTuning.GATHER_MS;
+        readyWorkers.lag().behindForMs() > 1000L * charge.seconds() + BACKLOG_MS;
     if (charge.pausedSeconds()
         >= (cold || onTrial || inBacklog
             ? StragglerTuning.DOUBTFUL_SECONDS
             : StragglerTuning.PAUSED_SECONDS)) {
       return true;
+    }
+    if (readyWorkers.lag().behindForMs() > 0 && !readyWorkers.lag().losesGround()) {
+      return false;
     }
     // Waits a heartbeat's interval longer, so that the worker's load is known by then.
     long heardSeconds = Heartbeat.intervalMs(term.roster().members().size()) / 1000;
@@ -123,7 +140,17 @@ public final class SlowWorkers {
             ? StragglerTuning.DOUBTFUL_SECONDS
             : Math.min(
                 StragglerTuning.DOUBTFUL_SECONDS, StragglerTuning.SLOW_SECONDS + heardSeconds);
-    return !onTrial && charge.seconds() >= needed && !isLateByItsLoad(charge.seat(), inBacklog);
+    if (onTrial || charge.seconds() < needed) {
+      return false;
+    }
+    if (isLateByItsLoad(charge.seat(), inBacklog)) {
+      busyAtMs.put(charge.seat(), scope.millis());
+      return false;
+    }
+    // Loads are noisy, and a long backlog would sooner or later have one that convicts.
+    return !inBacklog
+        || busyAtMs.getOrDefault(charge.seat(), Long.MIN_VALUE)
+            < scope.millis() - StragglerTuning.WINDOW_MS;
   }
 
   private boolean isLateByItsLoad(int seat, boolean inBacklog) {

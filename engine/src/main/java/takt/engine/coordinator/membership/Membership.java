@@ -119,6 +119,10 @@ public final class Membership {
                 .count();
   }
 
+  public boolean hasArrivedWithin(int seat, long ms) {
+    return arrivalsMs.getOrDefault(seat, Long.MIN_VALUE) > scope.millis() - ms;
+  }
+
   /** How long the roster has stood as it is. */
   private long quietMs() {
     return writing ? 0 : scope.millis() - changedAtMs;
