@@ -6,8 +6,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import takt.base.Message;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
+import takt.engine.shuffle.ShuffleFrame;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -16,6 +18,7 @@ import takt.simworld.SimMachine;
 /** What the cluster does, and leaves undone, while a job is behind. */
 class BacklogTest {
   private static final int PASS_ON_TAG = 1;
+  private static final int ASK_TAG = ShuffleFrame.Ask.class.getAnnotation(Message.class).tag();
 
   /** With one partition a worker, a batch then takes 120 ms. */
   private static final long TOO_COSTLY_NANOS = 30_000_000;
@@ -83,9 +86,7 @@ class BacklogTest {
   void nobodyAsksForAFrameThatIsMerelyLate() {
     Run run = overloaded(9);
     long[] asks = {0};
-    run.sim()
-        .network()
-        .tap((from, to, message) -> asks[0] += isAskByDetour(message) ? 1 : 0);
+    run.sim().network().tap((from, to, message) -> asks[0] += isAskByDetour(message) ? 1 : 0);
     worker(run, 1).freeze();
     run.sim().runFor(150);
     worker(run, 1).thaw();
@@ -106,9 +107,11 @@ class BacklogTest {
 
   /** A message to pass on has its tag, the address, and the length of the one that it holds. */
   private static boolean isAskByDetour(byte[] message) {
-    if (!LinksTest.is(PASS_ON_TAG, message)) return false;
-    System.out.println("DBG " + java.util.Arrays.toString(java.util.Arrays.copyOf(message, 20)) + message.length);
-    return true;
+    if (!LinksTest.is(PASS_ON_TAG, message)) {
+      return false;
+    }
+    int lengthAt = 2 + message[1] / 2;
+    return message[lengthAt + (message[lengthAt] < 0 ? 2 : 1)] == 2 * ASK_TAG;
   }
 
   private static Run overloaded(int workers) {

@@ -314,7 +314,8 @@ public final class Balancer {
     boolean mayLackLinks =
         Arrays.stream(comers)
             .anyMatch(
-                seat -> !behind || term.membership().hasArrivedWithin(seat, BalanceTuning.LINKS_MS));
+                seat ->
+                    !behind || term.membership().hasArrivedWithin(seat, BalanceTuning.LINKS_MS));
     if (!filling
         || (mayLackLinks && lastedMs < BalanceTuning.LINKS_MS)
         || !pauses.isWorthIt(

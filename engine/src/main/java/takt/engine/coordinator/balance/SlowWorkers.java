@@ -1,9 +1,9 @@
 package takt.engine.coordinator.balance;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -122,8 +122,7 @@ public final class SlowWorkers {
    */
   private boolean isProved(Charge charge, boolean cold) {
     // A backlog that is older than the charge is not this worker's doing, and may explain it.
-    boolean inBacklog =
-        readyWorkers.lag().behindForMs() > 1000L * charge.seconds() + BACKLOG_MS;
+    boolean inBacklog = readyWorkers.lag().behindForMs() > 1000L * charge.seconds() + BACKLOG_MS;
     if (charge.pausedSeconds()
         >= (cold || onTrial || inBacklog
             ? StragglerTuning.DOUBTFUL_SECONDS

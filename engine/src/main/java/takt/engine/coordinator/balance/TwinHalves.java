@@ -29,6 +29,9 @@ public final class TwinHalves {
   private boolean roomy;
   private long retryAtMs = Long.MIN_VALUE;
 
+  /** This holds even for twins that the user has asked for, or the overload would come back. */
+  private long overloadedUntilMs = Long.MIN_VALUE;
+
   public TwinHalves(LeaderTerm term, Supplier<JobRecord> job, Spread spread, Lag lag) {
     this.term = term;
     this.job = job;
@@ -47,6 +50,7 @@ public final class TwinHalves {
     if (request == Settings.Twin.OFF
         || !record.traits().allowsTwins()
         || lag.needsAllWorkers()
+        || term.scope().millis() < overloadedUntilMs
         || spread.isReplayingLong()) {
       return false;
     }
@@ -93,9 +97,10 @@ public final class TwinHalves {
             && lag.isOnTime();
     long heardMs = Heartbeat.intervalMs(term.roster().members().size());
     boolean isUsual = lag.steadyMs() >= BalanceTuning.MEASURED_MS + heardMs;
-    if (lag.losesGround()
-        || (isUsual && busy > TwinTuning.BUSY_TIGHT)
-        || heap > SpreadTuning.HEAP_TIGHT) {
+    if (lag.losesGround()) {
+      overloadedUntilMs = term.scope().millis() + TwinTuning.RETRY_MS;
+    }
+    if ((isUsual && busy > TwinTuning.BUSY_TIGHT) || heap > SpreadTuning.HEAP_TIGHT) {
       retryAtMs = term.scope().millis() + TwinTuning.RETRY_MS;
     }
   }

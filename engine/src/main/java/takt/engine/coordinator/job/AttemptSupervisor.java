@@ -510,7 +510,8 @@ public final class AttemptSupervisor {
       resendAtMs = resent ? nowMs + Recovery.resendMs(sessions.size()) : Long.MAX_VALUE;
     }
     Heartbeat.Commits latest = commits;
-    long calmMs = nowMs - Math.max(now.sinceMs(), rebuiltAtMs);
+    long rebuildMs = Math.max(now.sinceMs(), rebuiltAtMs) - now.sinceMs();
+    long calmMs = nowMs - now.sinceMs() - rebuildMs;
     if (latest != null && !latest.checkpointLost()) {
       readyWorkers.spread().replayIsOver();
     } else if (latest != null && latest.rebuilding()) {
@@ -540,7 +541,7 @@ public final class AttemptSupervisor {
     RestartRequest request = null;
     if (!isStuck(latest)) {
       request = balancer.review(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
-    } else if (calmMs >= BalanceTuning.CALM_MS + (nowMs - calmMs - now.sinceMs())) {
+    } else if (calmMs >= BalanceTuning.CALM_MS + rebuildMs) {
       // Heavy batches make a rebuild long, and the first commit too. A new attempt would discard
       // them, so they get as long as the rebuild took.
       request = balancer.admit(now.layout());
