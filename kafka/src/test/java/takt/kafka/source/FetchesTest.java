@@ -21,6 +21,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.InputLostException;
 import takt.kafka.BrokerRequests;
+import takt.knownbugs.KnownBug;
 
 /** Reads a partition of which three fake brokers each have a copy. Broker 0 leads it. */
 class FetchesTest {
@@ -79,6 +80,16 @@ class FetchesTest {
     }
     try (Brokers brokers = new Brokers(SKIPS, SKIPS, SKIPS)) {
       assertThatThrownBy(brokers::read).hasMessage("Gap[first=5, last=6]");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N311", failsWith = "the offsets that two copies have")
+  void norIsOneCopysGapPassedOverWhereGapsAreAccepted() throws Exception {
+    try (Brokers brokers = new Brokers(SKIPS, Errors.NONE, Errors.NONE)) {
+      assertThat(brokers.read(true))
+          .as("the offsets that two copies have")
+          .containsExactly(OFFSET, OFFSET + 1);
     }
   }
 
@@ -158,8 +169,12 @@ class FetchesTest {
     }
 
     List<Long> read() throws IOException {
+      return read(false);
+    }
+
+    List<Long> read(boolean acceptsGaps) throws IOException {
       try (BrokerRequests wire = new BrokerRequests(start(1), TOPIC)) {
-        Cursor cursor = new Cursor(0, OFFSET, false, Fetches.limitBytes(1));
+        Cursor cursor = new Cursor(0, OFFSET, acceptsGaps, Fetches.limitBytes(1));
         Fetches fetches = new Fetches(wire, new Input(), System::currentTimeMillis);
         return fetches.awaitMore(cursor).stream().map(TopicRecord::offset).toList();
       }
