@@ -285,3 +285,4 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K2 | a keyed sink scrambled one key's rows | [rows in the order of their content](K2-rows-in-the-order-of-their-content.md) | `SinkOrderTest`, `PlacesTest`, `OwnSinkTest` | fixed; a `Sink` of several shards keeps the order within each |
 | K12 | a keyed sink's keys moved after `submit --from` | [keys moved](K12-keys-moved-after-an-export.md) | `KeyedPartitionsTest` | fixed; open for exports that say nothing of their sinks |
 | N310 | an export had a digest of a decoder's unmarked password | [password digest in an export](N310-password-digest-in-an-export.md) | `TopicReadingTest` | fixed before any release |
+| N311 | with accepted gaps, records that only one copy lacks are passed over | [one copy's gap](N311-one-copys-gap-is-passed-over.md) | `FetchesTest` | open |
