@@ -162,13 +162,31 @@ class PutAndGetTest {
   void memoryForALaggingHolderIsBoundedAndRepairMakesUpForIt() {
     holders.get(2).machine.kill();
     for (int i = 0; i < 100; i++) {
-      cluster.put(outsider, Kind.CHECKPOINT, SHELF, 1 << 20);
+      cluster.put(outsider, Kind.OUTPUT, SHELF, 1 << 20);
       cluster.sim.runFor(20);
     }
     assertThat(cluster.durable()).hasSize(100);
     assertThat(outsider.machine.process().allocator().liveBytes()).isLessThan(66 << 20);
     cluster.restart(holders.get(2));
     cluster.awaitCopied(15_000);
+    cluster.requireNoLeaks();
+  }
+
+  @Test
+  void chunksGetTheirCopiesThoughBothHoldersThatHadThemLoseTheirDisks() {
+    holders.get(2).machine.kill();
+    for (int i = 0; i < 70; i++) {
+      cluster.put(outsider, Kind.CHECKPOINT, SHELF, 1 << 20);
+      cluster.sim.runFor(20);
+    }
+    assertThat(cluster.durable()).hasSize(70);
+    for (StoreNode holder : holders.subList(0, 2)) {
+      holder.machine.kill();
+      holder.machine.disk().wipe();
+    }
+    holders.forEach(cluster::restart);
+    cluster.awaitCopied(60_000);
+    cluster.awaitOnHolders(cluster.durable(), 0);
     cluster.requireNoLeaks();
   }
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
@@ -18,6 +19,9 @@ public final class PendingPuts {
 
   /** The open puts that are durable. Only these can have been committed. */
   private final Map<BlockId, BlockRef> durable = new HashMap<>();
+
+  private @Nullable BlockId sought;
+  private Blocks.Request seeking = Blocks.Request.NONE;
 
   public PendingPuts(Blocks blocks) {
     this.blocks = blocks;
@@ -41,6 +45,7 @@ public final class PendingPuts {
             },
             () -> {
               open.remove(id);
+              stopSeeking(id);
               onCopied.accept(requireNonNull(durable.remove(id)));
             }));
   }
@@ -48,6 +53,36 @@ public final class PendingPuts {
   /** Whether all output up to this batch has all its copies. */
   public boolean outputCopiedThrough(long batch) {
     return open.keySet().stream().noneMatch(id -> isOutputThrough(id, batch));
+  }
+
+  /**
+   * Reads the oldest output up to this batch that lacks a copy. If all its copies are lost, that
+   * has it and the output after it made again, for which the puts would otherwise wait for ever.
+   */
+  public void seekOutputThrough(long batch) {
+    BlockRef oldest =
+        open.keySet().stream()
+            .filter(id -> isOutputThrough(id, batch) && durable.containsKey(id))
+            .findFirst()
+            .map(durable::get)
+            .orElse(null);
+    if (oldest != null && sought == null) {
+      sought = oldest.id();
+      seeking =
+          blocks.get(
+              oldest,
+              bytes -> {
+                bytes.release();
+                sought = null;
+              });
+    }
+  }
+
+  private void stopSeeking(BlockId id) {
+    if (id.equals(sought)) {
+      seeking.cancel();
+      sought = null;
+    }
   }
 
   /**
@@ -62,6 +97,7 @@ public final class PendingPuts {
               boolean unwanted = !isOutputThrough(id, committed) || !durable.containsKey(id);
               if (unwanted) {
                 durable.remove(id);
+                stopSeeking(id);
                 put.getValue().cancel();
               }
               return unwanted;

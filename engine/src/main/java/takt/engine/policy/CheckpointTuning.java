@@ -62,6 +62,9 @@ public final class CheckpointTuning {
    */
   public static final long GRACE_MS = 8000;
 
+  /** How often an overdue checkpoint makes sure that the output which it waits for still exists. */
+  public static final long SEEK_OUTPUT_MS = 2000;
+
   /** Chunks that may be on their way to their holders before the next slice waits. */
   public static final long OPEN_BYTES_A_LANE = 2 << 20;
 

@@ -24,6 +24,7 @@ import takt.engine.policy.Intervals;
 import takt.engine.protocol.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
+import takt.knownbugs.KnownBug;
 import takt.runtime.Lane;
 import takt.runtime.Splitting;
 import takt.sim.cluster.SimCluster;
@@ -285,6 +286,23 @@ class RetireTest {
     trial.readAll(run.owner());
   }
 
+  /** The worker never held a block that is missing, but nothing stored says so. */
+  @Test
+  @KnownBug(id = "N271", failsWith = "may have the last copy")
+  void aBlockThatWasLostEverywhereBeforeHoldsUpNoRetirement() {
+    Trial trial = Runs.cluster(1, 6);
+    List<SimNode> holders = holdersOfRows(trial, finished(trial));
+    holders.forEach(RetireTest::restartEmpty);
+    trial.sim().runFor(60_000);
+
+    retireWhileDown(
+        trial,
+        trial.cluster().workers().stream()
+            .filter(worker -> !holders.contains(worker))
+            .findFirst()
+            .orElseThrow());
+  }
+
   private static void requireLastCopyKept(Loss loss, boolean restartsCoordinators) {
     Trial trial = Runs.cluster(1, 6);
     SimCluster cluster = trial.cluster();
@@ -407,7 +425,7 @@ class RetireTest {
     trial.readAll(run.owner());
   }
 
-  private static List<SimNode> holdersOfRows(Trial trial, Run run) {
+  static List<SimNode> holdersOfRows(Trial trial, Run run) {
     return holdersOf(
         trial,
         run.manifests().stream().flatMap(m -> m.blocks().stream()).findFirst().orElseThrow());

@@ -121,7 +121,7 @@ final class HolderUploads {
     if (!late.isEmpty()) {
       firstUnansweredMs = unanswered++ == 0 ? loop.millis() : firstUnansweredMs;
       long[] tickets = late.stream().mapToLong(copy -> copy.ticket).toArray();
-      List<BlockRef> refs = late.stream().map(copy -> copy.upload.ref).toList();
+      List<BlockRef> refs = late.stream().map(copy -> copy.upload.awaited()).toList();
       messenger.send(routes.to(seat, tries), new Ask(holder.id(), tickets, refs));
     }
     if (!toAsk.isEmpty()) {

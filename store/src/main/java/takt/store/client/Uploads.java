@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Messenger;
 import takt.base.Messenger.Route;
 import takt.base.World;
+import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 import takt.store.StoreMessages.Receipts;
@@ -23,8 +24,9 @@ import takt.store.placement.BlockPlacement;
 /** A client's puts: which holders have confirmed each, and when that is enough. */
 final class Uploads {
   /**
-   * How many bytes of durable blocks are kept for holders that lag. Beyond that the servers' repair
-   * makes the missing copies, and this client only asks whether they have arrived.
+   * How many bytes of durable output are kept for holders that lag. Beyond that the servers' repair
+   * makes the missing copies, and this client only asks whether they have arrived. Other blocks are
+   * kept until they have all copies: nobody would make them again, and their writers bound them.
    */
   private static final long KEEP_BYTES = 64 << 20;
 
@@ -128,6 +130,11 @@ final class Uploads {
       return bytes;
     }
 
+    /** Output that is left to repair may be lost, and made again. */
+    BlockRef awaited() {
+      return bytes == null && !ref.id().isSubstitute() ? ref.orSubstitute() : ref;
+    }
+
     boolean isDurable() {
       return isDurable;
     }
@@ -192,8 +199,8 @@ final class Uploads {
               .toArray();
       if (!isDurable && placement.isDurable(ref.id(), confirmed)) {
         isDurable = true;
-        keptBytes += ref.sizeBytes();
-        if (keptBytes > KEEP_BYTES) {
+        keptBytes += outputBytes();
+        if (outputBytes() > 0 && keptBytes > KEEP_BYTES) {
           releaseBytes();
           copies.forEach(HolderUploads.Copy::leaveToRepair);
         }
@@ -208,6 +215,10 @@ final class Uploads {
       }
     }
 
+    private int outputBytes() {
+      return ref.id().kind() == BlockId.Kind.OUTPUT ? ref.sizeBytes() : 0;
+    }
+
     private void forget(HolderUploads.Copy copy) {
       byTicket.remove(copy.ticket);
       copy.end();
@@ -217,7 +228,7 @@ final class Uploads {
       if (bytes != null) {
         bytes.release();
         bytes = null;
-        keptBytes -= isDurable ? ref.sizeBytes() : 0;
+        keptBytes -= isDurable ? outputBytes() : 0;
       }
     }
   }

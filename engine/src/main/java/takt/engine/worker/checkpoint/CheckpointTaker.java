@@ -78,6 +78,7 @@ public final class CheckpointTaker {
   private long overdueAtMs;
 
   private long slowestSpreadMs;
+  private long nextSeekMs = Long.MIN_VALUE;
 
   private EventLoop.Timer rest = EventLoop.Timer.NONE;
 
@@ -307,6 +308,10 @@ public final class CheckpointTaker {
 
   private void report(Turn now) {
     if (!now.context().puts.outputCopiedThrough(order.batch())) {
+      if (scope.millis() >= Math.max(overdueAtMs, nextSeekMs)) {
+        nextSeekMs = scope.millis() + CheckpointTuning.SEEK_OUTPUT_MS;
+        now.context().puts.seekOutputThrough(order.batch());
+      }
       restFor(CheckpointTuning.POLL_MS);
       return;
     }
