@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import takt.base.Fence;
 import takt.base.Roster;
+import takt.base.Wire;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.ClusterView;
+import takt.engine.log.Manifest;
+import takt.engine.log.Owners;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -55,7 +59,16 @@ class MovesTest {
     assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
     run.finish();
     assertThat(run.ledger().record().fence().attempt()).isGreaterThan(attempt);
-    // Any worker may have no row in one batch.
+    byte[] owners =
+        run.manifests().stream()
+            .map(Manifest::owners)
+            .filter(packed -> packed.length > 0)
+            .reduce((earlier, later) -> later)
+            .orElseThrow();
+    assertThat(IntStream.of(Wire.unpack(Owners.class, owners).seatOfGroup()).distinct())
+        .as("the workers that run the last batch")
+        .hasSize(WORKERS);
+    // Any of them may have no row in one batch.
     assertThat(run.manifests().subList(118, 120)).anyMatch(last -> last.blocks().size() == WORKERS);
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
+import takt.engine.log.Manifest;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -248,6 +249,23 @@ class PublishingTest {
     assertThat(sink.lacksNothing()).isFalse();
     run.finish();
     assertThat(sink.lacksNothing()).isTrue();
+  }
+
+  /** With few records, a worker now and then has no row. */
+  @Test
+  void onlyABatchWithMoreBlocksThanTheLastIsEncodedTwice() {
+    submit(3, 100);
+    run.finish();
+    List<Manifest> all = run.manifests();
+    long mayRepeat =
+        IntStream.range(1, all.size())
+            .filter(i -> all.get(i).blocks().size() > all.get(i - 1).blocks().size())
+            .map(i -> (int) all.get(i).totals().records())
+            .sum();
+    long rows = IntStream.range(0, sink.logCount() - 1).map(sink::seen).sum();
+    assertThat(mayRepeat).isLessThan(rows / 10);
+    assertThat(sink.encoded()).isBetween(rows, rows + mayRepeat);
+    assertThat(sink.encodedEarly()).isGreaterThan(sink.encoded() * 8 / 10);
   }
 
   @Test
