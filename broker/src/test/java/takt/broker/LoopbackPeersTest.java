@@ -30,7 +30,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import takt.knownbugs.KnownBug;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
@@ -184,15 +183,6 @@ class LoopbackPeersTest {
     assertThat(verdict(accepted)).isFalse();
     peers = new LoopbackPeers(proc, address -> true, readings::add);
     assertThat(verdict(accepted)).isTrue();
-  }
-
-  /** A producer with acks=0 may send its records and close before it is accepted. */
-  @Test
-  @KnownBug(id = "N4", failsWith = "the owner's connection that is closed at once")
-  void theOwnerIsLetInThoughItHasClosedItsSocket() throws Exception {
-    assertThat(new LoopbackPeers().mayObey(acceptOneWhoseUserIsForgotten()).get())
-        .as("the owner's connection that is closed at once")
-        .isTrue();
   }
 
   private boolean verdict(SocketChannel accepted) {

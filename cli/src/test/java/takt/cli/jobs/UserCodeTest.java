@@ -9,13 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import takt.client.JobStatus;
 import takt.engine.job.JobState;
-import takt.knownbugs.KnownBug;
 
 /** Users' code that throws, hangs or does not repeat itself. A file tells it what to do. */
 @ExtendWith(Shared.class)
@@ -146,8 +146,7 @@ class UserCodeTest {
   }
 
   @Test
-  @KnownBug(id = "E17", failsWith = "the total after the replay")
-  void anAcceptedReplayGoesOnFromTheRowsThatWereCommitted() throws IOException {
+  void onlyAnOperatorGoesOnFromAReplayThatDiffersAndNoCommittedRowChanges() throws IOException {
     Path model = Files.writeString(folder.resolve("model"), "");
     String total =
         """
@@ -165,18 +164,30 @@ class UserCodeTest {
     takt("submit", "--name=total", jar, "--option=model=" + model, source, "--checkpoint=1h").ok();
     Shared.awaitBatches("total", 2);
     takt("cancel", "--name=total").ok();
-    int committed = takt("read", "--name=total", "--output=totals").rows().size();
+    List<Long> committed = totals();
     Files.writeString(model, "x");
+    takt("resume", "--name=total").ok();
+    awaitFailure("total", "not deterministic", "--accept-replay");
+    assertThat(totals()).isEqualTo(committed);
+
     takt("resume", "--name=total", "--accept-replay").ok();
     Shared.awaitBatches("total", 2);
+    takt("cancel", "--name=total").ok();
 
-    assertThat(
-            takt("read", "--name=total", "--output=totals").rows().stream()
-                .mapToLong(Long::parseLong)
-                .sorted()
-                .toArray()[committed])
-        .as("the total after the replay")
-        .isEqualTo(committed + 2);
+    // Each record now adds 2, also those that are replayed.
+    List<Long> all = totals();
+    assertThat(all.subList(0, committed.size())).isEqualTo(committed);
+    assertThat(all.subList(committed.size(), all.size()))
+        .isNotEmpty()
+        .isEqualTo(
+            LongStream.rangeClosed(committed.size() + 1, all.size()).mapToObj(n -> 2 * n).toList());
+  }
+
+  private static List<Long> totals() {
+    return takt("read", "--name=total", "--output=totals").rows().stream()
+        .map(Long::parseLong)
+        .sorted()
+        .toList();
   }
 
   @Test

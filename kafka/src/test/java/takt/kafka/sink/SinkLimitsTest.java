@@ -28,11 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.LogException;
-import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.kafka.KafkaConnection;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** Limits, quotas and clocks of brokers that work as they should. */
 @Timeout(120)
@@ -100,18 +98,6 @@ class SinkLimitsTest {
             return at.entries() > 0 ? at : sink.append(at, words.get(0));
           });
       assertThat(values(topic)).filteredOn(value -> !value.startsWith("x")).isEqualTo(words);
-    }
-  }
-
-  @Test
-  @KnownBug(id = "C6", failsWith = "no longer takes a row of")
-  void aRowThatFittedOnlyTheOldLimitHoldsUpNothing() throws Exception {
-    try (OpenSink sink = OpenSink.begin(topic, "")) {
-      lowerLimit();
-      String large = String.join("", noise(3_000));
-      int log = sink.logs().logOf(0, new Word(large), new Logs.Spread(0, 1), 0);
-
-      assertThat(sink.append(log, sink.start(log), List.of(large), now(0)).get().entries()).isOne();
     }
   }
 

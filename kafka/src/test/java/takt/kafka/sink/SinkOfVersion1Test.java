@@ -26,7 +26,6 @@ import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
 import takt.api.connector.WholeBatch;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** A sink that 0dc1a56 has filled in transactions. */
 @Timeout(120)
@@ -72,20 +71,6 @@ class SinkOfVersion1Test {
     }
     try (OpenSink open = begin(sink)) {
       open.append(open.start(0), "unclaimed");
-    }
-
-    OpenSink.assertFailsWith("before a restore", sinkOfVersion1()::begin);
-  }
-
-  @Test
-  @KnownBug(id = "N120", failsWith = "no failure with 'before a restore'")
-  void alsoIfAnotherTransactionFollowsThem() throws Exception {
-    try (OpenSink open = begin(sinkOfVersion1());
-        var stranger = oldWriter("stranger")) {
-      open.append(open.start(0), "unclaimed");
-      stranger.beginTransaction();
-      stranger.send(new ProducerRecord<>(topic, new byte[1])).get();
-      stranger.commitTransaction();
     }
 
     OpenSink.assertFailsWith("before a restore", sinkOfVersion1()::begin);

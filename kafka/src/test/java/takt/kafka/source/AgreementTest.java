@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Timeout;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** Jobs on one topic make the same batches, or one of them is refused. */
 @Timeout(120)
@@ -337,15 +336,23 @@ class AgreementTest {
     }
   }
 
+  /** A refusal leaves a trace of its own, so each case has its topic. */
   @Test
-  @KnownBug(id = "E1", failsWith = "Expecting code to raise a throwable")
-  void aBackfillIsRefusedThoughEveryTraceIsGone() throws Exception {
-    String topic = newTopic(1);
-    try (ReaderRun run = withALateRecord(topic, "cuts=none")) {
-      run.delete();
-      Groups.delete(TOPICS, "takt-reached-" + PinnedTopic.read(run.pinned).topicId());
+  void aBackfillOverLostCutsIsRefusedUntilTheLastTraceIsDeleted() throws Exception {
+    String traced = newTopic(1);
+    String untraced = newTopic(1);
+    try (ReaderRun one = withALateRecord(traced, "cuts=none");
+        ReaderRun other = withALateRecord(untraced, "cuts=none")) {
+      one.delete();
+      other.delete();
+      Groups.delete(TOPICS, "takt-reached-" + PinnedTopic.read(other.pinned).topicId());
     }
-    assertRefused(topic);
+
+    assertRefused(traced);
+    try (ReaderRun backfill = new ReaderRun(untraced, "").until(2)) {
+      assertThat(backfill.records).hasSize(2);
+      assertThat(gapBatches(backfill)).as("by their timestamps").isZero();
+    }
   }
 
   /** How many batches lie between a job's first two records. */

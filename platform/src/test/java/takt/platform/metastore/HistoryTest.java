@@ -36,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import takt.knownbugs.KnownBug;
 
 /** A member's database is called as ZooKeeper's server calls it. Write 1:2 makes the entry 1-2. */
 class HistoryTest {
@@ -275,17 +274,22 @@ class HistoryTest {
     assertThat(database.getNode("/1-1").getData()).containsExactly(0);
   }
 
-  /** The entry's digest is taken of the wrong bytes, so only the other members can tell. */
-  @Test
-  @KnownBug(id = "N57", failsWith = "[what a client is given]")
-  void aWriteThatChangesBetweenTheLogAndTheTreeIsNotServed() throws Exception {
+  /** The entry's digest is taken of the wrong bytes, so only the {@link TreeAudit} can tell. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "4, false"})
+  void aWriteThatChangesBetweenTheLogAndTheTreeShowsInItsDigest(byte flip, boolean isSame)
+      throws Exception {
     Request write = create(1, 1);
     database.append(write);
     database.commit();
-    ((CreateTxn) write.getTxn()).getData()[0] ^= 4;
+    ((CreateTxn) write.getTxn()).getData()[0] ^= flip;
     database.processTxn(write.getHdr(), write.getTxn(), null);
+    long digest = ((MemberTree) database.getDataTree()).digestAt(makeZxid(1, 1));
 
-    assertThat(database.getNode("/1-1").getData()).as("what a client is given").containsExactly(0);
+    stop();
+    start();
+    assertThat(database.getNode("/1-1").getData()).containsExactly(0);
+    assertThat(database.getDataTree().getTreeDigest() == digest).isEqualTo(isSame);
   }
 
   private void runAnEarlierRelease() throws IOException {

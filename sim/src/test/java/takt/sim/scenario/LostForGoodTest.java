@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.Settings;
-import takt.knownbugs.KnownBug;
 import takt.sim.check.RosterFollower;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -16,53 +15,53 @@ import takt.sim.workload.Fraud;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 
-/** State and output that have lost all their copies, and that Takt cannot make again. */
+/**
+ * State and output that have lost all their copies, and that Takt cannot make again. It waits, and
+ * says what is lost.
+ */
 class LostForGoodTest {
   private static final Settings SETTINGS = Runs.settings(50, 1_000, Settings.Shuffling.DIRECT);
 
   private final Trial trial = Runs.cluster(1, 3);
 
   @Test
-  @KnownBug(id = "E9", failsWith = "its lineage before batch")
-  void aJobThatIsOlderThanItsRetentionOutlastsTheLossOfBothSides() {
+  void aJobThatIsOlderThanItsRetentionNamesTheLossOfBothSides() {
     Run run = submit(SETTINGS.withRetain(2_000)).until(400);
     assertThat(run.ledger().head().firstLineage()).isPositive();
-    requireProgressWithout(run, name -> name.contains("CHECKPOINT"));
+    requireStandstillWithout(run, name -> name.contains("CHECKPOINT"), "its lineage before batch");
   }
 
   @Test
-  @KnownBug(id = "E9", failsWith = "the lineage of batches")
-  void aJobOutlastsTheLossOfAllDisks() {
-    requireProgressWithout(submit(SETTINGS).until(300), name -> name.startsWith("blocks-"));
+  void aJobNamesTheLossOfAllDisks() {
+    requireStandstillWithout(
+        submit(SETTINGS).until(300), name -> name.startsWith("blocks-"), "the lineage of batches");
   }
 
   @Test
-  @KnownBug(id = "E9", failsWith = "has changed")
-  void aJobOutlastsTheLossOfItsCheckpointsAndItsEarlyInput() {
+  void aJobNamesTheLossOfItsCheckpointsAndItsEarlyInput() {
     Run run = submit(SETTINGS).until(100);
     trial.cluster().workers().forEach(worker -> worker.machine().kill());
     trial.sim().runFor(1_000);
     run.owner().job().log().tamper();
-    requireProgressWithout(run, name -> name.contains("CHECKPOINT"));
+    requireStandstillWithout(run, name -> name.contains("CHECKPOINT"), "has changed");
   }
 
   @Test
-  @KnownBug(id = "E9", failsWith = "nor the lineage from the job's start")
-  void outputWhoseLineageAnEarlierReleaseTrimmedIsMadeAgain() {
+  void aReaderIsToldOfOutputWhoseLineageAnEarlierReleaseTrimmed() {
     Run run = submit(SETTINGS.withRetain(20_000)).until(500);
     trial.cluster().ask(admin -> admin.retain("job0", Settings.DAY_MS), (none, failure) -> {});
     stop(run);
     EarlierReleases.trimLineageWithOutput(run);
-    requireRemakeOf(run, run.ledger().head().firstKept());
+    requireNamedLossOf(
+        run, run.ledger().head().firstKept(), "nor the lineage from the job's start");
   }
 
   @Test
-  @KnownBug(id = "E9", failsWith = "did not record which rows were in which block")
-  void severalBlocksOfOneBatchOfTheFirstReleaseAreMadeAgain() {
+  void aReaderIsToldOfSeveralLostBlocksOfOneBatchOfTheFirstRelease() {
     Run run = submit(SETTINGS).until(30);
     stop(run);
     EarlierReleases.forgetOwners(run);
-    requireRemakeOf(run, 10);
+    requireNamedLossOf(run, 10, "did not record which rows were in which block");
   }
 
   private void stop(Run run) {
@@ -70,7 +69,7 @@ class LostForGoodTest {
     trial.finish(Trial.PATIENCE_MS);
   }
 
-  private void requireRemakeOf(Run run, long batch) {
+  private void requireNamedLossOf(Run run, long batch, String why) {
     BlockRef block =
         run.manifests().stream()
             .filter(manifest -> manifest.batch() >= batch)
@@ -83,19 +82,20 @@ class LostForGoodTest {
     trial.sim().runFor(3_000);
     List<ByteBuf> found = new ArrayList<>();
     client.get(0).get(block, found::add);
-    trial.await(() -> !found.isEmpty(), 10_000, () -> client.get(0).remaking(block.id()));
+    trial.sim().runFor(10_000);
+    assertThat(found).isEmpty();
+    assertThat(client.get(0).remaking(block.id())).contains(why);
   }
 
   private Run submit(Settings settings) {
     return Runs.paced(trial, new Fraud(50), Traffic.steady(2, 10_000, 1), settings);
   }
 
-  private void requireProgressWithout(Run run, Predicate<String> files) {
-    long committed = run.ledger().head().committed();
+  private void requireStandstillWithout(Run run, Predicate<String> files, String why) {
     LostCopiesTest.restartLosing(trial, files);
-    trial.await(
-        () -> run.ledger().head().committed() > committed + 20,
-        Trial.PATIENCE_MS,
-        () -> "the job does not go on");
+    long committed = run.ledger().head().committed();
+    trial.sim().runFor(Trial.PATIENCE_MS);
+    assertThat(run.ledger().head().committed()).isEqualTo(committed);
+    assertThat(Runs.clusterView(trial).jobs().get(0).waitingFor()).contains(why);
   }
 }

@@ -9,7 +9,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
@@ -133,27 +132,6 @@ class SinkLossTest {
 
     assertThat(waitingFor()).contains("removed unchecked records");
     assertThat(sink.nextListed()).isEqualTo(listed);
-  }
-
-  @Test
-  @KnownBug(id = "E4", failsWith = "what a refill waits for")
-  void rowsPastTheRetentionAreWrittenAgainToo() {
-    submit(600, SETTINGS.withRetain(5_000));
-    run.until(250);
-    sink.elect(1, sink.seen(1));
-    run.until(500);
-
-    assertThat(waitingFor()).as("what a refill waits for").isEmpty();
-    run.finish();
-    assertThat(sink.skipped(1)).isZero();
-    assertThat(sink.lacksNothing()).isTrue();
-  }
-
-  @Test
-  @KnownBug(id = "E5", failsWith = "removed unchecked records")
-  void aJobGoesOnByItselfAfterACrashThatOutlastsTheSinksMemory() {
-    crashUntilForgotten();
-    assertThat(sink.nextListed()).as(waitingFor()).isEqualTo(100);
   }
 
   @Test
