@@ -28,4 +28,4 @@ So publishing waits, and names the size for which the limit must be raised for a
 
 **Cost.** Takt may add partitions to a sink's topic. A topic may get a record batch in gzip though the job uses another compression. A new publisher has one write refused before it knows the brokers' time.
 
-**Tests.** `SinkLimitsTest`. Its `aRowThatFittedOnlyTheOldLimitHoldsUpNothing` is expected to fail, and shows the impossible case.
+**Tests.** `SinkLimitsTest`. The impossible case is [an assumption](../docs/guarantees.md#outside-the-fault-model).

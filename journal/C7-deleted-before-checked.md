@@ -24,4 +24,4 @@ no sink is both exact and sure to go on. The case is impossible, and the choice 
 
 **Cost.** A worker holds an ended job's code for up to 3 s longer. That was not timed.
 
-**Tests.** `SinkTipsTest`, `SinkLossTest`. Its `aJobGoesOnByItselfAfterACrashThatOutlastsTheSinksMemory` is expected to fail.
+**Tests.** `SinkTipsTest`, `SinkLossTest`. Its `rowsThatMayHaveBeenWrittenBeforeACrashWaitForAnOperator` shows what is left.

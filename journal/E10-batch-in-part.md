@@ -11,4 +11,4 @@ transactions, and not impossible to prevent. Without them, the only atomic unit 
 
 **What a reader can do.** `TOPIC._batches` lists a batch only once it is whole, so one that holds rows back until then sees whole batches. `takt read` and the HTTP reads always do.
 
-**Test.** `PartialBatchTest.aBatchShowsInAllItsPartitionsOrInNone`, which is expected to fail.
+**Test.** `PartialBatchTest.aBatchThatShowsInPartShowsWholeAndOnceInTheEnd`.

@@ -27,4 +27,4 @@ to serve one that has broken a rule and whose operator has accepted the result. 
 
 **What holds.** By default such a job fails before any further row, and names the stage or the input. Only the operator's flag goes on, and no committed row changes or is repeated.
 
-**Test.** `UserCodeTest.anAcceptedReplayGoesOnFromTheRowsThatWereCommitted` is expected to fail.
+**Test.** `UserCodeTest.onlyAnOperatorGoesOnFromAReplayThatDiffersAndNoCommittedRowChanges`.

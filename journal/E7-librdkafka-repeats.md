@@ -60,4 +60,4 @@ An append sets three thread-local values, and one of librdkafka takes a lock; th
 
 ## The tests
 
-`SequenceGapsTest`. Its last test, of the repeat under a new epoch, is expected to fail.
+`SequenceGapsTest`. Its last test shows the repeat under a new epoch.

@@ -28,4 +28,4 @@ the loss of a single disk. The record itself is gone either way.
 To tell them apart, something other than A and B must learn of each record before it is acknowledged. That is a third copy: with it no write is acknowledged while
 one broker is away, and the same two histories exist for three lost disks. A note that is written later only narrows the time that it misses.
 
-`LostMetadataTest.anOldImageDoesNotHideTheLossOfEveryCopy` is expected to fail.
+It is now [an assumption](../docs/guarantees.md#outside-the-fault-model). `LostMetadataTest` has both neighbours of the case: two empty disks, and an image that has the record.

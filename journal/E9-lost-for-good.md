@@ -1,15 +1,15 @@
-# State and output that cannot be made again (open)
+# State and output that cannot be made again
 
 Output inside the retention can be made again since [L16](L16-what-is-survived.md). These ways to lose state or output remain. In each the job or the reader
 waits and says what is lost, and goes on if the disks return.
 
-| what is gone | why it is open | test, expected to fail |
+| what is gone | why it is open | test that the loss is named |
 | --- | --- | --- |
-| All copies of the lineage: five disks | The cuts and digests exist nowhere else. More copies only raise the number. | `aJobOutlastsTheLossOfAllDisks` |
-| The input since the nearest whole state | Nothing can make it again. | `aJobOutlastsTheLossOfItsCheckpointsAndItsEarlyInput` |
-| Both sides at once, in a job that is older than its retention | See below. | `aJobThatIsOlderThanItsRetentionOutlastsTheLossOfBothSides` |
-| Output whose lineage ef2796fd has trimmed | That release deleted the earlier states and cuts. It passes one retention after the upgrade. | `outputWhoseLineageAnEarlierReleaseTrimmedIsMadeAgain` |
-| Several blocks of one batch of 0dc1a56 | [See below](#output-of-0dc1a56). While the state and input are there, `takt replay` gives the rows. | `severalBlocksOfOneBatchOfTheFirstReleaseAreMadeAgain` |
+| All copies of the lineage: five disks | The cuts and digests exist nowhere else. More copies only raise the number. | `aJobNamesTheLossOfAllDisks` |
+| The input since the nearest whole state | Nothing can make it again. | `aJobNamesTheLossOfItsCheckpointsAndItsEarlyInput` |
+| Both sides at once, in a job that is older than its retention | See below. | `aJobThatIsOlderThanItsRetentionNamesTheLossOfBothSides` |
+| Output whose lineage ef2796fd has trimmed | That release deleted the earlier states and cuts. It passes one retention after the upgrade. | `aReaderIsToldOfOutputWhoseLineageAnEarlierReleaseTrimmed` |
+| Several blocks of one batch of 0dc1a56 | [See below](#output-of-0dc1a56). While the state and input are there, `takt replay` gives the rows. | `aReaderIsToldOfSeveralLostBlocksOfOneBatchOfTheFirstRelease` |
 
 The tests are in `LostForGoodTest`. The code of a batch [is now kept](E9-forgotten-code.md) through any number of upgrades.
 

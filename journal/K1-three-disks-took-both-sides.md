@@ -86,8 +86,26 @@ None was found. On 5 workers every triple held both sides, so any three disks su
 A sweep of that test on the new one passed 40 of 40: each triple of the five, four moments, a holder's disk hanging for the last 1.5 s so that checkpoints are under way, and a restart of all nodes or of just the three.
 Each demanded new checkpoints on both sides. The run's own record was not at hand, so why its two checkpoints did not count is not shown. One that is under way when three disks go is abandoned by the rebuild, which would explain it.
 
-One way for a checkpoint never to count was seen by reading, and is neither reproduced nor fixed. A writer with over 64 MiB of blocks that wait for a third copy lets go of their bytes, and leaves them to repair.
-If both holders of such a block then lose their disks while the writer lives, the put waits for ever, and so does the checkpoint, until all key groups are rebuilt or the block is trimmed.
+[N270](N270-lost-block-held-up-checkpoints.md) is another way for a checkpoint never to count. It needs 64 MiB of blocks that lack a third copy and a writer that lives on, and whether that run had both is not known.
+
+## An independent check
+
+- A separate program drew 49,898 rosters with 2 to 5 copies, up to 155 seats, uneven hosts, spares and all standings, and kept one record of the sets' sides across them. None of 3.2 million shelves broke the rule.
+- On real processes, 721f7938 left a running and two stopped jobs on 6 workers, and again on 8. About 30 s after the upgrade, three disks that used to hold both sides were emptied. The running job and a stopped one, both older
+  than their retention, went on. All rows of the third were read as before.
+
+**Evening out the load was tried, and not kept.** The proof allows any choice among a home's sets of a side. So a set was drawn with the weight 1 / (a · b)^e, where a and b count that side's sets of its other two seats.
+
+| workers / on each host | load now | e = 1 | e = 2 | e = 3 | ms to place all shelves: now, and e = 1 |
+| --- | --- | --- | --- | --- | --- |
+| 32 / 1 | 1.41 | 1.46 | | | 15, 16 |
+| 64 / 1 | 1.73 | 1.47 | 1.52 | 1.68 | 7, 14 |
+| 300 / 1 | 1.89 | 1.77 | 1.77 | 1.81 | 22, 29 |
+| 600 / 1 | 1.77 | 1.61 | 1.88 | 2.08 | 22, 65 |
+| 1,000 / 8 | 2.01 | 1.73 | 1.81 | 2.16 | 25, 86 |
+
+We had expected about 1.3. The likely reason for the miss is that a home with only two or three sets of a side must load those, whatever their weights. A tenth less load did not pay for placing three times as slowly after each change
+of the roster; those times are from a crowded machine. Weights that are fitted over the whole grid, or more patterns, were not tried.
 
 ## Tests
 
@@ -100,3 +118,4 @@ If both holders of such a block then lose their disks while the writer lives, th
   where there is just one more worker than copies.
 - Three tests of the simulator relied on chance, and failed because some key groups now run on other workers. `MovesTest` demanded a block from each worker in one batch, and now does so in one of the last two. `PublishingTest` demanded that no
   row is encoded twice, which holds only while every batch has as many blocks; it has three times the records now, and checks that premise. The race of C3 in `UntracedEndsTest` was won on its one seed with 8 workers, as on 2 of 8 seeds. It must now be won on three.
+- A review found the first two weaker than they had to be. `MovesTest` now also demands that all workers own key groups in the last batch. `PublishingTest` has its first workload again, in a test that allows a second encoding only of batches that have more blocks than the last.

@@ -53,8 +53,8 @@ mounted there so never started, and was told to use an empty folder. It now also
 makes one more metastore write, and submits and deletions store their tombstones one at a time. The handshake has 16 bytes more. A coordinator
 syncs an empty file every 2 s, and a worker reads the lease and does so every 10 s. The metastore has `/cluster` and `/deleted`, up to 300 KB of names. A commit is unchanged. Nothing was timed.
 
-**Tests.** `IdentityTest`, `ForeignFolderTest`, `VersionsTest`, and the storm's `WRONG_METASTORE`. Two tests of `IdentityTest` are expected to
-fail, for the first two cases that are left.
+**Tests.** `IdentityTest`, `ForeignFolderTest`, `VersionsTest`, and the storm's `WRONG_METASTORE`. One test of `IdentityTest` is expected to
+fail, for the first case that is left. The second is [an assumption](../docs/guarantees.md#outside-the-fault-model).
 
 ## Every place that deletes or overwrites
 

@@ -27,4 +27,4 @@ that has records. An export and the pinned sink take 2 to 16 bytes more for each
 A long line or a wide sink gets one more topic, whose deletion fails the job. Each publisher reads all its pages once, and keeps about 100 bytes for each earlier job and partition.
 
 **Tests.** `SinkOnFailingBrokersTest.aJobFromAnExportNamesTheLossOfTheExportedJobsRows` and `aLossBetweenAnExportAndTheSubmitFromItIsNamed`, `SinkTipsTest` and `EarlierJobsTest`.
-Of these, `aLossAfterAnExportOfAnEarlierReleaseIsNamed` is expected to fail.
+Exports of earlier releases have [their own file](K11-unchecked-sinks.md).

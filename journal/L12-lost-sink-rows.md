@@ -55,4 +55,4 @@ changed, and fetches up to 1 MiB. A write takes none more. Each new publisher, a
 operator, retention frees nothing. A job that used to go on without rows now stands. [Steady publishing](C9-log-sink-from-a-jar.md) is as fast as before; the rest was not timed.
 
 **Tests.** `SinkTipsTest`, `SinkOnFailingBrokersTest`, `SinkLossTest`. The last replaces `PublishingTest.aLogThatLosesAllGetsWhatTheStoreStillHas`, which asserted the silent skip.
-`SinkLossTest.rowsPastTheRetentionAreWrittenAgainToo` is expected to fail. The simulator's storm now takes rows from the sinks of jobs with a short retention too.
+`SinkLossTest.rowsPastTheRetentionAreLeftOutOnlyOnceAnOperatorAcceptsIt` shows E4. The simulator's storm now takes rows from the sinks of jobs with a short retention too.

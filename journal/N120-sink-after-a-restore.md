@@ -42,7 +42,7 @@ Each of these ran once with real jobs, on three busy cores. No brokers under Zoo
 | a running job of 0dc1a56 through the upgrade, a resume, an export and an export of that | Each row came once. |
 
 **Left then,** and [closed since](K10-no-row-without-a-claim.md). A forgotten opening that has neither claimed nor listed a batch is missed, and the rows of its first batch come twice; none is dropped. ef2796fd made such openings, and so does a job that cannot have `TOPIC._claims`.
-Nothing in the brokers tells those rows from another job's. `SinkSuccessionTest` has a test for it that is expected to fail. A job from an export of the restored job
+Nothing in the brokers tells those rows from another job's. A job from an export of the restored job
 does not look for unlisted rows, so give it a new sink. A broker that refuses for good to tell its own end is not asked to have it on all copies.
 
 **Cost.** A job whose sink is ahead of its backup fails after a restore. Each start of a publisher takes four more requests to the leader of `TOPIC._batches`, and writes no row while that is away. A write takes none more. That was not timed.

@@ -54,7 +54,7 @@ every revision in the lineage, the index and the chunks of every kept layer, the
 | The census for workers that are up too | A block that is lost everywhere would keep every worker from leaving, though none has it. |
 
 **Cost.** The leader reads all kept lineage, a page at a time, and workers look up 4,096 blocks at once. That grows with workers times retention, and was not timed on a large cluster. A block that is lost for good, such as
-output that nobody has asked to be made again, looks like one that only the worker has. Until retention passes it, a worker that is down needs `--force`, or must come back to be retired.
+output that nobody has asked to be made again, looks like one that only the worker has. A worker that is down then needs `--force`, or must come back: see [N271](N271-lost-block-holds-up-retirements.md).
 
 **Tests.** In `RetireTest` of the simulator. `alsoIfNoCoordinatorHasHeardTheProcessesThatRanOnTheOldDisks` has lost its mark. New are `alsoIfTwoHoldersWentDownBeforeTheThirdHadItsCopy`,
 `alsoIfOnlyTheFilesOfOneKindAreGoneFromTheOtherDisks`, `alsoIfTheOtherCopiesAreDamaged` and `noCountOfLossesHoldsUpARetirementThatLosesNothing`. The test that three workers that are down

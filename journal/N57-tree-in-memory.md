@@ -14,4 +14,4 @@ If it differs, the request fails, and the member starts again from its disk. Its
 Checking more moves that gap and does not close it, since some instruction always follows the last check. Closing it needs each answer from two members, which is
 another protocol than ZooKeeper's. The members' audit ends a wrong write within about a second, and Takt's records have checksums of their own, so a reader refuses changed bytes.
 
-**Tests.** `HistoryTest.anEntryThatChangesInMemoryIsNeitherServedNorStored`. `aWriteThatChangesBetweenTheLogAndTheTreeIsNotServed` is expected to fail.
+**Tests.** `HistoryTest.anEntryThatChangesInMemoryIsNeitherServedNorStored`. `aWriteThatChangesBetweenTheLogAndTheTreeShowsInItsDigest` shows what the audit finds.

@@ -26,7 +26,7 @@ Making every start wait for ten records lost: a sparse stream would no longer cl
 
 **What stays open.** Wrong times that are just what a true gap or a true start looks like: first records that close a window, or any in a job
 with `process`; a run that outnumbers the records before it, or lasts 10 s. Any rule that ever closes a window has such an input. The budget then stops
-the job, and the late output has the records. `WrongTimesInOldDataTest.firstRecordsThatSpanAWindowAndAPause` shows it.
+the job, and the late output has the records. `WrongTimesInOldDataTest.afterFirstRecordsThatSpanAWindowAndAPauseTheLateOutputHasAllOthers` shows it.
 
 **Cost.** A record for a window or join adds one to a counter. A source with a long lag now holds every window for that long, even while idle. After a true gap
 near the end of old data, and then silence, windows stay open for the gap's size. The stored leap has two more fields, and the partial is
@@ -47,7 +47,7 @@ strays can delay a job's first windows until then: by about 10 s with fine times
 
 ## Why wrong times that look true have no fix
 
-Take the input of `firstRecordsThatSpanAWindowAndAPause`: three records that span a window, a pause, and then records 29 days older. It has two readings. The first three are wrong, or they are a true start and the rest are
+Take the input of that test: three records that span a window, a pause, and then records 29 days older. It has two readings. The first three are wrong, or they are a true start and the rest are
 stragglers. The bytes and their arrival are the same, and output depends on nothing else, so a job gives one answer for both. With a true start the manual owes the first window during the pause, and calls the stragglers late.
 With a wrong start none may be late. Waiting longer only moves the line: for any rule that closes a window on some endless input, that input up to the closing, followed by older records, is such a case.
 

@@ -1,0 +1,19 @@
+# Which known issues are assumptions
+
+**The problem.** The README's known issues mixed bugs with cases that no system could get right. Their tests demanded the impossible, and so checked nothing of what Takt does then.
+
+**The rule.** A case is outside the fault model if every copy of what was confirmed is gone, if a run without faults on the same log gives the same answer, or if a person has to decide. Somebody who had not made
+the arguments checked each. They are now [in the guarantees](../docs/guarantees.md#outside-the-fault-model), each with a test that passes.
+
+| ids | does the argument stand? |
+| --- | --- |
+| E8, L1, L7, N120 | Yes. Every disk that had the write is empty, older or damaged. E8 and L1 are silent, since they leave the same bytes as a history in which the nodes must go on. N120 takes a restore of the whole cluster. |
+| E9, E4, L12 | Yes, but "nothing is left to compute from" was too strong. The input may be whole. What is gone is the lineage, by the retention that the user chose, or what an earlier release never stored. Three disks can also be enough, and the guarantees say when. |
+| E7, W16, E1, W9, N4 | Yes. The answer is right for the log as it is. |
+| E17, C6, E5 | Yes. By itself Takt stops, and writes no wrong row. |
+| E10 | Yes. The promise is of order, which holds. |
+| N57 | Yes. Bad RAM is none of the faults, and no check can come last. |
+
+L1's other remainder, an earlier release's folder that must be emptied by hand, stays a known issue: an old disk is a fault after which a node should catch up by itself.
+
+**Tests.** Those of E4, E5, C6, N4 and N120 that were expected to fail are deleted, since the same classes already check what holds. The others were rewritten. E9's five now demand the message that their marks only named, and that nothing is committed or served.
