@@ -1,11 +1,11 @@
 # Bugs found in ef2796fd and in its fixes
 
 L is lost data, W a wrong answer, C a crash or hang, and G a guard. E and P are [promises and their exceptions](../checker/PROMISES.md), and N was found while fixing these.
-A fault that a fix brought in, or another way into a known one, is in that bug's file. What is open or impossible has a test marked `@KnownBug` with its id, unless its row says otherwise.
+A fault that a fix brought in, or another way into a known one, is in that bug's file. What is open or impossible has a test marked `@KnownBug` with its id, unless its row says otherwise. An assumption has one that passes.
 
 | id | bug | file | tests | state |
 | --- | --- | --- | --- | --- |
-| L1 | a wrong or empty metastore erased every block | [cluster identity](L1-cluster-identity.md) | `IdentityTest`, `ForeignFolderTest`, `NodeFolderTest` | fixed; a very young copy and an old release's emptied folder are impossible |
+| L1 | a wrong or empty metastore erased every block | [cluster identity](L1-cluster-identity.md) | `IdentityTest`, `ForeignFolderTest`, `NodeFolderTest` | fixed; a very young copy is [an assumption](assumptions.md), and an old release's emptied folder is impossible |
 | L2 | a first release deleted unread input | [first release](L2-first-release.md) | `HoldsAndGroupsTest` | fixed |
 | L3 | ingest lost rows after an open quote | [open quote](L3-open-quote.md) | `BodiesTest` | fixed |
 | L4 | ingest dropped or swapped columns after an upgrade | [ingest after upgrade](L4-ingest-after-upgrade.md) | `IngestUpgradesTest`, `InputFieldsTest` | fixed |
@@ -29,11 +29,11 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | W6 | shards broke batch order | [order across shards](W6-order-across-shards.md) | `OwnSinkTest` | fixed |
 | W7 | a cut-off broker led | [cut off broker leads](W7-cut-off-broker-leads.md), [quiet leader](W7-quiet-leader.md) | `CutOffTest`, `PartitionEndsTest` | fixed |
 | W8 | passing faults became rejects | [faults as rejects](W8-faults-as-rejects.md) | `PassingFaultsTest`, `BrokenWindowsTest`, `PoisonTest` | fixed, the rest by [K5](K5-outages-became-rejects.md) |
-| W9 | lags were ignored, and wrong times made all late | [watermarks](W9-watermarks.md) | `OwnLagAndIdleTimeTest`, `WrongTimesInOldDataTest` | fixed; times that look true are impossible |
+| W9 | lags were ignored, and wrong times made all late | [watermarks](W9-watermarks.md) | `OwnLagAndIdleTimeTest`, `WrongTimesInOldDataTest` | fixed; times that look true are [an assumption](assumptions.md) |
 | W10 | jobs on one topic differed | [jobs on one topic](W10-jobs-on-one-topic.md) | `AgreementTest` | fixed |
 | W11 | a change was not made exactly once | [changes made once](W11-changes-made-once.md) | `CommandsTest` | fixed |
 | W12 | a lagging registry, and keys aged by wrong clocks | [registry and key clocks](W12-registry-and-key-clocks.md) | `MisfitsTest`, `AppenderTest`, `ClaimsTest` | fixed |
-| W13 | input was changed in silence | [input changed in silence](W13-input-changed-in-silence.md) | `MisfitsTest`, `FilesTest`, `ChangedFilesTest`, `TimeUnitsTest` | fixed; nothing can vouch for a large file that was copied before an earlier release's job began |
+| W13 | input was changed in silence | [input changed in silence](W13-input-changed-in-silence.md) | `MisfitsTest`, `FilesTest`, `ChangedFilesTest`, `TimeUnitsTest` | partly fixed; nothing can vouch for a large file that was copied before an earlier release's job began |
 | W14 | joins, sums, maps and the test kit | [joins sums maps and the test kit](W14-joins-sums-maps-and-the-test-kit.md) | `OneEntryForManyTest`, `LargeSumsTest`, `SmallPromisesTest` | fixed |
 | W15 | a repeat without a key is scored twice | [resend without key](W15-resend-without-key.md) | `KafkaJobsTest` | fixed, the request is refused (K7) |
 | W16 | a fault moves records to other batches | [faults move records](W16-faults-move-records.md) | `FormerLeadersTest`, `PausedLeaderTest`, `AgreementTest` | fixed by [K6](K6-the-brokers-clock.md) where the brokers stamp the records; elsewhere the rest is an assumption, and the waits stay |
@@ -42,10 +42,10 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | C3 | a job's code stopped the cluster | [error from a sink](C3-error-from-a-sink.md), [job ends nodes](C3-job-ends-nodes.md), [ends without a trace](C3-ends-without-a-trace.md) | `ContainmentTest`, `UnrulyCodeTest`, `OwnSinkTest`, `UntracedEndsTest` | fixed; a failure at the first end without a trace is impossible; such a job may first end every worker, and ends that are tied to no record are open |
 | C4 | large batches ended every worker | [large batches at the sink](C4-large-batches-at-the-sink.md), [rows over a block](C4-rows-over-a-block.md) | `StoreLimitsTest`, `LargePublishingTest` | fixed |
 | C5 | the Kafka reader's memory had no bound | [reader memory](C5-reader-memory.md) | `ReaderMemoryTest`, `OversizeValueTest`, `CrowdedReaderTest` | fixed |
-| C6 | ordinary Kafka stalled a job | [ordinary kafka at the sink](C6-ordinary-kafka-at-the-sink.md), [ordinary kafka at the source](C6-ordinary-kafka-at-the-source.md) | `OrdinaryKafkaTest`, `SinkLimitsTest` | fixed; a row that no compression fits is impossible |
+| C6 | ordinary Kafka stalled a job | [ordinary kafka at the sink](C6-ordinary-kafka-at-the-sink.md), [ordinary kafka at the source](C6-ordinary-kafka-at-the-source.md) | `OrdinaryKafkaTest`, `SinkLimitsTest` | fixed; a row that no compression fits is [an assumption](assumptions.md) |
 | C7 | a deleted foreign record stopped the sink | [deleted before checked](C7-deleted-before-checked.md) | `SinkTipsTest`, `SinkLossTest` | fixed |
 | C8 | a broker never started again | [broker never starts](C8-broker-never-starts.md) | `LeftoversTest` | fixed |
-| C9 | a jar's `LogSink` never worked | [log sink from a jar](C9-log-sink-from-a-jar.md) | `OwnSinkTest` | fixed |
+| C9 | a jar's `LogSink` never worked | [log sink from a jar](C9-log-sink-from-a-jar.md) | `OwnSinkTest` | partly fixed; the README has the rest, which has no test |
 | C10 | dead ends in releases | [dead ends in releases](C10-dead-ends-in-releases.md) | `CommandsTest`, `SinkAcrossRevisionsTest` | fixed |
 | C11 | a leader out of reach stalled the sink | [leader out of reach](C11-leader-out-of-reach.md) | `SinkOnFailingBrokersTest`, `PublishingTest`, `TunnelsTest` | fixed |
 | C12 | remakes starved or crawled | [remakes wait](C12-remakes-wait.md) | `StoreLimitsTest`, `LostCheckpointTest` | fixed |
@@ -55,7 +55,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | C16 | a reader hung on remade output | [remade size](C16-remade-size.md) | `RemadeBlocksTest` | fixed |
 | C17 | a replay got another batch's parameters | [step race](C17-step-race.md) | `StepRaceTest` | fixed |
 | C18 | a job conflicted with its own cuts | [own cut](C18-own-cut.md) | `EarlyCutTest` | fixed |
-| C19 | waits, holds and old jars | [hold outlives delete](C19-hold-outlives-delete.md), [waits and old jars](C19-waits-and-old-jars.md), [stall of 29 s](C19-stall-of-29-seconds.md) | `UnrulyCodeTest`, `HoldsAndGroupsTest`, `LargeJarTest`, `SlowConnectionsTest` | fixed; Kafka's own consumer can stall alike, and the manual names the setting against that |
+| C19 | waits, holds and old jars | [hold outlives delete](C19-hold-outlives-delete.md), [waits and old jars](C19-waits-and-old-jars.md), [stall of 29 s](C19-stall-of-29-seconds.md) | `UnrulyCodeTest`, `HoldsAndGroupsTest`, `LargeJarTest`, `SlowConnectionsTest` | partly fixed; Kafka's own consumer can stall alike, and the manual names the setting against that |
 | G1 | idle connections shut others out | [idle connections to brokers](G1-idle-connections-to-brokers.md), [silent connections to a member](G1-silent-connections-to-a-member.md), [unfinished http requests](G1-unfinished-http-requests.md) | `HealthPortTest`, `SilentConnectionsTest`, `LobbyTest` | fixed |
 | G2 | other users read brokers' records | [brokers open to other users](G2-brokers-open-to-other-users.md) | `OtherUsersTest`, `LoopbackPeersTest`, `KafkaAddressTest` | fixed |
 | G3 | health checks and `status` lied | [health checks](G3-health-checks.md) | `GuardsTest`, `HealthPortTest` | fixed |
@@ -63,21 +63,21 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | G5 | the status page hung or lied | [status page](G5-status-page.md) | `StatusPageTest` | fixed |
 | G6 | catch-up takes over 10 s | [catch up](G6-catch-up.md), [scattered losses](G6-scattered-losses.md) | `LatenessTest`, `ScatteredLossesTest`, `DiskDoubtsTest` | fixed for forced checkpoints; a busy cluster is open |
 | G7 | stalls with no fault, which `takt bench` hid | [bench hid stalls](G7-bench-hid-stalls.md) | `ReportTest`, `LatenessTest` | the figure is fixed; [short stalls](G6-catch-up.md) are open |
-| E1 | a backfill differs once every trace is gone | [jobs on one topic](W10-jobs-on-one-topic.md) | `AgreementTest` | impossible |
-| E3 | a range ignored the stored cuts | [range ignores cuts](E3-range-ignores-cuts.md) | `SealedRangeTest`, `SchemaLogTest` | fixed |
-| E4 | a refill lacks rows past the retention | [lost sink rows](L12-lost-sink-rows.md) | `SinkLossTest` | impossible once the input is gone, and open where it is whole, after an attempt with the remake failed; the sink names the rows |
-| E5 | publishing waits after a crash that outlasts Kafka's memory | [deleted before checked](C7-deleted-before-checked.md) | `SinkLossTest` | fixed for cancelled and failed jobs; after a crash impossible |
-| E7 | librdkafka repeats records | [librdkafka repeats](E7-librdkafka-repeats.md) | `SequenceGapsTest` | fixed for leader changes on Takt's brokers; the rest is impossible |
-| E8 | brokers miss a loss | [brokers miss a loss](E8-brokers-miss-a-loss.md) | `LostMetadataTest` | fixed for empty disks; an old image is impossible |
-| E9 | state or output is lost for good | [lost for good](E9-lost-for-good.md), [forgotten code](E9-forgotten-code.md) | `LostForGoodTest`, `ManyUpgradesTest`, `FirstReleaseOutputTest` | code and a single block of 0dc1a56 are fixed; the rest is impossible |
-| E10 | a batch shows in part in Kafka | [batch in part](E10-batch-in-part.md) | `PartialBatchTest` | impossible across partitions |
+| E1 | a backfill differs once every trace is gone | [jobs on one topic](W10-jobs-on-one-topic.md) | `AgreementTest` | [an assumption](assumptions.md) |
+| E3 | a range ignored the stored cuts | [range ignores cuts](E3-range-ignores-cuts.md) | `SealedRangeTest`, `SchemaLogTest` | partly fixed; the README has the rest, which has no test |
+| E4 | a refill lacks rows past the retention | [lost sink rows](L12-lost-sink-rows.md) | `SinkLossTest` | [an assumption](assumptions.md); the sink names the rows |
+| E5 | publishing waits after a crash that outlasts Kafka's memory | [deleted before checked](C7-deleted-before-checked.md) | `SinkLossTest` | fixed for cancelled and failed jobs; after a crash [an assumption](assumptions.md) |
+| E7 | librdkafka repeats records | [librdkafka repeats](E7-librdkafka-repeats.md) | `SequenceGapsTest` | fixed for leader changes on Takt's brokers; the rest is [an assumption](assumptions.md) |
+| E8 | brokers miss a loss | [brokers miss a loss](E8-brokers-miss-a-loss.md) | `LostMetadataTest` | fixed for empty disks; an old image is [an assumption](assumptions.md) |
+| E9 | state or output is lost for good | [lost for good](E9-lost-for-good.md), [forgotten code](E9-forgotten-code.md) | `LostForGoodTest`, `ManyUpgradesTest`, `FirstReleaseOutputTest` | code and a single block of 0dc1a56 are fixed; the rest is [an assumption](assumptions.md) |
+| E10 | a batch shows in part in Kafka | [batch in part](E10-batch-in-part.md) | `PartialBatchTest` | [an assumption](assumptions.md) |
 | E16 | twins hide one failure at a time | [catch up](G6-catch-up.md) | `LatenessTest` | open |
-| E17 | an accepted replay disagrees with committed rows | [accepted replay](E17-accepted-replay.md) | `UserCodeTest` | open after two attempts; no recovery from what is stored can be right |
+| E17 | an accepted replay disagrees with committed rows | [accepted replay](E17-accepted-replay.md) | `UserCodeTest` | [an assumption](assumptions.md) |
 | E18 | a restarted member waits for another | [restart while another is down](E18-restart-while-another-is-down.md) | `FloorTest` | impossible |
 | N1 | jobs stop with one of two hosts down | [one of two hosts](N1-one-of-two-hosts.md) | `TwoHostsTest` | open, though it comes much later; no design avoids it for ever |
 | N2 | expiring lists are slow on a backlog of pauses | [many pauses](N2-many-pauses.md) | `ExpiringListTest` | fixed |
 | N3 | a former publisher kept a job from stopping | [stale publisher](N3-stale-publisher.md) | `SeedsTest` | fixed |
-| N4 | a plain broker drops a client that closes at once | [plain brokers](N4-plain-brokers-check-of-users.md) | `LoopbackPeersTest` | narrowed; no full fix is possible |
+| N4 | a plain broker drops a client that closes at once | [plain brokers](N4-plain-brokers-check-of-users.md) | `LoopbackPeersTest` | narrowed; the rest is [an assumption](assumptions.md) |
 | N5 | a local flood of connections shuts a plain broker's clients out | [plain brokers](N4-plain-brokers-check-of-users.md) | `LoopbackPeersTest`, `DoorsTest` | fixed |
 | N6 | a member with a hole in its log led, and a job's last batch fell | [batch fell](N6-batch-fell.md) | `DamagedFilesTest`, `HistoryTest`, `TreeAuditTest` | fixed |
 | N7 | another user writes to a plain broker through a reset connection | [plain brokers](N4-plain-brokers-check-of-users.md) | `LoopbackPeersTest`, `DoorsTest` | fixed |
@@ -105,7 +105,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N32 | a command with nothing to change was made later, or confirmed in vain | [nothing to change](N32-nothing-to-change.md) | `CommandsTest` | fixed |
 | N33 | a command for a deleted job changed its namesake | [commands for a namesake](N33-commands-for-a-namesake.md) | `HttpApiTest` | fixed |
 | N34 | a rollback went back to the same code | [rollback to the same code](N34-rollback-to-the-same-code.md) | `RollbackChoiceTest` | fixed |
-| N35 | a tip of ef2796fd hid a loss | [old tip](N35-old-tip-hides-a-loss.md) | `SinkTipsTest` | fixed |
+| N35 | a tip of ef2796fd hid a loss | [old tip](N35-old-tip-hides-a-loss.md) | `SinkTipsTest` | partly fixed; the README has the rest, which has no test |
 | N36 | an ended job showed an attempt that never ran | [ended attempt](N36-ended-attempt.md) | `PublishingTest` | fixed |
 | N37 | a write went over a new connection without a look | [renewed connection](N37-write-on-a-renewed-connection.md) | `TopicLinkTest` | fixed |
 | N38 | a sink asked for a limit that was not enough | [limit too low](N38-limit-named-too-low.md) | `SinkLimitsTest` | fixed |
@@ -119,7 +119,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N54 | the watermark began wrongly, or never | [before the watermark begins](N54-before-the-watermark-begins.md) | `WrongTimesInOldDataTest` | fixed |
 | N55 | a jump of the time overflowed the longest retention, and removed the output | [clock jumps](N55-clock-jumps.md) | `CorrectedClockTest`, `ClockJumpsTest` | fixed |
 | N56 | nothing expired after a guess that was ahead had been put right | [clock jumps](N55-clock-jumps.md) | `CorrectedClockTest` | fixed |
-| N57 | a member serves a tree that went wrong in memory | [tree in memory](N57-tree-in-memory.md) | `HistoryTest` | fixed for stored entries; a change before or after the check is impossible to see |
+| N57 | a member serves a tree that went wrong in memory | [tree in memory](N57-tree-in-memory.md) | `HistoryTest` | fixed for stored entries; the rest is [an assumption](assumptions.md) |
 | N58 | brokers without a quorum spend their processors on connecting to each other | [fetchers without a quorum](N58-fetchers-without-a-quorum.md) | `FetcherPauseTest` | fixed |
 | N59 | another cluster's snapshot goes unseen if it ends within a batch, or in a log's last batches | [snapshot beside a batch](N59-snapshot-beside-a-batch.md) | `LostMetadataTest` | fixed |
 | N63 | many jobs that waited for a second host could fill the metastore | [many tails](N63-many-tails.md) | `TwoHostsTest` | fixed |
@@ -203,9 +203,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
 | N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
 | N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `StartReadsTest`, `DurabilityTest` (slow) | fixed |
-| N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | fixed |
+| N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | partly fixed; the README has the rest, which has no test |
 | N188 | a look-up by time believed a damaged batch | [look-up by time](N188-look-up-by-time.md) | `GuardsTest` | fixed |
-| N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapsTest` | fixed |
+| N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapsTest` | partly fixed; the README has the rest, which has no test |
 | N190 | `retire` gave up the last copy of a block | [retiring workers that are down](N190-retiring-workers-that-are-down.md) | `RetireTest` | fixed |
 | N191 | After a restore, a `Sink` of the user's lost and repeated rows | [own sink after a restore](N191-own-sink-after-a-restore.md) | `SinkAcrossRevisionsTest` | fixed |
 | N192 | A nested Protobuf message after a map field was read as its neighbour | [nested protobuf types](N192-nested-protobuf-types.md) | `MisfitsTest` | fixed |
@@ -224,7 +224,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N211 | HTTP ingest into a compacted topic got 503 for ever | [ingest into a compacted topic](N211-ingest-into-a-compacted-topic.md) | `RefusalsTest` | fixed |
 | N212 | a job from an export of an export repeated rows in the first job's sink | [sink of a grandparent](N212-sink-of-a-grandparent.md) | `SinkAcrossRevisionsTest` | fixed |
 | N213 | after a restore, a `Sink` lost rows if its floor was stored late | [floor stored late](N213-floor-stored-late.md) | `SinkAcrossRevisionsTest` | fixed |
-| N214 | the way on after a restore left batches in neither sink, and did not say so | [batches in neither sink](N214-batches-in-neither-sink.md) | `SinkAcrossRevisionsTest` | the remedy names them; the operator copies them |
+| N214 | the way on after a restore left batches in neither sink, and did not say so | [batches in neither sink](N214-batches-in-neither-sink.md) | `SinkAcrossRevisionsTest` | partly fixed; the remedy names them; the operator copies them |
 | N215 | a job from an export of ef2796fd wrote to the topic of a dropped output | [topic of a dropped output](N215-topic-of-a-dropped-output.md) | `SinkSuccessionTest` | fixed, the submit is refused |
 | N216 | an upgrade that removed a `flatMap` before `iterate` reordered the kept records | [kept records reordered](N216-kept-records-reordered.md) | `UpgradeTest` | fixed |
 | N217 | an accepted replay ran iterations with code of another number of stages | [iterations replayed with other stages](N217-iterations-replayed-with-other-stages.md) | `IterationReplayTest`, `ReplayingCodeTest` | fixed |
@@ -245,14 +245,14 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N243 | Kafka clients without TLS fill the heap when their brokers get it | [plain clients meet tls](N243-plain-clients-meet-tls.md) | `TlsAlertTest` | fixed |
 | N244 | a deposed leader slowed every Kafka producer for good | [deposed leader slowed producers](N244-deposed-leader-slowed-producers.md) | `KafkaJobsTest` | fixed |
 | N245 | a deposed leader called itself the leader in its metrics | [deposed leader in metrics](N245-deposed-leader-in-metrics.md) | `GuardsTest` | fixed |
-| N246 | `rollback` skipped a revision that had not run | [rollback skipped a revision](N246-rollback-skipped-a-revision.md) | `RollbackChoiceTest` | refused while the later upgrade waits |
+| N246 | `rollback` skipped a revision that had not run | [rollback skipped a revision](N246-rollback-skipped-a-revision.md) | `RollbackChoiceTest` | partly fixed; refused while the later upgrade waits |
 | N247 | an accepted replay by code that throws lost the state in silence | [accepted replay that throws](N247-accepted-replay-that-throws.md) | `IterationReplayTest` | fixed |
 | N248 | a new job's rows reach Kafka later than on ef2796fd | [late start of a kafka sink](N248-late-start-of-a-kafka-sink.md) | none | open, and has no test |
 | N250 | an outage under sixteen wrappers was a reject | [outage under many wrappers](N250-outage-under-many-wrappers.md) | `RejectRuleTest` | fixed |
 | N251 | a replay waited for ever at a library's own `ZipException` | [replay waited at a namesake](N251-replay-waited-at-a-namesake.md) | `RejectRuleTest` | fixed |
 | N252 | the skip for a bad record that a join had kept rejected its sound partner | [skip of a sound partner](N252-skip-of-a-sound-partner.md) | `PoisonedPairsTest` | fixed; open for a throw in a later stage |
 | N253 | of two enums that were stored alike, the second replayed with other codes | [enums stored alike](N253-enums-stored-alike.md) | `EnumKeysTest` | fixed |
-| P55 | the upgrade from ef2796fd stops all nodes | [protocol 3](protocol-3.md) | `VersionsTest` | open |
+| P55 | the upgrade from 721f7938 stops all nodes | [protocol 4](protocol-4.md) | `VersionsTest` | open |
 
 # Bugs found in 721f7938
 
@@ -265,7 +265,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K11 | old exports lack what the source's checks need (N128, N170) | [unchecked exports](K11-unchecked-exports.md) | `TopicReadingTest`, `IngestUpgradesTest` | refused until it is accepted |
 | K1 | three lost disks took both sides of an old job | [three disks took both sides](K1-three-disks-took-both-sides.md) | `SidesTest`, `ThreeDisksTest` | fixed |
 | K10 | `retire` could give up a last copy (N220) | [retire after emptied disks](N220-retire-after-emptied-disks.md#the-census-that-replaced-it) | `RetireTest` | fixed |
-| K10 | a restore without claims repeated rows (N120) | [no row without a claim](K10-no-row-without-a-claim.md) | `SinkSuccessionTest`, `SinkOfVersion1Test` | fixed; open for a sink of 0dc1a56 that others write to |
+| K10 | a restore without claims repeated rows (N120) | [no row without a claim](K10-no-row-without-a-claim.md) | `SinkSuccessionTest`, `SinkOfVersion1Test` | fixed; a sink of 0dc1a56 that others write to is [an assumption](assumptions.md) |
 | K10 | two clusters could fill one `Sink` (W5) | [a sink stores its writer](K10-a-sink-stores-its-writer.md) | `SinkAcrossRevisionsTest`, `ConnectorsTest` | fixed; a sink without a writer is refused until it is accepted |
 | K11 | old exports say nothing of their sinks' rows (L12) | [unchecked sinks](K11-unchecked-sinks.md) | `SinkSuccessionTest` | refused until it is accepted |
 | K14 | the sink stood still on Redpanda and on Kafka 4.5 | [other brokers](K14-other-brokers.md) | `SinkOnOtherBrokersTest`, `ProducerIdsTest` | fixed, and shown with stand-ins |
@@ -286,3 +286,5 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K12 | a keyed sink's keys moved after `submit --from` | [keys moved](K12-keys-moved-after-an-export.md) | `KeyedPartitionsTest` | fixed; open for exports that say nothing of their sinks |
 | N310 | an export had a digest of a decoder's unmarked password | [password digest in an export](N310-password-digest-in-an-export.md) | `TopicReadingTest` | fixed before any release |
 | N311 | with accepted gaps, records that only one copy lacks are passed over | [one copy's gap](N311-one-copys-gap-is-passed-over.md) | `FetchesTest` | open |
+| N270 | a block that lost both its copies held up every later checkpoint | [lost block held up checkpoints](N270-lost-block-held-up-checkpoints.md) | `LaggingHolderTest`, `PutAndGetTest` | fixed |
+| N271 | a block that is lost everywhere holds up retirements | [lost block holds up retirements](N271-lost-block-holds-up-retirements.md) | `RetireTest` | open |
