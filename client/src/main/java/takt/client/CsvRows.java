@@ -3,6 +3,7 @@ package takt.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -100,8 +101,8 @@ public final class CsvRows implements RowWriter {
   }
 
   void integer(long value) {
-    reserve(Digits.ROOM_BYTES);
-    used = Digits.write(value, buffer, used);
+    reserve(JsonText.MOST_LONG_BYTES);
+    used = NumberOutput.outputLong(value, buffer, used);
   }
 
   private void text(byte[] utf8) {

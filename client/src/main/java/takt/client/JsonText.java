@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.CharTypes;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
@@ -19,6 +23,11 @@ import takt.runtime.RowReader;
  * batch. They are written straight from the columns (journal/json-path.md). For one thread.
  */
 public final class JsonText {
+  /** The digits of the least long, and its sign. */
+  static final int MOST_LONG_BYTES = 20;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int FIRST_BYTES = 256;
   private static final int KEPT_BYTES = 1 << 20;
   private static final long EACH_BYTE = 0x0101010101010101L;
@@ -66,17 +75,17 @@ public final class JsonText {
     for (int i = 0; i < columns.length; i++) {
       Column column = columns[i];
       byte[] key = column.key;
-      byte[] to = reserve(key.length + Digits.ROOM_BYTES);
+      byte[] to = reserve(key.length + MOST_LONG_BYTES);
       int at = size;
       if (key.length == 2 * Long.BYTES) {
-        Digits.WORDS.set(to, at, (long) Digits.WORDS.get(key, 0));
-        Digits.WORDS.set(to, at + Long.BYTES, (long) Digits.WORDS.get(key, Long.BYTES));
+        WORDS.set(to, at, (long) WORDS.get(key, 0));
+        WORDS.set(to, at + Long.BYTES, (long) WORDS.get(key, Long.BYTES));
       } else {
         System.arraycopy(key, 0, to, at, key.length);
       }
       at += column.keyBytes;
       if (column.type == OutputSchema.Type.INTEGER && !row.isNull(i)) {
-        size = Digits.write(row.getLong(i), to, at);
+        size = NumberOutput.outputLong(row.getLong(i), to, at);
       } else {
         size = at;
         putOther(row, i);
@@ -148,7 +157,7 @@ public final class JsonText {
   private static int nextToEscape(byte[] utf8, int from) {
     int at = from;
     for (; at <= utf8.length - Long.BYTES; at += Long.BYTES) {
-      long word = (long) Digits.WORDS.get(utf8, at);
+      long word = (long) WORDS.get(utf8, at);
       long quotes = (word ^ (EACH_BYTE * '"')) - EACH_BYTE;
       long backslashes = (word ^ (EACH_BYTE * '\\')) - EACH_BYTE;
       // A borrow can only spoil the bytes after the first that is found.
