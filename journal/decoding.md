@@ -35,6 +35,7 @@ records need none of that: flat, in ASCII, with numbers as JSON writes them. `Pl
 gives any other record to the parser, so every complaint is still the parser's. A seeded test holds the two to the same
 values and messages on damaged records. With record ends also found eight bytes at a time (a81f2e4), the fraud job went
 from 8.6 to 10.0 million records a second over CSV, and from 5.2 to 8.8 over JSON. Those are single runs, not made in turn.
+The short way for JSON has since been [rewritten](json-path.md), and takes nested values too.
 
 ## Strict numbers
 
