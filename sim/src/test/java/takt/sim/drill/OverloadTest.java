@@ -3,7 +3,6 @@ package takt.sim.drill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import takt.knownbugs.KnownBug;
 
 /** The two collapses of large clusters, on few workers. Each has controls on the same cores. */
 class OverloadTest {

@@ -10,6 +10,7 @@ import takt.base.Message;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.shuffle.ShuffleFrame;
+import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -36,12 +37,12 @@ class BacklogTest {
 
   @Test
   void noTwinStartsUntilTheBacklogIsGone() {
-    Run run = submit(8, Settings.DEFAULT.withTwin(Settings.Twin.ON)).until(60);
-    run.owner().job().log().setCost(5_000_000);
-    run.trial().cluster().workers().forEach(worker -> worker.machine().kill());
-    run.sim().runFor(5000);
-    run.trial().cluster().workers().forEach(worker -> worker.start());
-    run.until(70);
+    Trial trial = Runs.cluster(1, 8);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(8, 1000, 4), 100, 7);
+    log.setBacklog(50);
+    log.setCost(4_000_000);
+    Settings twins = Settings.DEFAULT.withTwin(Settings.Twin.ON);
+    Run run = Runs.submit(trial, new Fraud(500), log, twins).until(1);
     run.trial().await(() -> run.ledger().record().twin() != null, 30_000, () -> "no twin starts");
     assertThat(lagMs(run)).isLessThan(400);
   }
@@ -68,7 +69,10 @@ class BacklogTest {
 
   @Test
   void aWorkerThatIsSlowerThanOthersStays() {
-    Run run = overloaded(8);
+    Traffic traffic = Traffic.steady(128, 1000, 1);
+    Run run = Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic, Runs.ONE_ATTEMPT);
+    run.owner().job().log().setCost(3_500_000);
+    run.until(30);
     worker(run, 1).slowDown(2.5);
     run.sim().runFor(15_000);
     assertThat(events(run)).noneMatch(text -> text.startsWith("goes on without"));
