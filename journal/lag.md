@@ -36,16 +36,26 @@ Single runs of the simulator, with the options of `OverloadTest.aSurgeLeavesNoLa
 | | seed 3 | seed 4 | seed 5 |
 | --- | --- | --- | --- |
 | before | over 10 | 1.8 | over 10 |
-| one lag, patience, no backlog in a worker's charge, patient asks | 5.4, with an eviction | 1.5 | over 10, with an eviction |
+| one lag, alone | over 10 | 1.8 | over 10 |
+| and patience with the busy, and no backlog in a worker's charge | over 10 | 1.8 | over 10 |
+| and patient asks | 5.4, with an eviction | 1.5 | over 10, with an eviction |
 | and a limit of 3, and busy loops are no pauses | over 10 | 0.6 | 8.0 |
 | and the quicker verdict | 7.9 | 0.6 | over 10, with two evictions |
 | and a backlog's evidence ends with it | 7.9 | | 8.1 |
+| and none is evicted while the lag falls | 7.9 | 0.6 | 8.1 |
+
+In the end seeds 1 to 8 catch up in 5.6, 0.2, 7.9, 0.6, 8.1, 5.9, 3.3 and 3.4 s, with no eviction. Seeds 3 to 6 were tuned on. Seed 1 took 4.3 s before.
+These surges have no death, so patience cannot show in them. On 64 workers it spared a 2 s freeze its rebuild of 6 s.
+
+On 16 workers at 500,000 a second without twins, a kill, a freeze, a cut and a stutter took 0, 1.3, 1.5 and 7.7 s before, and 0, 1.3, 1.4 and 7.5 s after.
+**Old and new were not compared on real machines.**
 
 Seed 3 is quicker without its slow VM than with it, so keeping a worker is not always a gain.
 
 ## Left open
 
-- On 64 simulated workers that share 16 cores, the surge is still about 20 s behind. All cores are busy with bytes and packets, and more workers only add to those. That needs the choice of how many compute.
+- On 64 simulated workers that share 16 cores, a surge to 12 million is 21.5 s behind at worst, as before. 31 s after it the lag is 14.6 s, where it was 9.1, although nobody is evicted.
+  All cores are busy with bytes and packets, and the other half's workers only add to those. That needs the choice of how many compute.
 - A loss of the owner of a split key rebuilds all key groups, which makes each wrong eviction cost 5 to 11 s.
 - A rebuild's and a twin's fetches are not throttled. A worker that is declared dead still loses its key groups to the next attempt.
 - The wait before returned workers are taken in has no test of its own. Nor has the difference between a busy loop and a pause.
