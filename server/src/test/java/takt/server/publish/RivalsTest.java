@@ -120,9 +120,8 @@ class RivalsTest {
   void noShardWritesForAResumedJobThatASuccessorOvertakes() {
     Place place = new Place(SEAM, EXPORTED);
     Job resumed = resumed(place);
-    while (resumed.step < 2) {
-      resumed.step(false, false);
-    }
+    resumed.step(false, false);
+    resumed.step(false, false);
     boolean couldWrite = resumed.letsOtherShardsWrite();
     heir(2, place).claimAndCommit();
     resumed.claimAndCommit();
