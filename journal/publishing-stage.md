@@ -45,8 +45,37 @@ request is the next guess. So the spread's rule stays as it was, and no count ri
 The gatherers and the news were not measured apart. By count, news fell from 240 messages to 46, and would have risen to 552 without the cap.
 The drill O1 went from 1,246 messages a batch and a growing lag to 575 and a p99 of 282 ms. The simulator charges nothing for packing sections, or for an owner's decoding of them.
 
+On 600 simulated workers with the same options, at 1 million records a second, one run each:
+
+| | 7 s after the start | later |
+| --- | --- | --- |
+| before | 6.1 s behind and falling; nothing was published, and the busiest worker was at 97% | not run |
+| after | 3.4 s behind and gaining | It catches up after 10 s. In the next 3 s, p50 is 349 ms and p99 575 ms. |
+
+Both lose their first 2 s before any commit, which is not the sink's doing. The busiest worker then takes 56% of its core, nearly all for packets. At 4 million a second the commits fell behind in both, in the 3.5 s that were run.
+
+## On a real machine it is not enough
+
+Kafka to Kafka with keys, 48 partitions in and 24 out, three brokers and one-core workers on one 32-core EPYC. One run each, old and new in turn, with every answer checked and right. Old is b8d3efc7.
+
+| | old: p99, workers' cores | new |
+| --- | --- | --- |
+| 64 workers, 300,000 a second, `--spread all --twin off` | 77.7 s, 28.1 | **54.0 s, 28.0** |
+| 6 workers, 500,000 a second | 383 ms, 3.7 | 388 ms, 3.6 |
+
+So 64 workers on one machine still miss by far. The simulator holds that case on 11.7 cores with a p99 of 221 ms, but it has no compilers. A further run of the new code had the workers' threads sampled for 10 s at a time, in cores:
+
+| from the submit | JIT compilers | the loop | lanes | encoding threads |
+| --- | --- | --- | --- | --- |
+| 17 s | 8.6 | 5.7 | 0.8 | under 0.3 |
+| 44 s | 16.2 | 6.9 | 1.2 | 0.4 |
+| 71 s | 19.9 | 5.0 | 0.5 | under 0.2 |
+
+The commits themselves were up to 29 s late there, and on time again at the end of the sample. **64 JVMs that each compile the same code take most of the machine for over a minute.** The cure is fewer workers or a warm start, and lies outside the stage.
+
 ## Wrong guesses
 
+- **That the publishers alone sank 64 workers on one machine.** See above.
 - **That lifting the cap was free.** The start got twice as slow. Before its first write of each attempt, every owner stores a notice in the one entry of the progress. Only one such write wins at a time, and the losers back off:
   24 owners took 0.8 s. The first publisher now stores all in one write.
 - **That a publisher asks for news only when it is late.** It counted from the last whole batch, which is always over 50 ms ago at an interval of 100. Each such ask also opened a detour for 5 s.
