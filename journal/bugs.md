@@ -288,3 +288,5 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N311 | with accepted gaps, records that only one copy lacks are passed over | [one copy's gap](N311-one-copys-gap-is-passed-over.md) | `FetchesTest` | open |
 | N270 | a block that lost both its copies held up every later checkpoint | [lost block held up checkpoints](N270-lost-block-held-up-checkpoints.md) | `LaggingHolderTest`, `PutAndGetTest` | fixed |
 | N271 | a block that is lost everywhere holds up retirements | [lost block holds up retirements](N271-lost-block-holds-up-retirements.md) | `RetireTest` | open |
+| N290 | a restore across the upgrade to V4 repeated rows of a sink without a key | [restore across the new order](N290-restore-across-the-new-order.md) | `SinkAheadOfBackupTest` | fixed before any release |
+| N291 | so may a restore that forgets a user's upgrade with the same rows | [restore across the new order](N290-restore-across-the-new-order.md) | none | open, from reading |
