@@ -28,6 +28,11 @@ final class DelayEvidence {
       return new Charge(seat, seconds * (int) Math.max(1, ms / 1000), pausedSeconds, sumMs);
     }
 
+    private Charge pausingFor(int moreSeconds) {
+      int paused = pausedSeconds + moreSeconds;
+      return new Charge(seat, Math.max(seconds, paused), paused, sumMs);
+    }
+
     private Charge plus(Charge other) {
       return new Charge(
           seat, seconds + other.seconds, pausedSeconds + other.pausedSeconds, sumMs + other.sumMs);
@@ -66,6 +71,8 @@ final class DelayEvidence {
     Map<Integer, Charge> bySeat = new TreeMap<>();
     Map<Integer, Map<Integer, Charge>> bySenderAndWitness = new TreeMap<>();
     Map<Integer, Long> reportedAtMs = new TreeMap<>();
+    Map<Integer, Long> pausedAtMs = new TreeMap<>();
+    Map<Integer, Long> longerMs = new TreeMap<>();
     int workers = 0;
     for (Entry entry : entries) {
       Control.HeldUp report = entry.report();
@@ -78,6 +85,11 @@ final class DelayEvidence {
             charge(report.seat(), report.pausedMs(), report.slowMs(), harmfulMs)
                 .lasting(Math.min(report.slowMs(), sinceLastMs)),
             Charge::plus);
+        if (report.pausedMs() >= harmfulMs) {
+          Long beforeMs = pausedAtMs.put(report.seat(), entry.atMs());
+          long apartMs = beforeMs == null ? 0 : entry.atMs() - beforeMs;
+          longerMs.merge(report.seat(), beyondASecondMs(report.pausedMs(), apartMs), Long::sum);
+        }
         if (report.senderSeat() >= 0) {
           bySenderAndWitness
               .computeIfAbsent(report.senderSeat(), seat -> new TreeMap<>())
@@ -88,6 +100,8 @@ final class DelayEvidence {
         }
       }
     }
+    bySeat.replaceAll(
+        (seat, charge) -> charge.pausingFor((int) (longerMs.getOrDefault(seat, 0L) / 1000)));
     // A sender is charged with what its second-worst receiver saw, since one receiver alone may
     // have a slow link.
     for (Map<Integer, Charge> byWitness : bySenderAndWitness.values()) {
@@ -105,6 +119,15 @@ final class DelayEvidence {
                 charge.seconds() > 0
                     && charge.sumMs() >= StragglerTuning.TIMES_THE_MEDIAN * medianMs)
         .toList();
+  }
+
+  /**
+   * By how much a report of a pause stands for more than a second. A paused worker cannot report,
+   * so the longer its pauses, the fewer its reports. A first pause counts once, however long.
+   */
+  private static long beyondASecondMs(long pausedMs, long sinceLastMs) {
+    boolean heldUpTheReport = sinceLastMs <= StragglerTuning.GATHER_MS + pausedMs;
+    return Math.max(0, (heldUpTheReport ? sinceLastMs : pausedMs) - 1000);
   }
 
   private static Charge charge(int seat, long pausedMs, long slowMs, long harmfulMs) {

@@ -3,14 +3,15 @@ package takt.engine.worker.batch;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import takt.base.EventLoop;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.engine.policy.StragglerTuning;
 import takt.engine.protocol.Control;
 
 /**
- * Tells the coordinator, at most once a second, of long delays that batches met at this worker.
- * Time spent waiting for another worker does not count. A healthy worker sends nothing.
+ * Tells the coordinator, about once a second, of long delays that batches met at this worker. Time
+ * spent waiting for another worker does not count. A healthy worker sends nothing.
  */
 final class DelayReporter {
   private final Scope scope;
@@ -23,6 +24,7 @@ final class DelayReporter {
   private long pausedMs;
   private long slowMs;
   private boolean gathering;
+  private EventLoop.Timer nextReport = EventLoop.Timer.NONE;
   private boolean pulsing;
   private long pulseUntilMs;
   private long quietUntilMs = Long.MIN_VALUE;
@@ -54,6 +56,10 @@ final class DelayReporter {
   void paused(long ms) {
     if (gathers(ms)) {
       pausedMs = Math.max(pausedMs, ms);
+      if (ms >= StragglerTuning.GATHER_MS) {
+        // The next pause may hold the report up, and would then be counted as one with this.
+        reportIn(StragglerTuning.PULSE_MS);
+      }
     }
   }
 
@@ -81,9 +87,14 @@ final class DelayReporter {
     }
     if (!gathering) {
       gathering = true;
-      scope.after(StragglerTuning.GATHER_MS, this::report);
+      reportIn(StragglerTuning.GATHER_MS);
     }
     return true;
+  }
+
+  private void reportIn(long ms) {
+    nextReport.cancel();
+    nextReport = scope.after(ms, this::report);
   }
 
   /** A late pulse is a pause only if the loop was not at work meanwhile. */
