@@ -1,6 +1,7 @@
 package takt.engine.worker;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -94,7 +95,7 @@ public final class CoordinatorLink {
     identity = new Identity(scope, new Adoption(config.formerIncarnation()));
     spareStatus = new SpareStatus(scope, this);
     on(Control.RosterIs.class, Control.RosterIs::epoch, this::use);
-    on(Control.Ping.class, Control.Ping::epoch, this::answer);
+    onRouted(Control.Ping.class, Control.Ping::epoch, this::answer);
     identity.establish(
         () -> {
           identity.markFolder(this::begin);
@@ -163,6 +164,11 @@ public final class CoordinatorLink {
    * later coordinator has been heard.
    */
   <M extends Record> void on(Class<M> type, ToLongFunction<M> epochOf, Consumer<M> handler) {
+    onRouted(type, epochOf, (from, message) -> handler.accept(message));
+  }
+
+  private <M extends Record> void onRouted(
+      Class<M> type, ToLongFunction<M> epochOf, BiConsumer<Messenger.Route, M> handler) {
     messenger.on(
         type,
         (from, message) -> {
@@ -178,7 +184,7 @@ public final class CoordinatorLink {
             clock.follow(from.address(), its);
           }
           if (its == epoch) {
-            handler.accept(message);
+            handler.accept(from, message);
           }
         });
   }
@@ -196,7 +202,7 @@ public final class CoordinatorLink {
       scope.execute(
           () -> {
             reporting = false;
-            tellLeader(heartbeat());
+            tellLeader(heartbeat(ping));
           });
     }
   }
@@ -212,9 +218,14 @@ public final class CoordinatorLink {
     return blocks.missing().stream().limit(RecoveryTuning.MISSING_BLOCKS_NAMED).toList();
   }
 
-  private void answer(Control.Ping latest) {
-    ping = Math.max(ping, latest.number());
-    report();
+  /** A ping that came through a peer is echoed only that way, since it tests both directions. */
+  private void answer(Messenger.Route from, Control.Ping latest) {
+    if (from.via() == null) {
+      ping = Math.max(ping, latest.number());
+      report();
+    } else if (opened) {
+      messenger.send(from, heartbeat(latest.number()));
+    }
   }
 
   private void storeOpened() {
@@ -230,12 +241,12 @@ public final class CoordinatorLink {
 
   private void tellAll() {
     if (opened) {
-      Heartbeat heartbeat = heartbeat();
+      Heartbeat heartbeat = heartbeat(ping);
       coordinators.forEach(coordinator -> messenger.send(coordinator.address(), heartbeat));
     }
   }
 
-  private Heartbeat heartbeat() {
+  private Heartbeat heartbeat(long echo) {
     long[] stored = new long[0];
     if (scope.millis() >= listStoredAtMs) {
       listStoredAtMs = scope.millis() + Intervals.LIST_STORED_JOBS_MS;
@@ -256,7 +267,7 @@ public final class CoordinatorLink {
         machine,
         ++sequence,
         epoch,
-        ping,
+        echo,
         roster.version(),
         identity.lease().latest(),
         disk,
