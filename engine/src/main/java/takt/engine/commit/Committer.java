@@ -47,6 +47,9 @@ public final class Committer {
     /** Has the worker send a heartbeat now. */
     void report();
 
+    /** The time between the worker's routine heartbeats. */
+    long heartbeatMs();
+
     /** The last batch that the worker has a plan for. */
     long plannedThrough();
 
@@ -192,7 +195,11 @@ public final class Committer {
     scope.every(
         CommitTuning.STALL_REPORT_MS,
         () -> {
-          if (log.stalledMs() >= CommitTuning.STALL_REPORT_MS) {
+          // A leader that heard of the lag more rarely would take old news for a lack of progress.
+          boolean lagIsNews =
+              host.heartbeatMs() > CommitTuning.STALL_REPORT_MS
+                  && punctuality.isOrWasLate(log.confirmed());
+          if (lagIsNews || log.stalledMs() >= CommitTuning.STALL_REPORT_MS) {
             host.report();
           }
         });

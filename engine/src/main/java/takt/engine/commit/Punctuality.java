@@ -15,6 +15,7 @@ final class Punctuality {
 
   private long lastDelayMs;
   private double recentDelayMs;
+  private boolean wasLate;
 
   Punctuality(ClusterClock clock, JobRecord job) {
     this.clock = clock;
@@ -30,9 +31,19 @@ final class Punctuality {
     recentDelayMs = Math.max((double) lastDelayMs, CommitTuning.DELAY_DECAY * recentDelayMs);
   }
 
+  /** Whether it is late, or was so when its timing was last taken. */
+  boolean isOrWasLate(long committed) {
+    return wasLate || lagMs(committed) > allowedMs;
+  }
+
+  private long lagMs(long committed) {
+    return Math.max(lastDelayMs, job.lagMs(committed, clock.millis()));
+  }
+
   Heartbeat.Timing timing(long committed) {
-    long lagMs = Math.max(lastDelayMs, job.lagMs(committed, clock.millis()));
+    long lagMs = lagMs(committed);
+    wasLate = lagMs > allowedMs;
     return new Heartbeat.Timing(
-        resumedAtMs, Math.max(0, allowedMs - (long) recentDelayMs), lagMs > allowedMs ? lagMs : 0);
+        resumedAtMs, Math.max(0, allowedMs - (long) recentDelayMs), wasLate ? lagMs : 0);
   }
 }

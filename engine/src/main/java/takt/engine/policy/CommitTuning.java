@@ -91,7 +91,10 @@ public final class CommitTuning {
   /** How many pages become one of the next level. */
   public static final int FOLD = 16;
 
-  /** A write that has waited this long is reported at once, and not with the next heartbeat. */
+  /**
+   * A write that has waited this long is reported at once, and not with the next heartbeat. A lag
+   * is reported this often.
+   */
   public static final long STALL_REPORT_MS = 500;
 
   /** How often a job looks for output that has expired, and for anchors that it can do without. */

@@ -247,6 +247,11 @@ public final class Attempt implements Committer.Host {
   }
 
   @Override
+  public long heartbeatMs() {
+    return Heartbeat.intervalMs(context.node.coordinators().roster().members().size());
+  }
+
+  @Override
   public void announce(CommitNews news) {
     if (news.sequence() > newsSequence) {
       newsSequence = news.sequence();
