@@ -8,6 +8,7 @@ import takt.engine.policy.LagTuning;
  * to an overload.
  */
 public final class Lag {
+  private final long standstillMs;
   private long lagMs;
   private long reviewedAtMs;
   private long behindAtMs;
@@ -20,45 +21,70 @@ public final class Lag {
   private long sampleLagMs;
 
   private long sampleMs;
+
+  private long committed;
+  private long committedAtMs;
+
+  private boolean stands;
+
+  /** A backlog's first standstill is taken for an outage, and later ones for heavy batches. */
+  private boolean isOutageSpent;
+
+  /** Whether commits have stood still during this sample. */
+  private boolean hasStood;
+
   private boolean losesGround;
+  private boolean isOverloaded;
   private boolean needsAllWorkers;
 
-  public Lag(long nowMs) {
+  public Lag(long nowMs, long intervalMs) {
+    standstillMs = LagTuning.STANDSTILL_MS + 2 * intervalMs;
     reviewedAtMs = nowMs;
     behindAtMs = nowMs;
   }
 
   /**
    * @param lagMs 0 if the job is on time
+   * @param committed the last batch that is known to be committed
    * @param live whether an attempt commits batches. A recovery says nothing about its pace.
    * @param cold whether its code is still being compiled, so that it will get quicker by itself
    */
-  public void review(long nowMs, long lagMs, boolean live, boolean cold) {
+  public void review(long nowMs, long lagMs, long committed, boolean live, boolean cold) {
     long passedMs = nowMs - reviewedAtMs;
     reviewedAtMs = nowMs;
     this.lagMs = lagMs;
+    if (committed != this.committed) {
+      isOutageSpent |= stands;
+      this.committed = committed;
+      committedAtMs = nowMs;
+    }
+    stands = live && nowMs - committedAtMs >= standstillMs;
+    hasStood |= stands;
     behindForMs = isBehind() || (behindForMs > 0 && lagMs > 0) ? behindForMs + passedMs : 0;
     if (cold || isBehind()) {
       behindAtMs = nowMs;
     }
     if (lagMs == 0) {
       triedMs = 0;
+      isOutageSpent = false;
       losesGround = false;
+      isOverloaded = false;
       needsAllWorkers = false;
     }
     if (!live || sampleLagMs == 0 || lagMs == 0) {
       beginSample(live ? lagMs : 0);
       return;
     }
-    triedMs += passedMs;
+    triedMs += stands && !isOutageSpent ? 0 : passedMs;
     sampleMs += passedMs;
     boolean isOverdue = triedMs >= LagTuning.CATCH_UP_MS;
     if (sampleMs >= LagTuning.SAMPLE_MS) {
       boolean counts = isOverdue || (!cold && isBehind());
       losesGround = counts && lagMs >= sampleLagMs;
+      isOverloaded = losesGround && !hasStood;
       beginSample(lagMs);
     }
-    needsAllWorkers |= losesGround || isOverdue;
+    needsAllWorkers |= isOverloaded || isOverdue;
   }
 
   public boolean isOnTime() {
@@ -80,9 +106,17 @@ public final class Lag {
     return needsAllWorkers;
   }
 
-  /** Whether its input comes faster than it computes, as opposed to a backlog that shrinks. */
+  /** Whether its backlog does not shrink, for whatever cause. */
   boolean losesGround() {
     return losesGround;
+  }
+
+  /**
+   * Whether it loses ground though it keeps committing. One that stands still probably waits for
+   * its source, a worker or the metastore, and more workers would not help it.
+   */
+  boolean isOverloaded() {
+    return isOverloaded;
   }
 
   /** For how long its load has been that of its input, with no backlog and no cold code. */
@@ -93,5 +127,6 @@ public final class Lag {
   private void beginSample(long fromLagMs) {
     sampleLagMs = fromLagMs;
     sampleMs = 0;
+    hasStood = false;
   }
 }

@@ -97,7 +97,7 @@ public final class TwinHalves {
             && lag.isOnTime();
     long heardMs = Heartbeat.intervalMs(term.roster().members().size());
     boolean isUsual = lag.steadyMs() >= BalanceTuning.MEASURED_MS + heardMs;
-    if (lag.losesGround()) {
+    if (lag.isOverloaded()) {
       overloadedUntilMs = term.scope().millis() + TwinTuning.RETRY_MS;
     }
     if ((isUsual && busy > TwinTuning.BUSY_TIGHT) || heap > SpreadTuning.HEAP_TIGHT) {

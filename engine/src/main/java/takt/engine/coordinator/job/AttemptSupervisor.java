@@ -271,7 +271,7 @@ public final class AttemptSupervisor {
     return committed() > startedAfter && !ending;
   }
 
-  private long committed() {
+  long committed() {
     return commits == null ? startedAfter : commits.committed();
   }
 

@@ -143,7 +143,10 @@ final class JobAttempts {
         .min(Comparator.comparingLong(AttemptSupervisor::lagMs))
         .ifPresent(
             ahead ->
-                readyWorkers.lag().review(scope.millis(), ahead.lagMs(), ahead.isLive(), cold));
+                readyWorkers
+                    .lag()
+                    .review(
+                        scope.millis(), ahead.lagMs(), ahead.committed(), ahead.isLive(), cold));
     if (first == null) {
       return false;
     }

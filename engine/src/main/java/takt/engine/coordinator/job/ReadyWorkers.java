@@ -48,7 +48,7 @@ public record ReadyWorkers(
     Spread spread = new Spread(term, job);
     Exclusions exclusions = new Exclusions();
     SpareLoaders spares = new SpareLoaders(term, job.get().id(), spread, exclusions);
-    Lag lag = new Lag(scope.millis());
+    Lag lag = new Lag(scope.millis(), job.get().spec().settings().intervalMs());
     return new ReadyWorkers(
         term,
         () -> job.get().spec(),

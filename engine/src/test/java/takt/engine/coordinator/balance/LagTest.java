@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class LagTest {
-  private final Lag lag = new Lag(0);
+  private final Lag lag = new Lag(0, 100);
   private long nowMs;
   private long lagMs;
   private boolean cold;
@@ -22,6 +22,7 @@ class LagTest {
   void aGrowingBacklogNeedsAllWorkersUntilItIsGone() {
     run(7000, 0.5);
     assertThat(lag.losesGround()).isTrue();
+    assertThat(lag.isOverloaded()).isTrue();
     recover(1000);
     run(4250, -1);
     assertThat(lag.needsAllWorkers()).isTrue();
@@ -56,6 +57,24 @@ class LagTest {
     assertThat(lag.needsAllWorkers()).isTrue();
   }
 
+  @Test
+  void aStandstillIsNoOverload() {
+    run(1000, 0);
+    run(19_750, 1);
+    assertThat(lag.losesGround()).isTrue();
+    run(3000, -2);
+    assertThat(lag.needsAllWorkers()).isFalse();
+  }
+
+  @Test
+  void batchesThatEachTakeSecondsNeedAllWorkers() {
+    for (int batch = 0; batch < 3; batch++) {
+      run(4000, 1);
+      run(250, 0);
+    }
+    assertThat(lag.needsAllWorkers()).isTrue();
+  }
+
   private void recover(long ms) {
     pass(ms, 1, false);
   }
@@ -69,7 +88,7 @@ class LagTest {
     for (long passedMs = 0; passedMs < ms; passedMs += 250) {
       nowMs += 250;
       lagMs = Math.max(0, lagMs + (long) (250 * slope));
-      lag.review(nowMs, lagMs, live, cold);
+      lag.review(nowMs, lagMs, (nowMs - lagMs) / 100, live, cold);
     }
   }
 }
