@@ -1,24 +1,34 @@
 package takt.sim.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Message;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
+import takt.engine.protocol.Heartbeat;
 import takt.engine.shuffle.ShuffleFrame;
+import takt.knownbugs.KnownBug;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.simworld.SimMachine;
+import takt.simworld.SimNetwork;
 
 /** What the cluster does, and leaves undone, while a job is behind. */
 class BacklogTest {
   private static final int PASS_ON_TAG = 1;
+  private static final int HEARTBEAT_TAG = Heartbeat.class.getAnnotation(Message.class).tag();
   private static final int ASK_TAG = ShuffleFrame.Ask.class.getAnnotation(Message.class).tag();
 
   /** With one partition a worker, a batch then takes 120 ms. */
@@ -33,6 +43,24 @@ class BacklogTest {
     run.sim().runFor(10_000);
     assertThat(job(run).workers()).isEqualTo(8);
     assertThat(job(run).twinWorkers()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 12_000})
+  void aSourceThatWasAwayCostsNoTwin(int awayMs) {
+    Run run = submit(4, Settings.DEFAULT.withTwin(Settings.Twin.ON)).until(60);
+    hideSource(run, awayMs);
+    run.sim().runFor(10_000);
+    assertThat(job(run).twinInStep()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {800, 1800})
+  void aWorkerThatKeepsPausingInABacklogIsLeftOut(int pauseMs) {
+    Run run = overloaded(4);
+    worker(run, 1).stutter(pauseMs, 100);
+    run.sim().runFor(11_000);
+    assertThat(events(run)).anyMatch(text -> text.startsWith("goes on without w1, which paused"));
   }
 
   @Test
@@ -107,6 +135,85 @@ class BacklogTest {
     run.sim().runFor(6000);
     assertThat(run.ledger().head().committed()).isGreaterThan(committed + 35);
     assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
+  }
+
+  @Test
+  void aWorkerThatCannotSendToItsPeersIsNotTakenBack() {
+    Run run = submit(4, Runs.ONE_ATTEMPT).until(30);
+    long sinceMs = run.sim().unixMs();
+    List<SimMachine> peers = List.of(worker(run, 0), worker(run, 2), worker(run, 3));
+    SimNetwork.Cut cut = run.sim().network().cutOneWay(List.of(worker(run, 1)), peers);
+    run.sim().runFor(25_000);
+    assertThat(run.catchUpMs(sinceMs)).isBetween(1L, 5000L);
+
+    cut.heal();
+    run.sim().runFor(10_000);
+    assertThat(job(run).workers()).isEqualTo(4);
+  }
+
+  /** Routine heartbeats are over a second apart here, and 4.8 s among 600 workers. */
+  @Test
+  void aLargeClustersLeaderHearsOfALagTwiceASecond() {
+    Settings settings = Runs.ONE_ATTEMPT.withSpread(2);
+    Run run = Runs.paced(Runs.cluster(1, 130), new Fraud(500), Traffic.steady(2, 99, 4), settings);
+    run.until(5).owner().job().log().setCost(2 * TOO_COSTLY_NANOS);
+    run.sim().runFor(1000);
+    String leader = requireNonNull(run.trial().cluster().leader()).machine().address();
+    Map<String, Integer> beats = new HashMap<>();
+    run.sim()
+        .network()
+        .tap(
+            (from, to, message) -> {
+              if (to.equals(leader) && isHeartbeat(message)) {
+                beats.merge(from.address(), 1, Integer::sum);
+              }
+            });
+    run.sim().runFor(3000);
+    assertThat(Collections.max(beats.values())).isGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  @KnownBug(id = "N354", failsWith = "[catch-up in ms]")
+  void aWorkerThatIsCutOffDuringACatchUpCostsUnderTenSeconds() {
+    Run run = aThirdBusy();
+    hideSource(run, 4000);
+    long sinceMs = run.sim().unixMs();
+    List<SimMachine> peers =
+        IntStream.of(0, 2, 3, 4, 5, 6, 7).mapToObj(i -> worker(run, i)).toList();
+    run.sim().network().cut(List.of(worker(run, 1)), peers);
+    run.sim().runFor(11_000);
+    assertThat(run.catchUpMs(sinceMs)).as("catch-up in ms").isBetween(1L, 10_000L);
+  }
+
+  @Test
+  @KnownBug(id = "N355", failsWith = "[catch-up in ms]")
+  void aWorkerThatKeepsPausingForSecondsCostsUnderTenSeconds() {
+    Run run = aThirdBusy();
+    long sinceMs = run.sim().unixMs();
+    worker(run, 1).stutter(1800, 200);
+    run.sim().runFor(14_000);
+    assertThat(run.catchUpMs(sinceMs)).as("catch-up in ms").isBetween(1L, 10_000L);
+  }
+
+  private static Run aThirdBusy() {
+    Traffic traffic = Traffic.steady(16, 900, 1);
+    Run run = Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic, Runs.ONE_ATTEMPT);
+    run.owner().job().log().setCost(16_000_000);
+    return run.until(70);
+  }
+
+  private static void hideSource(Run run, long forMs) {
+    List<Runnable> mends =
+        run.trial().cluster().workers().stream()
+            .map(worker -> run.owner().job().log().cutOff(worker.machine()))
+            .toList();
+    run.sim().runFor(forMs);
+    mends.forEach(Runnable::run);
+  }
+
+  /** Its tag takes two bytes. */
+  private static boolean isHeartbeat(byte[] message) {
+    return message[0] == (byte) (2 * HEARTBEAT_TAG) && message[1] == 1;
   }
 
   /** A message to pass on has its tag, the address, and the length of the one that it holds. */
