@@ -290,3 +290,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N271 | a block that is lost everywhere holds up retirements | [lost block holds up retirements](N271-lost-block-holds-up-retirements.md) | `RetireTest` | open |
 | N290 | a restore across the upgrade to V4 repeated rows of a sink without a key | [restore across the new order](N290-restore-across-the-new-order.md) | `SinkAheadOfBackupTest` | fixed before any release |
 | N291 | so may a restore that forgets a user's upgrade with the same rows | [restore across the new order](N290-restore-across-the-new-order.md) | none | open, from reading |
+| N350 | a worker with long pauses was never left out of a job that was behind | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed |
+| N351 | an outage of the source cost the twin for 10 minutes | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed before any release |
+| N352 | a large cluster's leader took old news of the lag for an overload | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed before any release |
+| N353 | a worker that could not send to its peers kept coming back | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed |
+| N354 | in a backlog, a frozen or cut-off worker costs over 10 s | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | open |
+| N355 | a worker that keeps pausing for over a second costs over 10 s | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | open |
