@@ -21,6 +21,9 @@ public final class RowSplitter {
   /** So many values may wait in all sections together, however many there are. */
   private static final int MOST_OPEN_VALUES = 1 << 20;
 
+  /** An open column counts as so many values more, for the objects that it is made of. */
+  private static final int VALUES_A_COLUMN = 24;
+
   private final ColumnPacker packer = new ColumnPacker();
   private final @Nullable Section[] sections;
   private long openValues;
@@ -87,6 +90,7 @@ public final class RowSplitter {
         places.clear(its == null ? 0 : its.part());
         columns = new Column[row.writtenColumns()];
         Arrays.setAll(columns, i -> new Column(row.column(i).isText));
+        openValues += (long) VALUES_A_COLUMN * columns.length;
       }
       if (its != null) {
         places.add(its, row.index());
@@ -124,6 +128,7 @@ public final class RowSplitter {
       for (int row = 0; row < count; row++) {
         openValues -= columns.length + (hasPlaces ? places.pathWords(row) : 0);
       }
+      openValues -= (long) VALUES_A_COLUMN * columns.length;
       columns = new Column[0];
       textBytes = 0;
       count = 0;
@@ -133,11 +138,11 @@ public final class RowSplitter {
   private static final class Column {
     final @Nullable Map<byte[], Integer> ids;
     final List<byte[]> texts = new ArrayList<>();
-    long[] values = new long[64];
+    long[] values = new long[8];
     long @Nullable [] nulls;
 
     Column(boolean isText) {
-      ids = isText ? new IdentityHashMap<>() : null;
+      ids = isText ? new IdentityHashMap<>(2) : null;
     }
 
     /** Returns the bytes of text that the dictionary has gained. */

@@ -76,6 +76,29 @@ class RowSplitterTest {
         .containsExactly(500);
   }
 
+  /** Each column of each section is an object, which weighs more than the few values in it. */
+  @Test
+  void aWideRowInEachOfManySectionsDoesNotWaitUnpacked() {
+    int sections = 20_000;
+    int columns = 50;
+    OutputSchema wide =
+        new OutputSchema(
+            "out",
+            IntStream.range(0, columns)
+                .mapToObj(i -> new Column("c" + i, SCHEMA.columns().get(i == 1 ? 1 : 0).type()))
+                .toList());
+    addBlock(true, 0, columns, 1);
+    RowReader row = RowReader.withPlaces(wide).open(input.toArray());
+    assertThat(row.next()).isTrue();
+    RowSplitter splitter = new RowSplitter(sections);
+
+    IntStream.range(0, sections).forEach(section -> splitter.add(section, row));
+
+    long packedBytes = splitter.sizeBytes();
+    assertThat(splitter.finish()).hasSize(sections);
+    assertThat(packedBytes).isGreaterThan(splitter.sizeBytes() * 9 / 10);
+  }
+
   private void addBlock(boolean hasPlaces, int part, int columns, int rows) {
     int start = RowFormat.beginBlock(hasPlaces, "out".getBytes(UTF_8), rows, input);
     if (hasPlaces) {
