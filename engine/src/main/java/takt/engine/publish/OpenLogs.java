@@ -136,7 +136,10 @@ final class OpenLogs {
   final SinkRoute route;
   final Logs logs;
   final int logCount;
+
+  /** The most owners. Each has a log, so that others know their part without opening the sink. */
   final int width;
+
   final Spills spills;
   final long memoryBytes;
 
@@ -154,7 +157,7 @@ final class OpenLogs {
   record Opened(Logs logs, int width, String plan) {
     static Opened of(LogSink sink, String plan) throws IOException {
       Logs logs = sink.open(plan);
-      return new Opened(logs, Math.max(1, logs.width()), plan);
+      return new Opened(logs, logs.width(), plan);
     }
 
     void close() {
@@ -174,7 +177,7 @@ final class OpenLogs {
       int logCount,
       Disk disk) {
     this.opened = opened;
-    width = opened.width();
+    width = Math.max(1, Math.min(opened.width(), logCount - 1));
     spills = new Spills(disk, world.random().nextLong());
     this.job = job;
     this.publisherContext = publisherContext;

@@ -55,18 +55,19 @@ record SimLogs(SimSink sink, String address) implements LogSink, Logs {
 
   @Override
   public int width() {
-    return sink.layout().partitions();
+    return sink.width();
   }
 
   @Override
   public int logOf(int output, Rows row, Spread spread, long hash) {
     Simulation.chargeRecord(Work.SIFTING, Costs::siftedRowNanos);
     sink.noteSifted(address);
+    int partitions = sink.layout().partitions();
     int partition =
         sink.layout().keyed()
-            ? Math.floorMod(Arrays.hashCode(row.json()), width())
-            : spread.choose(width(), hash);
-    return output * width() + partition;
+            ? Math.floorMod(Arrays.hashCode(row.json()), partitions)
+            : spread.choose(partitions, hash);
+    return output * partitions + partition;
   }
 
   @Override

@@ -57,6 +57,7 @@ public final class SimSink {
   private final Set<String> unheard = new HashSet<>();
   private final List<CommitJudge.Commit> fresh = new ArrayList<>();
   private final SinkCheck check;
+  private int width;
   private long appendMs;
   private long troubleUntilMs;
   private long lossAcceptedBefore;
@@ -80,6 +81,7 @@ public final class SimSink {
     this.sim = sim;
     this.random = random;
     this.layout = layout;
+    width = layout.partitions();
     this.ledger = ledger;
     while (logs.size() <= route.outputs().size() * layout.partitions()) {
       logs.add(new SimPartition());
@@ -91,6 +93,15 @@ public final class SimSink {
             logs.size());
     sim.metastore().observe((writer, changes) -> noteWrite(Writes.dataByPath(changes)));
     ledger.onCommit(fresh::add);
+  }
+
+  /** Has it say that so many publishers can share its work, in place of one for each partition. */
+  public void setWidth(int publishers) {
+    width = publishers;
+  }
+
+  int width() {
+    return width;
   }
 
   /** Has the brokers take this much longer to replicate each append. */

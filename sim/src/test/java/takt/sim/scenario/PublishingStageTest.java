@@ -34,6 +34,16 @@ class PublishingStageTest {
   }
 
   @Test
+  void aSinkThatIsWiderThanItHasLogsHasGatherersToo() {
+    submit(16, 1, 20);
+    sink.setWidth(Integer.MAX_VALUE);
+    run.finish();
+
+    assertThat(sink.sifted().keySet()).doesNotContainAnyElementsOf(sink.lastWriters().values());
+    assertThat(sifted()).isBetween(rows(), rows() * 5 / 4);
+  }
+
+  @Test
   void aBacklogIsSiftedOnceAndOnlyTheLostOwnersLogsMove() {
     submit(10, 3, 80);
     run.until(10);
