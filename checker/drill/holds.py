@@ -1,9 +1,9 @@
 """Drills of code that throws what is not about values. Its batch is held, and no sound record is rejected."""
 
-import re
 import time
 
 from .account import Account
+from .answers import judge_hold
 from .changes import compare_with_heir, exported, look_back
 from .findings import Findings, until
 from .limits import TRAP_CENTS
@@ -60,10 +60,9 @@ def skipped_record(site: Site, findings: Findings) -> None:
     job.feeder.produce([trap])
     job.feeder.flush()
     with job.feeder.feeding():
-        named = re.search(r"`takt skip --name skipped (\d+):(\d+)`", _held_by(job, "a trap"))
+        waiting_for = _held_by(job, "a trap")
         place = next(sent.place for sent in job.story.sent if sent.pay == trap)
-        findings.insist((15, 48), named and (int(named[1]), int(named[2])) == place,
-                        f"the record is at {place}: {job.standing()}")
+        judge_hold(findings, job.name, waiting_for, place)
         assert place
         job.must("stop", promises=(34,))
         job.must("skip", "{}:{}".format(*place), promises=(15, 32))

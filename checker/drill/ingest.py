@@ -5,6 +5,7 @@ import signal
 import threading
 
 from .account import Account
+from .answers import judge_keyless
 from .feeder import NOTHING_STORED, as_csv
 from .findings import Findings, arrange
 from .site import Site
@@ -114,6 +115,4 @@ def repeat_without_a_key(site: Site, findings: Findings) -> None:
     body = as_csv(_pays(job)).encode()
     statuses = [site.ask_leader("POST", f"/v1/ingest/{job.name}", body, {"Content-Type": "text/csv"}).status
                 for _ in range(2)]
-    stored = len(job.consume(job.topic))
-    findings.require((23,), (statuses, stored) == ([400, 400], 0),
-                     f"20 records were sent twice without a key, got {statuses}, and {stored} are stored")
+    judge_keyless(findings, statuses, len(job.consume(job.topic)))

@@ -1,12 +1,15 @@
 """Drills of going from one release to the next."""
 
 import signal
+import subprocess
 import time
 import zlib
+from dataclasses import replace
 
 from .account import Account
+from .answers import judge_refusal
 from .disks import HEADER
-from .findings import Findings, arrange, until
+from .findings import PATIENCE_S, Findings, arrange, until
 from .site import Site
 from .story import View
 
@@ -48,15 +51,18 @@ def one_node_at_a_time(site: Site, findings: Findings) -> None:
     job.submit(*job.source(), *job.sink())
     with job.feeder.feeding():
         job.moves()
-        site.takt = site.setup.takt
+        earlier, site.takt = site.takt, site.setup.takt
         site.kill("w0")
         site.start("w0")
         if not until(lambda: site.healthy("w0"), 45):
-            findings.require((55,), "protocol" in site.log("w0"), "a node is left out, and does not name the protocol")
+            judge_refusal(findings, "a worker", False, site.log("w0"))
             findings.known((55,), "the two releases share no protocol, so all nodes must stop at once")
             job.must_move((55,), "beside a node that is refused")
             site.kill(*site.nodes)
             site.up()
+            read = subprocess.run(replace(site.cluster, takt=earlier).reader(job.name, "totals"), capture_output=True,
+                                  text=True, timeout=PATIENCE_S)
+            judge_refusal(findings, "the last release's reader", not read.returncode, read.stderr)
         for node in site.random.sample(site.nodes, len(site.nodes)):
             site.kill(node)
             findings.insist((55,), not (unready := site.revive()), f"after {node} restarted, {unready} are not ready")

@@ -4,7 +4,8 @@ import signal
 import time
 from typing import Callable, NamedTuple
 
-from . import access, changes, disks, folders, guards, holds, ingest, limits, links, order, pauses, releases, topics
+from . import (access, changes, disks, folders, guards, holds, ingest, limits, links, order, pauses, releases, stamps,
+               topics)
 from .findings import Findings
 from .site import Site
 
@@ -32,6 +33,7 @@ SCENES = {
                      topics.topic_made_anew), workers=4, storm=True),
     "leaders": Scene((changes.two_upgrades, changes.file_set_once, changes.reused_name, ingest.repeat_without_a_key),
                      brokers=1),
+    "neighbors": Scene((topics.start_at_a_group, stamps.brokers_clock, stamps.claim_before_rows), brokers=1),
     "pauses": Scene((pauses.upgrade_without_a_pause, pauses.twins_hide_a_failure), workers=6, brokers=1),
     "access": Scene((access.without_the_secret, access.without_a_certificate, access.local_cluster), own_brokers=True),
     "links": Scene((ingest.request_without_a_key, links.source_leader_cut_off, links.sink_leader_cut_off)),

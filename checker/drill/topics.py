@@ -6,6 +6,7 @@ from datetime import datetime, timezone
 from outside.record import now_ms
 
 from .account import Account
+from .answers import judge_group
 from .findings import PATIENCE_S, Findings, arrange, until
 from .site import Site
 from .story import Closed, View, judge_windows
@@ -92,8 +93,22 @@ def shared_group(site: Site, findings: Findings) -> None:
     job.must("delete")
     time.sleep(10)
     for topic in topics:
-        offset = site.kafka("committed", topic, "ours")
-        findings.require((26,), offset == "0", f"the group's offset in {topic} was 0, and is now {offset}")
+        judge_group(findings, f"the application's group in {topic}", 0, site.kafka("committed", topic, "ours"))
+
+
+def start_at_a_group(site: Site, findings: Findings) -> None:
+    """A job begins at an application's group, which it only reads. Its own lag shows in takt-NAME."""
+    job = Account(site, findings, "beside", 1)
+    job.feeder.burst(300)
+    site.kafka("commit", job.topic, "theirs", 100)
+    job.story.starts = {0: 100}
+    job.submit(*job.source(start="group", group="theirs"))
+    until(lambda: site.kafka("committed", job.topic, "takt-beside") == "300", pause_s=3)
+    judge_group(findings, "takt-beside", 300, site.kafka("committed", job.topic, "takt-beside"))
+    job.finish((26,))
+    job.must("delete")
+    time.sleep(10)
+    judge_group(findings, "the application's group", 100, site.kafka("committed", job.topic, "theirs"))
 
 
 def lost_cuts(site: Site, findings: Findings) -> None:

@@ -116,6 +116,35 @@ class DoctoredStories(unittest.TestCase):
         self.story.skipped.append((0, 3))
         self.expect(1, 15, 17, 37, OWN)
 
+    def reject_the_record_of_account_8(self) -> None:
+        del self.store[3], self.sink[3], self.heir[1]
+        self.story.rejects.append((5, 0, 3))
+
+    def test_a_skipped_record_that_is_a_reject_passes(self) -> None:
+        self.reject_the_record_of_account_8()
+        self.story.skipped.append((0, 3))
+        self.expect()
+
+    def test_a_sound_record_that_an_outage_rejected(self) -> None:
+        self.reject_the_record_of_account_8()
+        self.expect(15)
+
+    def test_a_skipped_record_whose_effect_stays(self) -> None:
+        del self.store[1], self.sink[1]
+        self.story.rejects.append((1, 0, 2))
+        self.story.skipped.append((0, 2))
+        self.expect(1, OWN)
+
+    def test_a_skip_that_a_job_from_an_export_forgot(self) -> None:
+        self.reject_the_record_of_account_8()
+        self.story.skipped.append((0, 3))
+        self.heir.insert(1, ROWS[3])
+        self.expect(37)
+
+    def test_two_jobs_that_both_filled_the_sink(self) -> None:
+        self.sink[2:] = sorted(ROWS[2:] * 2)
+        self.expect(1, OWN)
+
 
 class DoctoredWindows(unittest.TestCase):
     closed = [Closed(7, 0, 4, 2, 5), Closed(7, 2000, 1, 6, 6)]
