@@ -484,3 +484,22 @@ Four testers took the promises, the core, the connectors and the operator's tool
 | the scripts for 0dc1a56's faults and inputs | 3bd31cd3 | | All 23 held. |
 
 After 653a308b, no run of the check used unchanged Kafka, or covered P39, P46, P47, P50, P52 or P53.
+
+## From 6562b28e on
+
+A tester who wrote none of the product's changes since 721f7938 ran these on eight hardware threads, which the check alone saturates. All had `--busy-machine`, and the release was 721f7938.
+
+| run | commit | seed | result |
+| --- | --- | --- | --- |
+| `check --short --twin on` | 6562b28e | 318664 | Goals 1, 3 and 4 kept, in 13 rounds: 1.9 M records from Kafka to Kafka and 3.8 M to the store. **Goal 2 broken,** 13 times by timestamps: [N370](N370-sink-timestamps-out-of-order.md). **Goal 5 missed,** while a drill shared the cores: p99 was 7.2 s to Kafka and 10.8 s to the store. Kafka's catch-up took 18.7 s after a kill, and 3.1 s after a freeze. The producers had 575,388 records without an ack, which was not examined. |
+| `take-over`, beside that run | 6562b28e | 215550 | No verdict: it starved, and was stopped while the release still ran. |
+| `take-over` | 6562b28e | 215550 | Kept. |
+| `rolling` | 6562b28e | 376162 | P55 broken as known. A new worker and the release's reader were refused, and named the protocol. All 19,216 rows were right. |
+| `holds` | 6562b28e | 158442 | All three kept. |
+| `sinks` | 6562b28e | 423105 | Two kept; P19 broken as known, for rows past the retention. |
+| `disks` | 6562b28e | 962419 | Kept. |
+| `reach` | 6562b28e | 207883 | All three kept. |
+| `neighbors`, which is new | 6562b28e | 576137 | Two kept. `brokers_clock` had no verdict, since it forgot `partitions=`; with that it kept. |
+
+`check --made-by` was not run, nor were the other scenes, `forms`, unchanged Kafka, or faults on several machines. So these runs say nothing of a take-over under faults, and do not judge P8, P9 or P58's times.
+With `--made-by`, the release does not keep `accept=requests_without_key`, so the check's clients without a key should get only 400 after the take-over, since the check sends no `reconnect`.

@@ -1,0 +1,18 @@
+# N370: a sink's timestamps are out of order across partitions
+
+**How it showed.** `checker/check --short --twin on` at 6562b28e, with seed 318664, broke P17 13 times in the sink of three shards. By their timestamps, 12 batches
+and one marker were sent 1 to 16 ms before a row that they should follow. Every row was there once, and each partition was in order.
+
+**What the record says.**
+
+- In all 13, the late timestamp is in partition 1. The early one is in partition 2, or is the marker's.
+- All are in batches 5791 to 6185, from 38 to 69 s after all nodes were killed. The cores were saturated. The other 7,000 batches have none, nor has the fraud job's sink.
+- A row's timestamp is its publisher's estimate of the cluster's clock (`LogAppender.appendUnlessStale`), and not the machine's time. `ClusterClock` moves an estimate only as far as
+  an answer proves it wrong, so two workers can differ by a round trip. On one machine the checker allows no difference.
+
+**The likely cause** is that partition 1's publisher had an estimate some milliseconds above the others'. A publisher that did not wait for the others should have left
+gaps as long as the starved machine's delays, and in any partition. That is not proven: the nodes do not log their estimates, and the record has no time from the brokers.
+The first guess, that rows are stamped when they are encoded ahead of their commit, was wrong. A run at 653a308b had [a breach by timestamps too](outside-check.md#from-653a308b-on).
+
+**No fix, and the check is unchanged.** To settle it, give the sink's topics `LogAppendTime` in a run, so that one machine's clock stamps each arrival. If that shows no breach,
+the check should judge by those times, which is stricter than allowing for a difference.
