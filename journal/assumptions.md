@@ -16,4 +16,4 @@ the arguments checked each. They are now [in the guarantees](../docs/guarantees.
 
 L1's other remainder, an earlier release's folder that must be emptied by hand, stays a known issue: an old disk is a fault after which a node should catch up by itself.
 
-**Tests.** Those of E4, E5, C6, N4 and N120 that were expected to fail are deleted, since the same classes already check what holds. The others were rewritten. E9's five now demand the message that their marks only named, and that nothing is committed or served.
+**Tests.** Those of E4, E5, C6, N4 and N120 that were expected to fail are deleted, since the same classes already check what holds. For N120 that is only the neighbouring case: no test has a stranger's transaction after the rows. Nor has one the silent cases of E8 and L1. The others were rewritten. E9's five now demand the message that their marks only named, and that nothing is committed or served.

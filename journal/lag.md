@@ -48,7 +48,20 @@ In the end seeds 1 to 8 catch up in 5.6, 0.2, 7.9, 0.6, 8.1, 5.9, 3.3 and 3.4 s,
 These surges have no death, so patience cannot show in them. On 64 workers it spared a 2 s freeze its rebuild of 6 s.
 
 On 16 workers at 500,000 a second without twins, a kill, a freeze, a cut and a stutter took 0, 1.3, 1.5 and 7.7 s before, and 0, 1.3, 1.4 and 7.5 s after.
-**Old and new were not compared on real machines.**
+
+On real processes, 64 one-core workers shared 16 vCPUs of a quiet AMD EPYC machine, on Java 25. The synthetic log ran at 1 million a second, and for 20 s at 12 million with 5% on one merchant, while a worker froze for 2 s in every 9.
+Three runs each in turn, of one seed, with every digest right:
+
+| | 721f7938 | bc494060 |
+| --- | --- | --- |
+| behind at worst | 53.5, 37.7, 41.2 s | 36.1, 23.3, 27.8 s |
+| late batches of the last 200 | 200, 3, 131 | 0, 0, 0 |
+| behind 30 s after the start, before the surge | 20.0, 0.2, 0.1 s | 13.5, 4.9, 5.6 s |
+
+**The goal of 10 s is missed,** and the start is worse in two runs of three. The workers took 15.7 cores before the surge in both builds, so it is their number that must change. We had expected the new build to recover more slowly, as it
+does in the simulator. These runs came before [the fixes of N350 to N353](N350-faults-in-a-backlog.md), and have all other changes since 721f7938 in them.
+
+On 16 of those vCPUs with Java 17, a refit's iteration took 3.89, 3.73 and 3.17 ms before, and 3.11, 3.29 and 3.22 ms at 7ac23961. The unpaced rate was 24.4 million a second in both, in the one pair of three whose check ended in time.
 
 Seed 3 is quicker without its slow VM than with it, so keeping a worker is not always a gain.
 

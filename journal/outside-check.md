@@ -503,3 +503,16 @@ A tester who wrote none of the product's changes since 721f7938 ran these on eig
 
 `check --made-by` was not run, nor were the other scenes, `forms`, unchanged Kafka, or faults on several machines. So these runs say nothing of a take-over under faults, and do not judge P8, P9 or P58's times.
 With `--made-by`, the release does not keep `accept=requests_without_key`, so the check's clients without a key should get only 400 after the take-over, since the check sends no `reconnect`.
+
+### The reproductions of earlier bugs
+
+They ran on two hardware threads each, at load averages of 60 to 150, on builds from 2c1c65d6 to bc494060. None needed a change. The 13 scripts of K1 to K15 and the 14 cases of bad input held at bc494060.
+Of the 104 for ef2796fd's bugs, 98 held.
+
+| script | what broke | once more at 7807181d, on four threads |
+| --- | --- | --- |
+| L12, every copy gone | Takt stops and names the loss, as known. | |
+| W16, a broker frozen for 6 s on a topic with producers' timestamps | **5,059 of 59,945 rows were in another batch, and one decision differed.** A starved producer may have outlasted the job's wait, but the logs were not kept. | It held. That explains nothing. |
+| C6, a quota | The job needed four attempts. All was published. | It held. |
+| C11, a sink's leader cut off at the submit | No row came in 45 s. All were right after the cut. | The first row came after 36 s, and on 721f7938 after 41 s. |
+| C4, a huge batch, in both forms | A stop took 43 and 49 s, where 30 are allowed. All rows came. Side by side, 721f7938 took 58 s and this build 51. | |
