@@ -14,5 +14,13 @@ and one marker were sent 1 to 16 ms before a row that they should follow. Every 
 gaps as long as the starved machine's delays, and in any partition. That is not proven: the nodes do not log their estimates, and the record has no time from the brokers.
 The first guess, that rows are stamped when they are encoded ahead of their commit, was wrong. A run at 653a308b had [a breach by timestamps too](outside-check.md#from-653a308b-on).
 
+**A second run,** with `--made-by` and no twins at 7807181d (seed 124358), broke it 147 times, by up to 93 ms in the eight that were printed. Its record shows that these timestamps cannot judge order.
+
+- In one partition, batch 4076 follows batch 4075 in the log, and has a timestamp 15 ms before it.
+- Rows of batches 4074 and 4077 are stamped 29 and 31 ms before their own commit.
+- In batches 3913 to 3928, partition 1 is stamped 62 to 93 ms before the batch that it follows, in four turns in a row. Its publisher had a backlog of 30 s, yet wrote one batch in each turn, so it did wait for the others.
+
+That explains the breaches, and leaves the order across partitions unjudged in both runs.
+
 **No fix, and the check is unchanged.** To settle it, give the sink's topics `LogAppendTime` in a run, so that one machine's clock stamps each arrival. If that shows no breach,
 the check should judge by those times, which is stricter than allowing for a difference.

@@ -500,9 +500,10 @@ A tester who wrote none of the product's changes since 721f7938 ran these on eig
 | `disks` | 6562b28e | 962419 | Kept. |
 | `reach` | 6562b28e | 207883 | All three kept. |
 | `neighbors`, which is new | 6562b28e | 576137 | Two kept. `brokers_clock` had no verdict, since it forgot `partitions=`; with that it kept. |
+| `check --short --twin off --made-by` | 7807181d | 124358 | Every row was right in 14 rounds, and goals 3 and 4 kept. **Goal 1 failed its coverage,** since one side job's only export met a cluster that was down. **Goal 2 broken** 147 times; those printed are by timestamps (N370). **Goal 5 missed,** in the time before the take-over. |
 
-`check --made-by` was not run, nor were the other scenes, `forms`, unchanged Kafka, or faults on several machines. So these runs say nothing of a take-over under faults, and do not judge P8, P9 or P58's times.
-With `--made-by`, the release does not keep `accept=requests_without_key`, so the check's clients without a key should get only 400 after the take-over, since the check sends no `reconnect`.
+The other scenes, `forms`, unchanged Kafka and faults on several machines were not run, and these runs do not judge P8, P9 or P58's times.
+With `--made-by`, the release does not keep `accept=requests_without_key`, and the check sends no `reconnect`. So its clients without a key got 400 after the take-over, and P24 was not tested there.
 
 ### The reproductions of earlier bugs
 
