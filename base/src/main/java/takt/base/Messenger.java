@@ -60,6 +60,10 @@ public final class Messenger implements Network.Receiver {
   private final ByteBufAllocator allocator;
   private final Map<Integer, Handler<?>> handlers = new HashMap<>();
   private final List<LinkListener> listeners = new ArrayList<>();
+
+  /** The nodes that {@link #quietMs} was asked about, and that have sent nothing since. */
+  private final Map<String, Long> quietSinceMs = new HashMap<>();
+
   private long sent;
   private long received;
 
@@ -121,6 +125,15 @@ public final class Messenger implements Network.Receiver {
     }
   }
 
+  /**
+   * For how long a node is known to have sent this one nothing at all. The first call starts the
+   * count. So a link that is crowded can be told from one that is cut.
+   */
+  public long quietMs(String address) {
+    long nowMs = loop.millis();
+    return nowMs - quietSinceMs.computeIfAbsent(address, unused -> nowMs);
+  }
+
   /** Messages sent to other nodes so far. */
   public long sent() {
     return sent;
@@ -134,6 +147,7 @@ public final class Messenger implements Network.Receiver {
   @Override
   public void receive(String from, ByteBuf message) {
     received++;
+    quietSinceMs.remove(from);
     dispatch(Route.to(from), message);
   }
 

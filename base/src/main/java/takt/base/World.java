@@ -47,6 +47,13 @@ public interface World {
   }
 
   /**
+   * From now on a {@link LoopWitness} watches the loop, and sends this message each time that it
+   * finds the loop at work but held up. It has a thread and a link of its own. A later call
+   * replaces the address and the message.
+   */
+  default void whileLoopIsBusy(String address, byte[] message) {}
+
+  /**
    * How many records each one stands for. It is 1 but in the simulator's drills, which stay true
    * only if a limit that counts records, or their bytes, is divided by it.
    */

@@ -66,6 +66,8 @@ public final class RealWorld implements World, AutoCloseable {
   private final SessionMetastore metastore;
   private final JobCipher cipher;
   private final EncryptingMetastore encrypting;
+  private final Access access;
+  private volatile @Nullable BusySignal busySignal;
   private @Nullable FolderLock lock;
   private @Nullable Disk disk;
   private @Nullable Path trail;
@@ -74,6 +76,7 @@ public final class RealWorld implements World, AutoCloseable {
   private volatile Runnable startRehearsal = () -> {};
 
   private RealWorld(Access access, Consumer<Throwable> onFailure) {
+    this.access = access;
     loop =
         new NettyLoop(
             cause -> {
@@ -236,6 +239,19 @@ public final class RealWorld implements World, AutoCloseable {
   }
 
   @Override
+  public void whileLoopIsBusy(String address, byte[] message) {
+    BusySignal signal = busySignal;
+    if (signal == null) {
+      signal =
+          new BusySignal(
+              loop,
+              its -> new NettyNetwork(its, ALLOCATOR, blocking, access, Protocol.OF_THIS_BUILD));
+      busySignal = signal;
+    }
+    signal.aim(address, message);
+  }
+
+  @Override
   public void joined(ClusterId cluster) {
     network.joined(cluster);
     joined.complete(null);
@@ -306,6 +322,10 @@ public final class RealWorld implements World, AutoCloseable {
           metastore.close();
         });
     strands.forEach(Strand::close);
+    BusySignal signal = busySignal;
+    if (signal != null) {
+      signal.close();
+    }
     if (lock != null) {
       lock.close();
     }

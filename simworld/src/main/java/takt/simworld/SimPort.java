@@ -60,6 +60,19 @@ final class SimPort implements Network {
     }
   }
 
+  /** Sends as another thread would, over a link on which nothing else waits. */
+  void sendOffLoop(String address, byte[] message) {
+    sim.at(
+        sim.nanos() + network.latencyNanos(),
+        () -> {
+          SimMachine to = sim.machine(address);
+          SimProcess target = to == null ? null : to.process();
+          if (target != null && network.passes(process.machine(), target.machine())) {
+            target.runNow(() -> target.port.receive(address(), message));
+          }
+        });
+  }
+
   void reset(String address) {
     Link link = outgoing.get(address);
     if (link != null) {

@@ -1,5 +1,7 @@
 package takt.simworld;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +11,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import takt.base.Disk;
 import takt.base.EventLoop;
+import takt.base.LoopWitness;
 import takt.base.Metastore;
 import takt.base.Network;
 import takt.base.Strand;
@@ -48,6 +51,7 @@ public final class SimProcess implements World {
   private boolean frozen;
   private boolean isBuilt;
   private int openStrands;
+  private @Nullable Runnable busySignal;
 
   final SimPort port;
   final @Nullable SimThread loopThread;
@@ -138,6 +142,33 @@ public final class SimProcess implements World {
   @Override
   public long loopCpuMs() {
     return loopThread == null ? 0 : loopThread.ranNanos / 1_000_000;
+  }
+
+  @Override
+  public void whileLoopIsBusy(String address, byte[] message) {
+    SimThread thread = loopThread;
+    if (busySignal == null && thread != null) {
+      lookLater(new LoopWitness(loop, () -> thread.ranNanos));
+    }
+    busySignal = () -> port.sendOffLoop(address, message);
+  }
+
+  private void lookLater(LoopWitness witness) {
+    sim.after(
+        LoopWitness.LOOK_MS,
+        () -> {
+          if (runs() && witness.findsLoopBusy() && busySignal != null) {
+            busySignal.run();
+          }
+          if (alive) {
+            lookLater(witness);
+          }
+        });
+  }
+
+  /** Gives the loop one task that computes for this long. Its machine must have a CPU. */
+  public void occupyLoop(long ms) {
+    loop.execute(() -> requireNonNull(loopThread).compute(Work.BYTES, ms * 1_000_000));
   }
 
   @Override

@@ -114,6 +114,7 @@ public final class Coordinator {
         (from, m) ->
             context.fileOpeners().getOrDefault(m.reference(), new HashSet<>()).add(m.address()));
     messenger.on(RemakeMessages.StateIs.class, (from, m) -> inTerm(now -> now.heard(m)));
+    messenger.on(Control.Busy.class, (from, m) -> inTerm(now -> now.membership().heard(m)));
     messenger.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
     messenger.on(
         StandstillMessages.StandstillsAsked.class,

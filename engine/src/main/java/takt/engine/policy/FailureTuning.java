@@ -44,8 +44,14 @@ public final class FailureTuning {
   /** Wrong evictions, and cold code on many workers, multiply the rounds by up to this. */
   public static final int MAX_PATIENCE = 8;
 
-  /** The least patience with a worker that works off a backlog, or loads a new twin. */
+  /** The least patience with a worker that its jobs can wait for, or whose links are crowded. */
   public static final int BUSY_PATIENCE = 4;
+
+  /** Signs of work excuse at most so many pings, which leaves half of the time to catch up. */
+  public static final int MOST_BUSY_ROUNDS = 40;
+
+  /** A worker that was found dead returns once it has answered every ping for this long. */
+  public static final long PROBATION_MS = 1000;
 
   /** A worker that is back this soon was evicted wrongly, and patience rises. */
   public static final long WRONG_IF_BACK_MS = 1500;

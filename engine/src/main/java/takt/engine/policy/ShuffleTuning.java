@@ -49,7 +49,7 @@ public final class ShuffleTuning {
 
   /**
    * In a backlog a frame is not asked for until it has been awaited for half of its batch's lag, or
-   * this long. A frozen worker or a newly cut link is found that much later.
+   * this long. Its sender must show meanwhile that it lives.
    */
   public static final long BACKLOG_ASK_MS = 1000;
 

@@ -122,14 +122,20 @@ public final class Control {
   @Message(tag = 112)
   public record Ping(long epoch, long number) {}
 
+  /** A worker's loop is at work, and too busy to answer. See {@link takt.base.LoopWitness}. */
+  @Message(tag = 115)
+  public record Busy(String worker, long incarnation) {}
+
   /**
    * A worker reports a peer.
    *
    * @param silent whether it has not answered on any path; if not, a link to it broke, or its
    *     answer is overdue
+   * @param quietMs see {@link takt.base.Messenger#quietMs}
    */
   @Message(tag = 113)
-  public record Suspect(long job, Fence fence, int reporterSeat, int seat, boolean silent) {}
+  public record Suspect(
+      long job, Fence fence, int reporterSeat, int seat, boolean silent, long quietMs) {}
 
   /**
    * The longest delays that batches met at a worker within a second.

@@ -315,15 +315,21 @@ public final class FrameTransport {
     long nowMs = scope.millis();
     Map<Integer, List<AwaitedFrames>> lacking = new TreeMap<>();
     Set<Integer> due = new TreeSet<>();
+    Set<Integer> merelyLate = new TreeSet<>();
     for (AwaitedFrames wait : waits.values()) {
       if (wait.done == null) {
         continue;
       }
       boolean slowTurn = wait.takeSlowTurn(nowMs);
       for (int sender : wait.senders) {
-        if (sender != routes.self()
-            && !wait.frames.containsKey(sender)
-            && (!wait.isMerelyLate(nowMs) || peers[sender].comesByDetour())) {
+        if (sender == routes.self() || wait.frames.containsKey(sender)) {
+          continue;
+        }
+        if (wait.isMerelyLate(nowMs) && !peers[sender].mayBeCut()) {
+          if (slowTurn) {
+            merelyLate.add(sender);
+          }
+        } else {
           List<AwaitedFrames> its = lacking.computeIfAbsent(sender, rank -> new ArrayList<>());
           boolean isOldest = its.stream().allMatch(earlier -> earlier.key == FrameKeys.NEWS);
           if (slowTurn
@@ -346,6 +352,13 @@ public final class FrameTransport {
           its.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= FailureTuning.NEEDS_ANSWER_MS);
       String via = detours.via(rank, peers[rank].asked(nowMs), its.get(0)::cameDirectlyFrom);
       anySilent |= ask(rank, via, keys(rank, its.stream()), needsAnswer);
+    }
+    for (int rank : merelyLate) {
+      // A backlog explains a late frame, but not a silent peer. This asks only for a sign of life.
+      if (peers[rank].isDueForAnAsk(nowMs)) {
+        peers[rank].asked(nowMs);
+        anySilent |= ask(rank, null, new long[0], true);
+      }
     }
     if (anySilent) {
       // Asks some other peers too. If two workers accuse only each other, the coordinator cannot

@@ -27,6 +27,11 @@ final class PeerPaths {
     this.address = address;
   }
 
+  /** Whether it has not been asked anything lately. */
+  boolean isDueForAnAsk(long nowMs) {
+    return askedAtMs <= nowMs - FailureTuning.NEEDS_ANSWER_MS;
+  }
+
   void heard() {
     unanswered = 0;
   }
@@ -37,9 +42,9 @@ final class PeerPaths {
     comesByDetour = detoured;
   }
 
-  /** Whether its last frame came through a third worker, so that the link may be cut. */
-  boolean comesByDetour() {
-    return comesByDetour;
+  /** Whether its last frame came through a third worker, or it has left an ask unanswered. */
+  boolean mayBeCut() {
+    return comesByDetour || hasMissedAnAsk();
   }
 
   /**

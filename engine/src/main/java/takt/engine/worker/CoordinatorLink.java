@@ -8,6 +8,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.base.Messenger;
 import takt.base.Roster;
@@ -182,6 +183,11 @@ public final class CoordinatorLink {
             ping = 0;
             leader = from.address();
             clock.follow(from.address(), its);
+            scope
+                .world()
+                .whileLoopIsBusy(
+                    from.address(),
+                    MessageCodec.encode(new Control.Busy(self.id(), incarnation())));
           }
           if (its == epoch) {
             handler.accept(from, message);
@@ -193,6 +199,12 @@ public final class CoordinatorLink {
     if (leader != null) {
       messenger.send(leader, message);
     }
+  }
+
+  /** See {@link Control.Suspect}. */
+  public void suspect(long job, Fence fence, int peer, boolean silent) {
+    long quietMs = messenger.quietMs(roster.member(peer).address());
+    tellLeader(new Control.Suspect(job, fence, seat, peer, silent, quietMs));
   }
 
   /** Sends the leader a heartbeat, once for all the calls in this turn of the loop. */

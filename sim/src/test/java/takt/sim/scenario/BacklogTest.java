@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Message;
@@ -17,13 +18,15 @@ import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.shuffle.ShuffleFrame;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
+import takt.simworld.Costs;
+import takt.simworld.SimCpu;
 import takt.simworld.SimMachine;
 import takt.simworld.SimNetwork;
+import takt.simworld.Simulation;
 
 /** What the cluster does, and leaves undone, while a job is behind. */
 class BacklogTest {
@@ -173,7 +176,6 @@ class BacklogTest {
   }
 
   @Test
-  @KnownBug(id = "N354", failsWith = "[catch-up in ms]")
   void aWorkerThatIsCutOffDuringACatchUpCostsUnderTenSeconds() {
     Run run = aThirdBusy();
     hideSource(run, 4000);
@@ -186,13 +188,46 @@ class BacklogTest {
   }
 
   @Test
-  @KnownBug(id = "N355", failsWith = "[catch-up in ms]")
   void aWorkerThatKeepsPausingForSecondsCostsUnderTenSeconds() {
     Run run = aThirdBusy();
     long sinceMs = run.sim().unixMs();
     worker(run, 1).stutter(1800, 200);
     run.sim().runFor(14_000);
     assertThat(run.catchUpMs(sinceMs)).as("catch-up in ms").isBetween(1L, 10_000L);
+  }
+
+  @Test
+  void aWorkerThatFreezesDuringACatchUpIsFoundAsSoonAsAnyOther() {
+    Run run = aThirdBusy();
+    hideSource(run, 4000);
+    run.sim().runFor(1000);
+    assertThat(lagMs(run)).isGreaterThan(2000);
+    worker(run, 1).freeze();
+    run.sim().runFor(1500);
+    assertThat(events(run)).contains("w1 is down: it does not answer");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, 700", "1200, 1500", "3000, 300"})
+  void otherLongPausesCostUnderTenSecondsToo(int pauseMs, int awakeMs) {
+    Run run = aThirdBusy();
+    long sinceMs = run.sim().unixMs();
+    worker(run, 1).stutter(pauseMs, awakeMs);
+    run.sim().runFor(25_000);
+    assertThat(run.catchUpMs(sinceMs)).isBetween(1L, 10_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, false", "60000, true"})
+  void aBusyLoopIsNotDeadUnlessItNeverEnds(int busyMs, boolean isFoundDead) {
+    Simulation sim = new Simulation(1);
+    sim.setCpus(name -> name.startsWith("w") ? new SimCpu(sim, Costs.LOCAL, 1, 1, 0) : null);
+    Trial trial = new Trial(sim, Shape.of(4));
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 200, 4), Runs.ONE_ATTEMPT);
+    requireNonNull(worker(run.until(50), 1).process()).occupyLoop(busyMs);
+    sim.runFor(6000);
+    assertThat(events(run).stream().anyMatch(text -> text.contains("is down")))
+        .isEqualTo(isFoundDead);
   }
 
   private static Run aThirdBusy() {

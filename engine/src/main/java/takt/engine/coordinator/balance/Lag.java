@@ -35,6 +35,7 @@ public final class Lag {
 
   private boolean losesGround;
   private boolean isOverloaded;
+  private boolean isSinking;
   private boolean needsAllWorkers;
 
   public Lag(long nowMs, long intervalMs) {
@@ -69,6 +70,7 @@ public final class Lag {
       isOutageSpent = false;
       losesGround = false;
       isOverloaded = false;
+      isSinking = false;
       needsAllWorkers = false;
     }
     if (!live || sampleLagMs == 0 || lagMs == 0) {
@@ -82,6 +84,7 @@ public final class Lag {
       boolean counts = isOverdue || (!cold && isBehind());
       losesGround = counts && lagMs >= sampleLagMs;
       isOverloaded = losesGround && !hasStood;
+      isSinking = isOverloaded || (isSinking && losesGround);
       beginSample(lagMs);
     }
     needsAllWorkers |= isOverloaded || isOverdue;
@@ -117,6 +120,11 @@ public final class Lag {
    */
   boolean isOverloaded() {
     return isOverloaded;
+  }
+
+  /** Whether it has been overloaded, and its lag has not fallen since. No catch-up is under way. */
+  public boolean isSinking() {
+    return isSinking;
   }
 
   /** For how long its load has been that of its input, with no backlog and no cold code. */

@@ -228,7 +228,6 @@ public final class SlowWorkers {
             readyWorkers
                 .exclusions()
                 .extend(seat, term.context().clock().millis() + StragglerTuning.WINDOW_MS);
-            term.membership().stillPauses(seat, StragglerTuning.WINDOW_MS);
           }
         });
   }

@@ -108,9 +108,12 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
     return record().state().isActive() && attempts.mayNeed(seat);
   }
 
-  /** Whether this worker works off a backlog: the job's own, or a new twin's. */
-  public boolean hasBacklogOn(int seat) {
-    return readyWorkers.lag().isBehind() || attempts.isLoadingTwinOn(seat);
+  /**
+   * Whether waiting for a silent worker costs less than doing without it: the job is overloaded, so
+   * that a rebuild would only deepen its backlog, or the worker loads a twin that nobody waits for.
+   */
+  public boolean canWaitFor(int seat) {
+    return readyWorkers.lag().isSinking() || attempts.isLoadingTwinOn(seat);
   }
 
   boolean goesOnWithout(int seat) {

@@ -2,7 +2,6 @@ package takt.engine.coordinator.membership;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,42 +23,65 @@ import takt.engine.protocol.Heartbeat;
 
 /**
  * Decides whether a suspected worker is lost, by pinging it in rounds. A wrong verdict costs only
- * time, so it decides quickly. It allows more rounds after it has been wrong, while a job's code is
- * cold, for a worker with a backlog, and when most workers are silent, since the fault may then be
- * this coordinator's.
+ * time, so it decides quickly. A round does not count if the worker shows that its loop is at work.
+ * It allows more rounds after it has been wrong about other workers, while a job's code is cold, if
+ * the worker's jobs can wait, and when most workers are silent, since the fault may then be this
+ * coordinator's.
  */
 final class FailureDetector {
   /** Reports that a worker is silent to its peers, although it may answer the coordinator. */
   private static final class Accusation {
     final Set<Integer> reporters = new TreeSet<>();
     final long firstMs;
-    final boolean wasBusy;
+    final boolean canWait;
     long lastMs;
 
-    Accusation(long nowMs, boolean wasBusy) {
-      this.wasBusy = wasBusy;
+    /** Whether a reporter gets nothing at all from it, which no crowded link explains. */
+    boolean isCut;
+
+    Accusation(long nowMs, boolean canWait) {
+      this.canWait = canWait;
       firstMs = nowMs;
     }
   }
 
-  private record Quarantine(long untilMs, long lengthMs) {}
+  /** The pings to a worker that is in doubt, until it answers one. */
+  private static final class Inquiry {
+    /** As it was when the doubt began, so that a worker gains nothing by the lag that it causes. */
+    final boolean canWait;
+
+    int rounds;
+
+    /** The rounds up to its last sign of work. */
+    int excused;
+
+    Inquiry(boolean canWait) {
+      this.canWait = canWait;
+    }
+  }
 
   private final LeaderTerm term;
   private final Scope scope;
   private final BiConsumer<Integer, String> markDown;
-  private final Map<Integer, Integer> rounds = new TreeMap<>();
+  private final Map<Integer, Inquiry> inquiries = new TreeMap<>();
 
   /** The number of the first ping that each worker has not answered. */
   private final Map<Integer, Long> owed = new HashMap<>();
-
-  /** Those that were {@linkplain #isBusy busy} already when the doubt about them began. */
-  private final BitSet busy = new BitSet();
 
   private final Set<Integer> throughPeers = new TreeSet<>();
   private final Map<Integer, Long> nextPeerCheckMs = new HashMap<>();
   private final Map<Integer, Accusation> accusations = new TreeMap<>();
   private final Map<Integer, Long> evictedAtMs = new HashMap<>();
-  private final Map<Integer, Quarantine> quarantines = new HashMap<>();
+  private final Probations probations = new Probations();
+
+  /** Those that are down and have missed pings. Their probation starts with their next answer. */
+  private final Set<Integer> lapsed = new TreeSet<>();
+
+  /** Those on probation that were marked down although they answered. */
+  private final Set<Integer> quarantined = new TreeSet<>();
+
+  /** By seat, how often a worker was lately found dead and came back at once. */
+  private final Map<Integer, Integer> wrongVerdicts = new TreeMap<>();
 
   /**
    * The workers that were party to the last accusations. One that is party to the next too is
@@ -68,7 +90,7 @@ final class FailureDetector {
   private Set<Integer> spared = Set.of();
 
   private long pings;
-  private int patience = 1;
+
   private long wrongAtMs;
   private boolean ticking;
 
@@ -79,7 +101,7 @@ final class FailureDetector {
   }
 
   void open(int seat) {
-    if (!rounds.containsKey(seat)) {
+    if (!inquiries.containsKey(seat)) {
       ping(seat, false);
     }
     doubt(seat);
@@ -90,7 +112,7 @@ final class FailureDetector {
    * was done lately.
    */
   void doubtPeers(int seat) {
-    if (!rounds.containsKey(seat)
+    if (!inquiries.containsKey(seat)
         && scope.millis() >= nextPeerCheckMs.getOrDefault(seat, Long.MIN_VALUE)) {
       nextPeerCheckMs.put(seat, scope.millis() + FailureTuning.PEER_CHECK_MS);
       throughPeers.add(seat);
@@ -100,9 +122,7 @@ final class FailureDetector {
 
   /** Starts to ping a worker with the next round. */
   void doubt(int seat) {
-    if (rounds.putIfAbsent(seat, 0) == null) {
-      busy.set(seat, isBusy(seat));
-    }
+    inquiries.computeIfAbsent(seat, unused -> new Inquiry(canWaitFor(seat)));
     owed.putIfAbsent(seat, pings + 1);
     if (!ticking) {
       ticking = true;
@@ -117,20 +137,42 @@ final class FailureDetector {
   void heard(int seat, Heartbeat heartbeat) {
     if (heartbeat.epoch() == term.epoch()
         && heartbeat.ping() >= owed.getOrDefault(seat, Long.MAX_VALUE)) {
-      close(seat);
+      endInquiry(seat);
+      Long evictedMs = evictedAtMs.remove(seat);
+      if (evictedMs != null && scope.millis() - evictedMs < FailureTuning.WRONG_IF_BACK_MS) {
+        wrongVerdicts.merge(seat, 1, Integer::sum);
+        wrongAtMs = scope.millis();
+      }
+      if (lapsed.remove(seat)) {
+        probations.restart(seat, scope.millis());
+      }
     }
   }
 
-  /** The worker has answered, or another process has taken its place. */
+  /**
+   * Hears that a worker's loop is too busy to answer, which explains its silence so far, also to
+   * its peers. That has a limit, since an endless loop is busy too.
+   */
+  void isAtWork(int seat) {
+    Inquiry inquiry = inquiries.get(seat);
+    if (inquiry != null && inquiry.rounds <= FailureTuning.MOST_BUSY_ROUNDS) {
+      inquiry.excused = inquiry.rounds;
+      accusations.remove(seat);
+    }
+  }
+
+  /** Another process has taken a worker's place. */
   void close(int seat) {
+    endInquiry(seat);
+    evictedAtMs.remove(seat);
+    quarantined.remove(seat);
+    probations.lift(seat);
+  }
+
+  private void endInquiry(int seat) {
     owed.remove(seat);
     throughPeers.remove(seat);
-    rounds.remove(seat);
-    Long evictedMs = evictedAtMs.remove(seat);
-    if (evictedMs != null && scope.millis() - evictedMs < FailureTuning.WRONG_IF_BACK_MS) {
-      patience = Math.min(FailureTuning.MAX_PATIENCE, patience + 1);
-      wrongAtMs = scope.millis();
-    }
+    inquiries.remove(seat);
   }
 
   /**
@@ -138,15 +180,19 @@ final class FailureDetector {
    * them just as they accuse it. So only one is marked down at a time: the one that is party to
    * most accusations.
    */
-  void accused(int seat, int reporter) {
+  void accused(int seat, int reporter, long quietMs) {
     long nowMs = scope.millis();
     accusations.values().removeIf(old -> nowMs - old.lastMs > FailureTuning.ACCUSATION_LAPSES_MS);
+    Inquiry inquiry = inquiries.get(seat);
     Accusation accusation =
-        accusations.computeIfAbsent(seat, s -> new Accusation(nowMs, busy.get(seat)));
+        accusations.computeIfAbsent(
+            seat, s -> new Accusation(nowMs, inquiry != null && inquiry.canWait));
+    accusation.isCut |= quietMs >= FailureTuning.ACCUSED_MS;
     accusation.reporters.add(reporter);
     accusation.lastMs = nowMs;
-    boolean anyUnanswered = rounds.values().stream().anyMatch(count -> count > 1);
-    if (nowMs - accusation.firstMs >= accusedMs(accusation) && !anyUnanswered) {
+    boolean anyUnanswered =
+        inquiries.keySet().stream().anyMatch(each -> !isDown(each) && hasMissedAPing(each));
+    if (nowMs - accusation.firstMs >= accusedMs(seat, accusation) && !anyUnanswered) {
       List<Integer> suspects = new ArrayList<>(accusations.keySet());
       accusations.values().forEach(each -> suspects.addAll(each.reporters));
       int worst =
@@ -157,7 +203,7 @@ final class FailureDetector {
       accusations.clear();
       String why = "its peers cannot reach it";
       if (peersOf(worst).length >= 2 || replacesLast) {
-        quarantine(worst, why);
+        quarantine(worst, FailureTuning.QUARANTINE_MS, why);
       } else {
         // With only two workers this is a guess, so there is no quarantine that could keep the
         // healthy one out once a third is up.
@@ -177,13 +223,10 @@ final class FailureDetector {
       return false;
     }
     List<Integer> rivals =
-        spared.stream()
-            .filter(other -> term.roster().member(other).standing() == Roster.Standing.DOWN)
-            .filter(quarantines::containsKey)
-            .sorted()
-            .toList();
+        spared.stream().filter(this::isDown).filter(quarantined::contains).sorted().toList();
     for (int rival : rivals) {
-      quarantines.remove(rival);
+      quarantined.remove(rival);
+      probations.lift(rival);
       ping(rival, false);
     }
     return !rivals.isEmpty();
@@ -193,11 +236,11 @@ final class FailureDetector {
    * How long accusations must last. Patience adds to it and does not multiply it, or this wait
    * alone would use up the 10 s that a job has to catch up.
    */
-  private long accusedMs(Accusation accusation) {
+  private long accusedMs(int seat, Accusation accusation) {
     return FailureTuning.ACCUSED_MS
         + FailureTuning.PING_ROUND_MS
             * FailureTuning.ACCUSED_ROUNDS
-            * (patience(accusation.wasBusy) - 1);
+            * (patience(seat, accusation.canWait || !accusation.isCut) - 1);
   }
 
   /**
@@ -205,36 +248,33 @@ final class FailureDetector {
    * healthy worker can stall for seconds while it compiles: the slowest of many workers, or one
    * that starts many jobs at once.
    */
-  private int patience(boolean isBusy) {
+  private int patience(int seat, boolean canWait) {
     int cold = (int) term.jobs().stream().filter(JobSupervisor::isCold).count();
     int forCold = cold == 0 ? 1 : cold + (term.roster().members().size() - 1) / Grid.DIRECT_LIMIT;
-    int forLoad = Math.max(forCold, isBusy ? FailureTuning.BUSY_PATIENCE : 1);
-    return Math.max(patience, Math.min(FailureTuning.MAX_PATIENCE, forLoad));
+    int forLoad = Math.max(forCold, canWait ? FailureTuning.BUSY_PATIENCE : 1);
+    return Math.min(FailureTuning.MAX_PATIENCE, Math.max(1 + sharedPauses(seat), forLoad));
   }
 
   /**
-   * Marks a worker down although it answers. The time for which it stays down doubles with each
-   * repeat.
+   * The wrong verdicts that speak for a worker. Those about others point to a cause that all share.
+   * Its own only show that it keeps pausing, unless the cluster cannot do without it.
    */
-  void quarantine(int seat, String why) {
-    long nowMs = scope.millis();
-    Quarantine last = quarantines.get(seat);
-    long lengthMs =
-        last == null || nowMs - last.untilMs() > FailureTuning.FORGIVE_MS
-            ? FailureTuning.QUARANTINE_MS
-            : Math.min(FailureTuning.FORGIVE_MS, 2 * last.lengthMs());
-    quarantines.put(seat, new Quarantine(nowMs + lengthMs, lengthMs));
-    awaitEcho(seat);
-    markDown.accept(seat, why);
+  private int sharedPauses(int seat) {
+    if (scope.millis() - wrongAtMs > FailureTuning.FORGIVE_MS) {
+      wrongVerdicts.clear();
+    }
+    return wrongVerdicts.entrySet().stream()
+        .filter(each -> each.getKey() != seat || isNeeded(seat))
+        .mapToInt(Map.Entry::getValue)
+        .sum();
   }
 
-  /** Makes a worker's quarantine, if it is in one, last this much longer at least. */
-  void prolongQuarantine(int seat, long forMs) {
-    Quarantine last = quarantines.get(seat);
-    if (last != null && term.roster().member(seat).standing() == Roster.Standing.DOWN) {
-      long untilMs = Math.max(last.untilMs(), scope.millis() + forMs);
-      quarantines.put(seat, new Quarantine(untilMs, last.lengthMs()));
-    }
+  /** Marks a worker down although it answers, with a probation of at least this length. */
+  void quarantine(int seat, long leastMs, String why) {
+    probations.begin(seat, leastMs, scope.millis());
+    quarantined.add(seat);
+    awaitEcho(seat);
+    markDown.accept(seat, why);
   }
 
   /** Has a worker answer a new ping before it may return. */
@@ -247,9 +287,8 @@ final class FailureDetector {
    * through a peer, since one that only the coordinator reaches would stall the jobs again.
    */
   boolean mayReturn(int seat) {
-    // With too few workers to store a block, no job can commit without this one anyway.
     int[] peers = peersOf(seat);
-    boolean needed = peers.length < Math.min(2, term.roster().copies());
+    boolean needed = isNeeded(seat);
     if (owed.containsKey(seat)) {
       ping(seat, true);
       if (needed) {
@@ -259,14 +298,25 @@ final class FailureDetector {
       }
       return false;
     }
-    Quarantine last = quarantines.get(seat);
-    boolean returns =
-        last == null || scope.millis() >= last.untilMs() || needed || isAnyBlockMissing();
-    if (returns && last != null && spared.size() == 2 && spared.contains(seat)) {
+    boolean isQuarantined = quarantined.contains(seat);
+    if (probations.holds(seat, scope.millis())
+        && (isQuarantined || sharedPauses(seat) == 0)
+        && !needed
+        && !isAnyBlockMissing()) {
+      throughPeers.add(seat);
+      doubt(seat);
+      return false;
+    }
+    if (quarantined.remove(seat) && spared.size() == 2 && spared.contains(seat)) {
       // A peer reaches this one, so the one that it lost a tie to may be the one that is cut off.
       Arrays.stream(peers).filter(spared::contains).forEach(this::doubtPeers);
     }
-    return returns;
+    return true;
+  }
+
+  /** With too few workers to store a block, no job can commit without this one anyway. */
+  private boolean isNeeded(int seat) {
+    return peersOf(seat).length < Math.min(2, term.roster().copies());
   }
 
   /**
@@ -320,36 +370,37 @@ final class FailureDetector {
   }
 
   private void tick() {
-    if (scope.millis() - wrongAtMs > FailureTuning.FORGIVE_MS) {
-      patience = 1;
-    }
-    Roster roster = term.roster();
-    rounds.keySet().removeIf(seat -> !roster.member(seat).standing().answers());
-    rounds.replaceAll((seat, count) -> count + 1);
-    boolean mostSilent = 2 * inReach() < roster.seats(Roster.Standing::answers).length;
-    List<Integer> lost =
-        rounds.entrySet().stream()
-            .filter(entry -> entry.getValue() >= roundsFor(entry.getKey(), mostSilent))
-            .map(Map.Entry::getKey)
-            .toList();
-    for (int seat : lost) {
-      rounds.remove(seat);
-      evictedAtMs.put(seat, scope.millis());
-      markDown.accept(seat, "it does not answer");
-    }
-    rounds.keySet().forEach(seat -> ping(seat, throughPeers.contains(seat)));
-    ticking = !rounds.isEmpty();
+    inquiries.values().forEach(inquiry -> inquiry.rounds++);
+    boolean mostSilent = 2 * inReach() < term.roster().seats(Roster.Standing::answers).length;
+    new TreeMap<>(inquiries).forEach((seat, inquiry) -> judge(seat, inquiry, mostSilent));
+    inquiries.keySet().forEach(seat -> ping(seat, throughPeers.contains(seat)));
+    ticking = !inquiries.isEmpty();
     if (ticking) {
       scope.after(FailureTuning.PING_ROUND_MS, this::tick);
     }
   }
 
-  private int roundsFor(int seat, boolean mostSilent) {
+  private void judge(int seat, Inquiry inquiry, boolean mostSilent) {
+    if (isDown(seat)) {
+      if (inquiry.rounds >= FailureTuning.ACCUSED_ROUNDS) {
+        inquiries.remove(seat);
+        lapsed.add(seat);
+      }
+    } else if (inquiry.rounds - inquiry.excused >= roundsFor(seat, inquiry, mostSilent)) {
+      inquiries.remove(seat);
+      evictedAtMs.put(seat, scope.millis());
+      lapsed.add(seat);
+      probations.begin(seat, FailureTuning.PROBATION_MS, scope.millis());
+      markDown.accept(seat, "it does not answer");
+    }
+  }
+
+  private int roundsFor(int seat, Inquiry inquiry, boolean mostSilent) {
     Accusation accusation = accusations.get(seat);
     boolean accused =
         accusation != null
             && scope.millis() - accusation.lastMs <= FailureTuning.ACCUSATION_LAPSES_MS;
-    int patience = patience(busy.get(seat));
+    int patience = patience(seat, inquiry.canWait);
     // The first rounds overlap with the peers' own asks, so a patient inquiry gets that many more.
     int accusedRounds = FailureTuning.ACCUSED_ROUNDS * (patience == 1 ? 1 : patience + 1);
     return Math.max(
@@ -357,20 +408,24 @@ final class FailureDetector {
         accused ? accusedRounds : patience * FailureTuning.SILENT_ROUNDS);
   }
 
-  /**
-   * Whether all of a worker's jobs have a backlog on it. It then gets more patience: running flat
-   * out can stall it for seconds, it makes no batch late that would be on time, and a rebuild would
-   * cost more than the wait.
-   */
-  private boolean isBusy(int seat) {
+  private boolean isDown(int seat) {
+    return !term.roster().member(seat).standing().answers();
+  }
+
+  private boolean hasMissedAPing(int seat) {
+    Inquiry inquiry = inquiries.get(seat);
+    return inquiry != null && inquiry.rounds > 1;
+  }
+
+  private boolean canWaitFor(int seat) {
     List<JobSupervisor> jobs = term.jobs().stream().filter(job -> job.mayNeed(seat)).toList();
-    return !jobs.isEmpty() && jobs.stream().allMatch(job -> job.hasBacklogOn(seat));
+    return !jobs.isEmpty() && jobs.stream().allMatch(job -> job.canWaitFor(seat));
   }
 
   /** Whether a worker has not answered a ping, or its heartbeat is overdue. */
   private boolean seemsSilent(int seat) {
     Roster roster = term.roster();
-    return rounds.getOrDefault(seat, 0) > 1
+    return hasMissedAPing(seat)
         || term.context()
             .heartbeatTable()
             .isOverdue(roster.member(seat).id(), roster.members().size());

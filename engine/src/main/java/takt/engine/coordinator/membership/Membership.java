@@ -28,6 +28,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.RetirementTuning;
+import takt.engine.policy.StragglerTuning;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
 
@@ -156,7 +157,7 @@ public final class Membership {
     } else if (known.standing() == Standing.UP
         && heartbeat.disk().stalledMs() > FailureTuning.DISK_STALL_MS
         && isAloneInStalling()) {
-      failureDetector.quarantine(seat, "its disk takes no writes");
+      failureDetector.quarantine(seat, FailureTuning.QUARANTINE_MS, "its disk takes no writes");
     } else if (known.standing() == Standing.LEAVING && hasHandedOver(seat, heartbeat)) {
       set(seat, known.with(Standing.GONE), "has left");
     }
@@ -187,11 +188,18 @@ public final class Membership {
         : -1;
   }
 
+  public void heard(Control.Busy sign) {
+    Integer seat = seats.get(sign.worker());
+    if (seat != null && wanted.get(seat).incarnation() == sign.incarnation()) {
+      failureDetector.isAtWork(seat);
+    }
+  }
+
   public void reported(Control.Suspect report) {
     inquire(report.seat());
     // Reports keep coming until a loss is stored, and must not start a new accusation.
     if (report.silent() && answers(report.seat()) && answers(report.reporterSeat())) {
-      failureDetector.accused(report.seat(), report.reporterSeat());
+      failureDetector.accused(report.seat(), report.reporterSeat(), report.quietMs());
     }
   }
 
@@ -211,12 +219,8 @@ public final class Membership {
   /** Quarantines a worker that pauses so often that it should hold no blocks either. */
   public void keepsPausing(int seat) {
     if (answers(seat)) {
-      failureDetector.quarantine(seat, "it keeps pausing");
+      failureDetector.quarantine(seat, StragglerTuning.WINDOW_MS, "it keeps pausing");
     }
-  }
-
-  public void stillPauses(int seat, long downForMs) {
-    failureDetector.prolongQuarantine(seat, downForMs);
   }
 
   public void linkBroke(String address, boolean refused) {

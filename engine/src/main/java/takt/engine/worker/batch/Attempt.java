@@ -441,10 +441,6 @@ public final class Attempt implements Committer.Host {
   }
 
   private void suspect(int seat, boolean silent) {
-    context
-        .node
-        .coordinators()
-        .tellLeader(
-            new Control.Suspect(context.job.id(), context.job.fence(), context.seat, seat, silent));
+    context.node.coordinators().suspect(context.job.id(), context.job.fence(), seat, silent);
   }
 }
