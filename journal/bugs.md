@@ -296,6 +296,6 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N351 | an outage of the source cost the twin for 10 minutes | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed before any release |
 | N352 | a large cluster's leader took old news of the lag for an overload | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed before any release |
 | N353 | a worker that could not send to its peers kept coming back | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed |
-| N354 | in a backlog, a frozen or cut-off worker costs over 10 s | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | open |
-| N355 | a worker that keeps pausing for over a second costs over 10 s | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | open |
+| N354 | in a backlog, a frozen or cut-off worker costs over 10 s | [busy or dead](N354-busy-or-dead.md) | `BacklogTest` | fixed |
+| N355 | a worker that keeps pausing for over a second costs over 10 s | [busy or dead](N354-busy-or-dead.md) | `BacklogTest` | fixed |
 | N370 | a sink's timestamps put batches up to 16 ms out of order across partitions | [timestamps out of order](N370-sink-timestamps-out-of-order.md) | none; `checker/check` showed it once | open |
