@@ -23,8 +23,19 @@ public interface Program {
   /** The job's outputs in the order of their definition, then {@code rejects}. */
   List<OutputSchema> outputs();
 
-  /** Whether a batch must wait for the carry of the one before. If not, every carry is empty. */
+  /** Whether a batch needs the carry of the one before. If not, every carry is empty. */
   boolean feedsBack();
+
+  /**
+   * Whether stage 0 of any number of batches may run before their carries are known. It then gets
+   * the true carry or {@link Step#UNKNOWN_CARRY}, and gives the same digests, state, partial and
+   * next batch for both. Later stages need the true one, and give no partial.
+   *
+   * <p>{@link #merge} then ignores the carry and is idempotent, and neither it nor {@link #advance}
+   * runs user code. So whoever has stage 0's partials can work out all the carries. It is false for
+   * jobs that iterate, and for those with timers or windows before semantics V4.
+   */
+  boolean runsAhead();
 
   /**
    * What follows a batch that does not feed back. It forgets the watermark of code before an

@@ -1,5 +1,6 @@
 package takt.runtime;
 
+import java.util.Arrays;
 import java.util.Map;
 import takt.api.Windows;
 
@@ -31,6 +32,12 @@ public record Step(
   /** The origin of a run that has none. No event time lies in its future. */
   public static final long UNDATED = Windows.MAX_MS;
 
+  /**
+   * For stage 0 of a job that {@linkplain Program#runsAhead runs ahead}. No real carry is equal.
+   */
+  @SuppressWarnings("MutablePublicArray")
+  public static final byte[] UNKNOWN_CARRY = {0};
+
   public Step(long batch, long intervalMs, byte[] carry, Map<String, String> parameters) {
     this(batch, intervalMs, carry, parameters, UNDATED);
   }
@@ -38,6 +45,14 @@ public record Step(
   public Step(
       long batch, long intervalMs, byte[] carry, Map<String, String> parameters, long originMs) {
     this(batch, intervalMs, carry, parameters, originMs, Purpose.REPLAY);
+  }
+
+  public boolean knowsCarry() {
+    return !Arrays.equals(carry, UNKNOWN_CARRY);
+  }
+
+  public Step withCarry(byte[] other) {
+    return new Step(batch, intervalMs, other, parameters, originMs, purpose);
   }
 
   /** The Unix time at which a batch opens. */

@@ -248,6 +248,48 @@ class WatermarksTest {
   }
 
   @Test
+  void aPartitionOfOldDataThatRejoinsNearItHoldsNothingUp() {
+    job.sendTo(1, run(0, 1, 1000)).sendTo(0, run(0, 1000, 3600));
+    assertThat(after(IDLE.multipliedBy(3))).isEqualTo(HOUR_MS - 2000);
+
+    // Its leap is outnumbered, and would wait an hour. Its records lie further apart than the lag.
+    for (long timeMs = HOUR_MS; timeMs < HOUR_MS + 30_000; timeMs += 3000) {
+      job.sendTo(0, at(timeMs)).sendTo(1, at(timeMs));
+      assertThat(after(Duration.ofMillis(2900))).isEqualTo(timeMs - 1000);
+    }
+  }
+
+  @Test
+  void aPartitionThatLeapsFarPastItHoldsItAtItsFront() {
+    job.sendTo(1, run(10_000, 1, 1000)).sendTo(0, run(10_000, 1, 1000));
+    assertThat(after(IDLE.multipliedBy(3))).isEqualTo(9999);
+
+    job.sendTo(0, run(11_000, 1000, 3600)).sendTo(1, at(HOUR_MS));
+    assertThat(after(IDLE.dividedBy(2))).isEqualTo(9999);
+  }
+
+  record Large(long timeMs, long[] payload) {}
+
+  @Test
+  void aLateRecordThatIsTooLargeToShuffleIsRejected() {
+    JobDriver<Event> large =
+        Jobs.start(
+            events ->
+                Jobs.count(
+                        events
+                            .watermarks(Event::timeMs, SECOND)
+                            .map(Large.class, event -> new Large(event.timeMs(), new long[1 << 20]))
+                            .keyBy(Long.class, record -> 1L)
+                            .window("w", Windows.tumbling(SECOND), Large::timeMs))
+                    .output("out"));
+    large.send(at(5000, 5000)).advance(IDLE.multipliedBy(3)).send(at(0)).endInput();
+
+    assertThat(large.take("out", Jobs.Count.class))
+        .containsExactly(new Jobs.Count(1, 5000, 6000, 2));
+    assertThat(large.takeRejects()).singleElement().asString().contains("late, and is over 8 MB");
+  }
+
+  @Test
   void mistakesInTheDefinitionAreRefused() {
     refused(
         e -> e.watermarks(Event::timeMs, SECOND).watermarks(Event::timeMs, SECOND),

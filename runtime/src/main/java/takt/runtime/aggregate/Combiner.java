@@ -34,6 +34,7 @@ public final class Combiner implements PartMerger {
   private final long paneMs;
   private final boolean byPartition;
   private final boolean inRuns;
+  private final boolean digests;
 
   /** Each part's words up to its value. */
   private final Words heads = new Words();
@@ -59,8 +60,15 @@ public final class Combiner implements PartMerger {
    * @param byPartition whether to keep partitions apart, which must then come one after another
    * @param inRuns whether a key's part ends with its first record of another pane, so that the
    *     order of the parts is that of the records
+   * @param digests false if even the parts that come in depend on timing
    */
-  Combiner(Stage stage, Aggregation aggregation, long paneMs, boolean byPartition, boolean inRuns) {
+  Combiner(
+      Stage stage,
+      Aggregation aggregation,
+      long paneMs,
+      boolean byPartition,
+      boolean inRuns,
+      boolean digests) {
     this.stage = stage;
     this.aggregation = aggregation;
     this.edge = aggregation.edge();
@@ -70,6 +78,7 @@ public final class Combiner implements PartMerger {
     this.paneMs = paneMs;
     this.byPartition = byPartition;
     this.inRuns = inRuns;
+    this.digests = digests;
   }
 
   @Override
@@ -90,7 +99,7 @@ public final class Combiner implements PartMerger {
     } catch (Throwable failure) {
       throw aggregation.failed(failure);
     }
-    stage.addWork(digest);
+    stage.addWork(digests ? digest : 0);
   }
 
   private long add(long[] words, int start) {

@@ -11,7 +11,8 @@ import takt.runtime.time.EventTime;
 
 /**
  * Sends records to their windows, and those behind the watermark aside. Every lane knows the
- * watermark, so this is decided before the shuffle, while the record is still whole. A {@link
+ * watermark, so this is decided before the shuffle, while the record is still whole. Since
+ * semantics V4, stage 0 has an {@link EarlyWindowStep} for event time. A {@link
  * takt.runtime.exec.Template}.
  */
 public final class WindowStep implements Receiver, Runnable {
@@ -48,10 +49,7 @@ public final class WindowStep implements Receiver, Runnable {
 
   @Override
   public void accept(Object record) {
-    long time = timeMs == null ? frame.clockMs() : timeMs.applyAsLong(record);
-    if (time < -Windows.MAX_MS || time > Windows.MAX_MS) {
-      throw outOfRange(time);
-    }
+    long time = checked(timeMs == null ? frame.clockMs() : timeMs.applyAsLong(record));
     if (time >= closedMs) {
       parts.add(record, time);
     } else {
@@ -69,6 +67,13 @@ public final class WindowStep implements Receiver, Runnable {
       }
     }
     missed.accept(record);
+  }
+
+  static long checked(long time) {
+    if (time < -Windows.MAX_MS || time > Windows.MAX_MS) {
+      throw outOfRange(time);
+    }
+    return time;
   }
 
   private static RejectedException outOfRange(long time) {

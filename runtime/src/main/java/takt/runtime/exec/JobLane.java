@@ -32,6 +32,7 @@ import takt.runtime.shuffle.Router;
 import takt.runtime.shuffle.Router.Diversion;
 import takt.runtime.state.DropCounts;
 import takt.runtime.state.LaneState;
+import takt.runtime.time.Horizon;
 
 /** Runs the stages of a job's {@link Plan} on one thread, and owns that lane's state. */
 public final class JobLane implements Lane {
@@ -67,6 +68,9 @@ public final class JobLane implements Lane {
   final Map<Integer, Type> firingKeys = new HashMap<>();
 
   @Nullable Tracker tracker;
+
+  /** See {@link Stage#horizon}. */
+  @Nullable Horizon horizon;
 
   /** Whether a step of the job may pass on only some of its records. */
   boolean narrows;
@@ -167,6 +171,7 @@ public final class JobLane implements Lane {
     this.routing = routing;
     // An abandoned replay leaves parcels of batches that no undo reaches.
     releaseHeld(address -> true);
+    resetHorizon();
     state.assign(groups, replaying);
     addresses = new LaneAddresses(routing, state.groups());
     splitting = Splitting.NEVER;
@@ -218,12 +223,24 @@ public final class JobLane implements Lane {
     if (!reads) {
       state.maybeDropLoadStores(step.batch() - Carries.iteration(step.carry()), step.batch());
     }
-    return runStage(stageOf(step, 0), step, reads ? () -> feed.read(input) : () -> {}, List.of());
+    if (horizon != null) {
+      horizon.beginReading(state.drops().read(step));
+    }
+    StageResult result =
+        runStage(stageOf(step, 0), step, reads ? () -> feed.read(input) : () -> {}, List.of());
+    if (horizon != null) {
+      boolean isReplay = input.remainders().isEmpty();
+      horizon.endReading(step.batch(), isReplay ? new byte[0] : result.partial());
+    }
+    return result;
   }
 
   @Override
   public StageResult run(Step step, int stage, List<Parcel> parcels) {
     JobLane lane = of(step.batch());
+    if (stage == 1 && lane.horizon != null) {
+      lane.horizon.learn(state.drops().read(step));
+    }
     return lane.runLater(lane.stageOf(step, stage), step, parcels);
   }
 
@@ -343,7 +360,14 @@ public final class JobLane implements Lane {
     alsoEarlier(lane -> lane.undoAfter(batch));
     // A replay that was broken off leaves parcels of committed batches, too.
     releaseHeld(address -> true);
+    resetHorizon();
     state.undoAfter(batch);
+  }
+
+  private void resetHorizon() {
+    if (horizon != null) {
+      horizon.reset();
+    }
   }
 
   @Override

@@ -38,4 +38,9 @@ public record Plan(
     int overlap,
     Semantics semantics,
     RejectRule rule,
-    ClassLoader classes) {}
+    ClassLoader classes) {
+  /** See {@link takt.runtime.Program#runsAhead}. */
+  public boolean runsAhead() {
+    return feedback.equals(Feedback.NONE) || (!feedback.iterates() && semantics.atLeastV4());
+  }
+}

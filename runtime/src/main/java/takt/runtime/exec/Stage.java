@@ -43,6 +43,7 @@ import takt.runtime.shuffle.Arrivals;
 import takt.runtime.shuffle.Inbox;
 import takt.runtime.shuffle.Router.Diversion;
 import takt.runtime.state.LaneState;
+import takt.runtime.time.Horizon;
 
 /** One lane's instance of a stage: its tasks, and what they have made so far in the batch. */
 public final class Stage {
@@ -99,6 +100,7 @@ public final class Stage {
   private final List<InputSchema> inputs;
   private final int overlap;
   private final int depth;
+  private final boolean givesPartials;
   private final List<Operator> operators;
   private final List<Operator.Task> tasks = new ArrayList<>();
   private final List<Tape> tapes = new ArrayList<>();
@@ -143,6 +145,7 @@ public final class Stage {
     this.overlap = plan.overlap();
     this.classes = plan.classes();
     this.depth = depth;
+    givesPartials = depth == 0 || !plan.runsAhead();
     this.operators = operators;
     frame = new Frame(plan.settings(), semantics);
     rule = plan.rule();
@@ -255,9 +258,22 @@ public final class Stage {
     endings.add(ending);
   }
 
-  /** Adds something that gives a partial, after the tapes are drained. */
+  /**
+   * Adds something that gives a partial, after the tapes are drained. In a job that {@linkplain
+   * Plan#runsAhead runs ahead}, only stage 0 is asked.
+   */
   public void addPartial(Supplier<byte[]> source) {
-    partials.add(source);
+    if (givesPartials) {
+      partials.add(source);
+    }
+  }
+
+  /** For a step of stage 0 to call when it is opened. The lane keeps none unless one asks. */
+  public Horizon horizon() {
+    if (lane.horizon == null) {
+      lane.horizon = new Horizon();
+    }
+    return lane.horizon;
   }
 
   /** This lane's instance of one of the stage's operators. */

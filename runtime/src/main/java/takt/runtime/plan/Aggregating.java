@@ -18,6 +18,7 @@ import takt.runtime.exec.Operator;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Sender;
 import takt.runtime.exec.Stage;
+import takt.runtime.exec.Tape;
 import takt.runtime.exec.Template;
 import takt.runtime.state.StoreShape;
 
@@ -64,7 +65,7 @@ final class Aggregating<K, T, A> {
       StateSpec<A> spec, Class<R> type, BiFunction<? super K, ? super A, ? extends R> function) {
     StoreShape shape =
         input.job.addStore(StoreShape.keyed(spec, keyed.keyCodec().type, aggregation.codec().type));
-    var parts = parts(1, Panes.APART);
+    var parts = parts(1, Panes.APART, true);
     input.use(lane -> (Receiver) parts.apply(lane));
     return addOperator(
         type,
@@ -77,21 +78,26 @@ final class Aggregating<K, T, A> {
    * partition's records are merged there, since any other set would depend on the placement.
    *
    * @param paneMs records are merged only within one of these steps of time
+   * @param digested false if timing decides which records come this way
    */
-  Function<Stage, PartSink> parts(long paneMs, Panes panes) {
+  Function<Stage, PartSink> parts(long paneMs, Panes panes, boolean digested) {
     var writers = new Template<>(PartSink.class, PartWriter.class);
     boolean keepsOrder = !anyOrder && input.job.semantics.atLeastV3();
     // Each way into a union has its own combiner, which would merge past the other's records.
     if ((!anyOrder && !input.isUnshuffled())
         || (keepsOrder && (input.trail.rejoined() || panes == Panes.BRIDGED))) {
-      return lane ->
-          writers.make(
-              aggregation, keyed.keyWriter().apply(lane), new Sender(lane, aggregation.edge()));
+      return lane -> {
+        int to = aggregation.edge().stage();
+        Tape tape = digested ? lane.outbox(to) : lane.undigestedOutbox(to);
+        return writers.make(
+            aggregation, keyed.keyWriter().apply(lane), new Sender(lane, aggregation.edge(), tape));
+      };
     }
     var combiners = new Template<>(PartMerger.class, Combiner.class);
     return lane -> {
       PartMerger combiner =
-          combiners.make(lane, aggregation, paneMs, !anyOrder, keepsOrder && panes == Panes.SHARED);
+          combiners.make(
+              lane, aggregation, paneMs, !anyOrder, keepsOrder && panes == Panes.SHARED, digested);
       lane.onBegin(combiner::clear);
       lane.onEnd(combiner::flush);
       Sender sender = new Sender(lane, aggregation.edge(), lane.tape(combiner));

@@ -91,6 +91,8 @@ public final class Definition implements Pipeline {
 
   final List<WatermarkRules.Declared> watermarks = new ArrayList<>();
 
+  final List<Watermarks.Closing> closings = new ArrayList<>();
+
   /** Whether a function of the user's can read the watermark. */
   boolean showsWatermark;
 

@@ -313,6 +313,10 @@ final class Joining {
             Object.class);
     Flow<R> pairs = both.next(type, true);
     Flow<Late> late = both.next(Late.class, true);
+    for (Side<K, ?> side : List.of(first, second)) {
+      long sources = side.stream.input().trail.sources();
+      job.closings.add(new Watermarks.Closing(sources, timeMs -> timeMs + side.reachMs + 1));
+    }
     Lateness lateness = Lateness.add(job);
     lateness.compareWith(first.stream.input());
     lateness.compareWith(second.stream.input());

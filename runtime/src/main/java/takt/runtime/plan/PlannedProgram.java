@@ -81,6 +81,11 @@ final class PlannedProgram implements Program {
   }
 
   @Override
+  public boolean runsAhead() {
+    return plan.runsAhead();
+  }
+
+  @Override
   public boolean worksWithoutInput() {
     return feedsBack()
         || plan.stores().stream().anyMatch(store -> store.name().endsWith(KeyLookup.ELEMENTS));

@@ -2,7 +2,9 @@ package takt.runtime.plan;
 
 import static takt.runtime.plan.Definition.require;
 
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import takt.api.StateSpec;
 import takt.api.Windows;
@@ -17,7 +19,22 @@ import takt.runtime.time.WatermarkRules;
 
 /** Does {@link takt.api.Stream#watermarks}. */
 final class Watermarks {
+  /**
+   * A window, or a side of a join.
+   *
+   * @param sources a bit for each source whose records reach it
+   * @param dueMs see {@link WatermarkRules#firstDueMs}
+   */
+  record Closing(long sources, LongUnaryOperator dueMs) {}
+
   private Watermarks() {}
+
+  private static LongUnaryOperator firstDueMs(Definition job, long sources) {
+    List<Closing> fed =
+        job.closings.stream().filter(each -> (each.sources & sources) != 0).toList();
+    return timeMs ->
+        fed.stream().mapToLong(each -> each.dueMs.applyAsLong(timeMs)).min().orElse(Long.MAX_VALUE);
+  }
 
   static <T> void declare(
       Flow<T> input, ToLongFunction<? super T> timeMs, long lagMs, long idleMs, Flow<T> next) {
@@ -61,7 +78,8 @@ final class Watermarks {
                     lane,
                     shape,
                     codec,
-                    new WatermarkRules(own, job.watermarks, job.showsWatermark),
+                    new WatermarkRules(
+                        own, job.watermarks, job.showsWatermark, firstDueMs(job, sources)),
                     covers));
     var step = Flow.copy(TimeStep.class);
     input.use(lane -> step.make(timeMs, lane.frame, lane.task(site.index()), next.open(lane)));

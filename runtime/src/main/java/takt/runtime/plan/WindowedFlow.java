@@ -7,6 +7,7 @@ import java.lang.invoke.MethodType;
 import java.math.BigInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.Aggregator;
@@ -18,11 +19,14 @@ import takt.api.Windows;
 import takt.api.connector.Semantics;
 import takt.runtime.aggregate.Aggregation;
 import takt.runtime.aggregate.BehindWatermark;
+import takt.runtime.aggregate.EarlyWindowStep;
 import takt.runtime.aggregate.LaterSessions;
 import takt.runtime.aggregate.PanedWindows;
 import takt.runtime.aggregate.Results;
 import takt.runtime.aggregate.SessionWindows;
 import takt.runtime.aggregate.SlidingWindows;
+import takt.runtime.aggregate.SuspectJudge;
+import takt.runtime.aggregate.SuspectWriter;
 import takt.runtime.aggregate.WindowStep;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Shapes;
@@ -54,6 +58,12 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
   /** Whether a record behind the watermark goes to its key's owner, who decides if it is late. */
   private final boolean takesStragglers;
 
+  /**
+   * Whether its input may come before the watermark is known, so that all lateness is decided
+   * there.
+   */
+  private final boolean takesSuspects;
+
   private final Lateness lateness;
   private boolean aggregated;
 
@@ -77,7 +87,11 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     kind = timeMs == null ? Timer.Kind.CLOCK : Timer.Kind.EVENT_TIME;
     takesStragglers =
         windows instanceof Windows.Sessions && timeMs != null && job.semantics != Semantics.V1;
-    late = takesStragglers ? input.shuffled(input.type, false) : input.next(input.type, false);
+    takesSuspects = timeMs != null && input.isUnshuffled() && job.semantics.atLeastV4();
+    late =
+        takesStragglers || takesSuspects
+            ? input.shuffled(input.type, false)
+            : input.next(input.type, false);
     job.setFeedback(TimeFeedback.INSTANCE);
     lateness = Lateness.add(job);
     job.atEnd(this::finish);
@@ -89,6 +103,9 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     ToLongFunction<? super T> time = timeMs;
     if (time != null) {
       job.requireWatermarks(late, "Window '%s' would never close".formatted(name));
+      job.closings.add(
+          new Watermarks.Closing(
+              late.trail.sources(), ms -> EarlyWindowStep.firstDueMs(windows, ms)));
       if (!expectsLate) {
         lateness.compareWith(keyed.input());
       }
@@ -118,8 +135,10 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     require(!aggregated, "Window '%s' is aggregated twice; add a window with another name", name);
     aggregated = true;
     Aggregating<K, T, A> ends = new Aggregating<>(keyed, name, aggregator);
-    Aggregation aggregation = ends.aggregation;
-    var parts = ends.parts(paneMs(), panes());
+    if (takesSuspects) {
+      return addWithSuspects(ends, aggregator.type(), type, result);
+    }
+    var parts = ends.parts(paneMs(), panes(), true);
     var step = Flow.copy(WindowStep.class);
     Consumer<StreamUse> divide =
         missed ->
@@ -130,24 +149,52 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     if (!takesStragglers) {
       divide.accept(this::openLate);
     }
-    if (windows instanceof Windows.Sliding sliding) {
-      String cut = "windows of " + sliding.sizeMs() + " ms every " + sliding.slideMs() + " ms";
-      job.overlap = Math.max(job.overlap, (int) ((sliding.sizeMs() - 1) / sliding.slideMs() + 1));
-      StoreShape shape = addStore(cut, aggregation.codec().type);
-      if (job.semantics != Semantics.V1 && PanedWindows.suits(sliding)) {
-        var layout = PanedWindows.Layout.of(shape, aggregation, job.semantics);
-        layout.shapes().forEach(job::addOwnStore);
-        return ends.addOperator(
-            type,
-            result,
-            (lane, out) -> new PanedWindows(lane, aggregation, shape, out, kind, sliding, layout));
-      }
-      return ends.addOperator(
-          type,
-          result,
-          (lane, out) -> new SlidingWindows(lane, aggregation, shape, out, kind, sliding));
+    return windows instanceof Windows.Sliding sliding
+        ? ends.addOperator(type, result, sliding(ends.aggregation, sliding))
+        : addSessions(ends, aggregator.type(), type, result, divide);
+  }
+
+  private <A, R> Flow<R> addWithSuspects(
+      Aggregating<K, T, A> ends, Class<A> valueType, Class<R> type, Result<K, A, R> result) {
+    Aggregation aggregation = ends.aggregation;
+    Edge own = aggregation.edge();
+    // Sessions keep the second edge that they had in V3, since later steps' origins count edges.
+    Edge edge =
+        takesStragglers
+            ? job.addEdge(job.nextSite(late.phase, late.stage), own.fixedKeyWords())
+            : own;
+    Codec codec = late.codec();
+    var parts = ends.parts(paneMs(), panes(), !takesStragglers);
+    Function<Stage, SuspectWriter> suspects =
+        lane ->
+            new SuspectWriter(
+                lane, edge, aggregation, keyed.keyWriter().apply(lane), codec, takesStragglers);
+    var step = Flow.copy(EarlyWindowStep.class);
+    keyed
+        .input()
+        .use(lane -> step.make(lane, timeMs, windows, parts.apply(lane), suspects.apply(lane)));
+    BiFunction<Stage, Results, ? extends Operator.Task> task =
+        windows instanceof Windows.Sliding sliding
+            ? sliding(aggregation, sliding)
+            : sessions(aggregation, valueType);
+    return ends.addOperator(
+        type,
+        result,
+        (lane, out) -> new SuspectJudge(lane, codec, task.apply(lane, out), openLate(lane)));
+  }
+
+  /** Adds the stores of sliding windows, and gives what opens them on a lane. */
+  private BiFunction<Stage, Results, Operator.Task> sliding(
+      Aggregation aggregation, Windows.Sliding sliding) {
+    String cut = "windows of " + sliding.sizeMs() + " ms every " + sliding.slideMs() + " ms";
+    job.overlap = Math.max(job.overlap, (int) ((sliding.sizeMs() - 1) / sliding.slideMs() + 1));
+    StoreShape shape = addStore(cut, aggregation.codec().type);
+    if (job.semantics != Semantics.V1 && PanedWindows.suits(sliding)) {
+      var layout = PanedWindows.Layout.of(shape, aggregation, job.semantics);
+      layout.shapes().forEach(job::addOwnStore);
+      return (lane, out) -> new PanedWindows(lane, aggregation, shape, out, kind, sliding, layout);
     }
-    return addSessions(ends, aggregator.type(), type, result, divide);
+    return (lane, out) -> new SlidingWindows(lane, aggregation, shape, out, kind, sliding);
   }
 
   /**

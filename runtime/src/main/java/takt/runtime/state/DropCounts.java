@@ -57,13 +57,11 @@ public record DropCounts(List<String> paths) {
 
   /** Undoes {@link #writtenCarry}. A watermark that has been dropped since gives an empty carry. */
   public Step read(Step step) {
-    if (!paths.contains(WATERMARK)) {
+    if (!paths.contains(WATERMARK) || !step.knowsCarry()) {
       return step;
     }
     byte[] plain = Arrays.copyOf(step.carry(), EventTime.BYTES);
-    byte[] carry = Arrays.equals(writtenCarry(plain), step.carry()) ? plain : new byte[0];
-    return new Step(
-        step.batch(), step.intervalMs(), carry, step.parameters(), step.originMs(), step.purpose());
+    return step.withCarry(Arrays.equals(writtenCarry(plain), step.carry()) ? plain : new byte[0]);
   }
 
   /** The shape as a chunk's header gives it. */

@@ -1,11 +1,10 @@
 package takt.runtime.time;
 
 import java.nio.ByteBuffer;
-import takt.runtime.Step;
 
 /**
- * A partial: the watermarks that some partitions would allow. Each number is the least of those of
- * the parts, unless it says otherwise.
+ * The watermarks that some partitions would allow. Each number is the least of those of the parts,
+ * unless it says otherwise.
  *
  * @param slowestMs what those allow that hold it back, or {@link Long#MAX_VALUE}
  * @param fastestMs the greatest among all, which counts when none holds it back
@@ -59,18 +58,15 @@ record AllowedWatermarks(
     return new AllowedWatermarks(ANY, EventTime.NONE, EventTime.NONE, ANY, -1, ANY, silences);
   }
 
-  static AllowedWatermarks of(byte[] partial) {
-    ByteBuffer bytes = ByteBuffer.wrap(partial);
-    return partial.length == 0
-        ? NOTHING
-        : new AllowedWatermarks(
-            bytes.getLong(),
-            bytes.getLong(),
-            bytes.getLong(),
-            bytes.getLong(),
-            bytes.getLong(),
-            bytes.getLong(),
-            Silences.read(bytes));
+  static AllowedWatermarks read(ByteBuffer in) {
+    return new AllowedWatermarks(
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        Silences.read(in));
   }
 
   AllowedWatermarks and(AllowedWatermarks other) {
@@ -85,32 +81,27 @@ record AllowedWatermarks(
   }
 
   /** The watermark after a batch, if this covers all partitions. */
-  long watermarkMs(Step step) {
+  long watermarkMs(long batch) {
     // A few records far ahead of all other partitions may be wrong, and silence does not confirm
     // them.
     boolean believed = fastestMs == EventTime.NONE || doubtfulMs <= fastestMs + Leap.SMALL_STEP_MS;
     long greatestMs = believed ? Math.max(fastestMs, doubtfulMs) : fastestMs;
     long allowedMs = Math.min(Math.min(slowestMs, silences.ceilingMs()), greatestMs);
-    boolean waits =
-        (patience >= 0 && step.batch() - patience < firstBatch)
-            || (!EventTime.of(step).hasBegun()
-                && allowedMs < startMs
-                && allowedMs > Leap.SMALL_STEP_MS);
-    return waits ? EventTime.NONE : allowedMs;
+    return patience >= 0 && batch - patience < firstBatch ? EventTime.NONE : allowedMs;
   }
 
-  byte[] toPartial() {
-    return equals(NOTHING)
-        ? new byte[0]
-        : silences
-            .write(
-                ByteBuffer.allocate(BYTES + silences.bytes())
-                    .putLong(slowestMs)
-                    .putLong(fastestMs)
-                    .putLong(doubtfulMs)
-                    .putLong(firstBatch)
-                    .putLong(patience)
-                    .putLong(startMs))
-            .array();
+  /** The same, for a watermark that has not begun. */
+  long firstWatermarkMs(long batch, long ceilingMs) {
+    long allowedMs = Math.min(ceilingMs, watermarkMs(batch));
+    return allowedMs < startMs && allowedMs > Leap.SMALL_STEP_MS ? EventTime.NONE : allowedMs;
+  }
+
+  int bytes() {
+    return BYTES + silences.bytes();
+  }
+
+  ByteBuffer write(ByteBuffer out) {
+    out.putLong(slowestMs).putLong(fastestMs).putLong(doubtfulMs);
+    return silences.write(out.putLong(firstBatch).putLong(patience).putLong(startMs));
   }
 }

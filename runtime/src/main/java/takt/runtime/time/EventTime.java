@@ -47,9 +47,14 @@ public record EventTime(long closedMs, long watermarkMs) {
     return watermarkMs != NONE;
   }
 
-  /** The partial of an operator whose first window or timer on event time is due then. */
+  /**
+   * Before semantics V4, the partial of an operator whose first window or timer on event time is
+   * due then.
+   */
   public static byte[] partialOfDue(Step step, long dueMs) {
-    return of(step).hasBegun() ? new byte[0] : AllowedWatermarks.startingAt(dueMs).toPartial();
+    return of(step).hasBegun()
+        ? new byte[0]
+        : TimePartial.always(AllowedWatermarks.startingAt(dueMs)).toBytes();
   }
 
   boolean inputEnded() {

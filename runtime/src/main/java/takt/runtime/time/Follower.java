@@ -4,6 +4,7 @@ import static takt.runtime.time.Front.UNKNOWN;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import takt.api.Windows;
 import takt.runtime.Step;
 
@@ -16,6 +17,9 @@ import takt.runtime.Step;
  *
  * <p>Nothing happens after it has arrived, so the watermark stays the lag behind the present
  * whatever the front is.
+ *
+ * <p>It does not know the watermark. What a leap owes to that is said in the partial's {@link
+ * Gaps}.
  */
 class Follower {
   /** At this bound, the smallest leap becomes part of the one before it. */
@@ -45,7 +49,8 @@ class Follower {
   private boolean moved;
 
   private final List<Resumption> resumptions;
-  private final long plausibleMs;
+  private long earliestMs;
+  long plausibleMs;
   long frontMs;
   long lastMs;
   long secondMs;
@@ -70,9 +75,12 @@ class Follower {
     }
     resumptions = new ArrayList<>(before.recentResumptions());
     followLeaps(step.batch() - 1, before.heardBatch());
-    long byClock = frontMs + (step.batch() - movedBatch) * step.intervalMs();
-    long byOthers = Math.min(Windows.MAX_MS, EventTime.of(step).watermarkMs()) + lagMs;
-    plausibleMs = Math.max(byClock, byOthers) + lagMs;
+    plausibleMs = frontMs + sinceMs(movedBatch) + lagMs;
+    earliestMs = lastMs == UNKNOWN ? Long.MAX_VALUE : before.earliestKnownMs();
+  }
+
+  private long sinceMs(long batch) {
+    return (step.batch() - batch) * step.intervalMs();
   }
 
   /** The state to store for a front. */
@@ -99,6 +107,7 @@ class Follower {
     thirdMs = secondMs;
     secondMs = lastMs;
     lastMs = bounded(timeMs);
+    earliestMs = Math.min(earliestMs, lastMs);
     records = Math.min(MAX_COUNT, records + 1);
     widestStepMs -= widestStepMs / FADING;
     if (!leaps.isEmpty()) {
@@ -128,7 +137,7 @@ class Follower {
     }
   }
 
-  private boolean isBehind(Leap leap) {
+  final boolean isBehind(Leap leap) {
     return lastMs + lagMs < leap.startMs();
   }
 
@@ -136,7 +145,7 @@ class Follower {
   void leap() {
     int top = leaps.size() - 1;
     long fromMs = top < 0 ? Math.max(frontMs, plausibleMs - lagMs) : leaps.get(top).reachMs();
-    if (top >= 0 && lastMs <= fromMs + lagMs) {
+    if (top >= 0 && lastMs <= expectedMs(leaps.get(top)) + lagMs) {
       leaps.set(top, leaps.get(top).reaching(lastMs));
       return;
     }
@@ -145,6 +154,18 @@ class Follower {
     }
     long stepMs = fromMs < -Windows.MAX_MS ? 0 : lastMs - fromMs;
     leaps.add(new Leap(lastMs, lastMs, stepMs, step.batch(), 1, records - 1, 0));
+  }
+
+  /**
+   * How far the highest leap would be by now if it went on with the batch clock, as a front may.
+   */
+  long expectedMs(Leap top) {
+    if (top.batch() == step.batch() || top.isWayBack()) {
+      return top.reachMs();
+    }
+    long byStartMs = top.startMs() + sinceMs(top.batch());
+    long byLatestMs = Math.min(top.reachMs(), before.lastMs()) + sinceMs(before.heardBatch());
+    return Math.max(top.reachMs(), Math.max(byStartMs, byLatestMs));
   }
 
   private void mergeSmallestLeap() {
@@ -158,20 +179,18 @@ class Follower {
 
   /** The front after the batch, which had records of this partition. */
   final Front finish() {
-    long newestMs = Math.max(lastMs, Math.max(secondMs, thirdMs));
     moves += moved ? 1 : 0;
-    boolean hasBegun = EventTime.of(step).hasBegun();
-    if (newestMs + lagMs < frontMs) {
-      if (isProven() && !hasBegun) {
-        // Later on the watermark leads it forward again, if the three were strays.
+    boolean comesBack = newestMs() + lagMs < frontMs;
+    if (comesBack) {
+      if (leavesWayBack()) {
         leaps.clear();
         leaps.add(Leap.backTo(frontMs, before.firstBatch()));
       }
-      frontMs = newestMs;
+      frontMs = newestMs();
       movedBatch = step.batch();
     }
     leaps.removeIf(
-        leap -> leap.reachMs() <= frontMs || (hasBegun && leap.isWayBack() && isBehind(leap)));
+        leap -> leap.reachMs() <= frontMs || (leap.isWayBack() && givesUp(leap, comesBack)));
     leaps.replaceAll(leap -> isBehind(leap) ? leap : leap.backedFor(step.intervalMs()));
     if (leaps.size() >= LEAPS_OF_A_SPARSE_STREAM) {
       usualStepMs = leaps.stream().mapToLong(Leap::stepMs).sorted().toArray()[leaps.size() / 2];
@@ -189,7 +208,22 @@ class Follower {
         widestStepMs,
         List.copyOf(leaps),
         Math.min(Leap.RECORDS_OF_A_HABIT, moves),
-        List.copyOf(resumptions));
+        List.copyOf(resumptions),
+        earliestMs);
+  }
+
+  private long newestMs() {
+    return Math.max(lastMs, Math.max(secondMs, thirdMs));
+  }
+
+  /** Whether a front that comes back may return at once, since the three may have been strays. */
+  boolean leavesWayBack() {
+    return isProven();
+  }
+
+  /** Whether a way back ends with this batch. */
+  boolean givesUp(Leap wayBack, boolean isNew) {
+    return !isNew && newestMs() + lagMs < wayBack.startMs();
   }
 
   /** Lets the leaps count that have waited long enough at the end of this batch. */
@@ -275,5 +309,33 @@ class Follower {
   /** The watermark that the front allows. */
   final long allowedMs() {
     return frontMs == UNKNOWN ? EventTime.NONE : (isEarly() ? presentMs() : frontMs) - lagMs;
+  }
+
+  /** The watermark that it allows beyond its {@link #gap}. */
+  final long allowedBeyondMs() {
+    Leap leap = latestLeap();
+    return leap == null
+        ? allowedMs()
+        : Math.min(Math.min(lastMs, leap.reachMs()), presentMs()) - lagMs;
+  }
+
+  /** What lies between the front and the leap that its latest record belongs to, if any. */
+  final Gaps gap() {
+    Leap leap = latestLeap();
+    return leap == null ? Gaps.NONE : Gaps.of(allowedMs(), leap.startMs() - 2 * lagMs);
+  }
+
+  private @Nullable Leap latestLeap() {
+    for (int i = leaps.size() - 1; i >= 0 && lastMs > frontMs; i--) {
+      if (!isBehind(leaps.get(i)) && leaps.get(i).reachMs() > frontMs) {
+        return leaps.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** The first watermark that could close something of one of its records. */
+  final long firstDueMs(WatermarkRules rules) {
+    return lastMs == UNKNOWN ? Long.MAX_VALUE : rules.firstDueMs().applyAsLong(earliestMs);
   }
 }

@@ -3,13 +3,13 @@ package takt.runtime.time;
 import takt.runtime.Step;
 
 /** Follows a leap as far as three records in a row agree, as batches of semantics V1 did. */
-public final class FollowerV1 extends Follower {
+public final class FollowerV1 extends LedFollower {
   /** The fields of a {@link Front} that V1 stores and digests. */
   public record Stored(
       long timeMs, long movedBatch, long heardBatch, long lastMs, long secondMs, long thirdMs) {
     Front front() {
       return new Front(
-          timeMs, movedBatch, heardBatch, lastMs, secondMs, thirdMs, 0, 0, 0, 0, null, 0, null);
+          timeMs, movedBatch, heardBatch, lastMs, secondMs, thirdMs, 0, 0, 0, 0, null, 0, null, 0);
     }
   }
 

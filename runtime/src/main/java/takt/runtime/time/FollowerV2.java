@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import takt.runtime.Step;
 
 /** Follows a leap that has all its votes after ten seconds, as batches of semantics V2 did. */
-public final class FollowerV2 extends Follower {
+public final class FollowerV2 extends LedFollower {
   /** The fields of a {@link Leap} that V2 stores and digests. */
   public record StoredLeap(long startMs, long reachMs, long stepMs, long batch, int votes) {}
 
@@ -44,7 +44,8 @@ public final class FollowerV2 extends Follower {
           widestStepMs,
           all,
           0,
-          null);
+          null,
+          0);
     }
   }
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import takt.runtime.Step;
 
 /** Takes no note of pauses, as batches of semantics V3 did. */
-public final class FollowerV3 extends Follower {
+public final class FollowerV3 extends LedFollower {
   /** The fields of a {@link Front} that V3 stores and digests. */
   public record Stored(
       long timeMs,
@@ -34,7 +34,8 @@ public final class FollowerV3 extends Follower {
           widestStepMs,
           leaps,
           moves,
-          null);
+          null,
+          0);
     }
   }
 

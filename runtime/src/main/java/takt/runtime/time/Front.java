@@ -1,6 +1,7 @@
 package takt.runtime.time;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.Windows;
 
@@ -17,6 +18,7 @@ import takt.api.Windows;
  *     count
  * @param resumptions those that had not settled when its latest record came, oldest first; null in
  *     state from before semantics V4
+ * @param earliestMs the least time of all its records; meaningless in state from before V4
  */
 public record Front(
     long timeMs,
@@ -31,7 +33,8 @@ public record Front(
     long widestStepMs,
     @Nullable List<Leap> leaps,
     int moves,
-    @Nullable List<Resumption> resumptions) {
+    @Nullable List<Resumption> resumptions,
+    long earliestMs) {
   /** Below every time, and far enough from the end of the range to add and subtract. */
   static final long UNKNOWN = -4 * Windows.MAX_MS;
 
@@ -40,7 +43,17 @@ public record Front(
 
   static Front firstHeardIn(long batch) {
     return new Front(
-        UNKNOWN, 0, 0, UNKNOWN, UNKNOWN, UNKNOWN, batch, 0, 0, 0, List.of(), 0, List.of());
+        UNKNOWN, 0, 0, UNKNOWN, UNKNOWN, UNKNOWN, batch, 0, 0, 0, List.of(), 0, List.of(), UNKNOWN);
+  }
+
+  /** The least time that it remembers, or {@link #UNKNOWN}. */
+  long earliestKnownMs() {
+    return resumptions != null
+        ? earliestMs
+        : LongStream.of(timeMs, lastMs, secondMs, thirdMs)
+            .filter(ms -> ms != UNKNOWN)
+            .min()
+            .orElse(UNKNOWN);
   }
 
   List<Resumption> recentResumptions() {

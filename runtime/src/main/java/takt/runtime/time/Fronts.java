@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
 import takt.runtime.Remainder;
@@ -28,7 +29,7 @@ import takt.runtime.state.StoreShape;
  * many there are.
  *
  * <p>What remains of a partition goes into the partial only, never into state. A replay therefore
- * needs no more than the recorded carries.
+ * needs no more than the recorded carries. Since semantics V4 nothing here reads the carry.
  */
 public final class Fronts implements Operator.Task {
   /** A partition whose records are all dropped may never have any other, so the wait has an end. */
@@ -49,11 +50,12 @@ public final class Fronts implements Operator.Task {
   private final Words encoded = new Words();
   private long partition = -1;
   private @Nullable Follower follower;
-  private AllowedWatermarks reach = AllowedWatermarks.NOTHING;
+  private TimePartial reach = TimePartial.NOTHING;
   private long nextBatch;
 
   // This lane's part of the batch's Silences.
   private boolean anySilent;
+  private final long[] settledAtFirstMs;
   private final long[] settledMs;
 
   /**
@@ -68,6 +70,7 @@ public final class Fronts implements Operator.Task {
     this.rules = rules;
     isV3 = stage.semantics().atLeastV3();
     isV4 = stage.semantics().atLeastV4();
+    settledAtFirstMs = new long[rules.all().size()];
     settledMs = new long[rules.all().size()];
     lagMs = rules.own().lagMs();
     idleMs = rules.own().idleMs();
@@ -79,7 +82,7 @@ public final class Fronts implements Operator.Task {
           follower = null;
           fronts.begin(stage.frame.step());
         });
-    stage.addPartial(() -> reach.toPartial());
+    stage.addPartial(() -> reach.toBytes());
   }
 
   public static Class<? extends Record> storedType(Semantics semantics) {
@@ -169,15 +172,17 @@ public final class Fronts implements Operator.Task {
     if (stage.semantics() != Semantics.V1) {
       stage.partitionsWithInput.stream().filter(covers).forEach(this::hearDroppedRecords);
     }
-    reach = AllowedWatermarks.startingAt(beginsWhenDue() ? Long.MAX_VALUE : EventTime.NONE);
+    reach = TimePartial.NOTHING;
+    allow(AllowedWatermarks.startingAt(beginsWhenDue() ? Long.MAX_VALUE : EventTime.NONE));
     nextBatch = Long.MAX_VALUE;
     anySilent = false;
+    Arrays.fill(settledAtFirstMs, EventTime.NONE);
     Arrays.fill(settledMs, EventTime.NONE);
     Map<Integer, Remainder> unheard = new HashMap<>(stage.remainders());
     unheard.keySet().removeIf(number -> !covers.test(number));
     if (isV3 && unheard.values().stream().anyMatch(remainder -> remainder != Remainder.NONE)) {
       // Even an idle partition's records are never late within their own lag.
-      reach = reach.and(AllowedWatermarks.atMost(presentMs() - lagMs));
+      reach = reach.and(TimePartial.behindThePresent(lagMs));
     }
     Runnable include =
         () -> {
@@ -190,18 +195,23 @@ public final class Fronts implements Operator.Task {
     }
     unheard.values().forEach(this::includeUnheard);
     if (isV4) {
-      reach = reach.and(AllowedWatermarks.of(silences()));
+      reach =
+          reach.and(new TimePartial(silences(settledAtFirstMs), silences(settledMs), Gaps.NONE));
     }
     stage.addWork(fronts.digest());
   }
 
-  private Silences silences() {
+  private void allow(AllowedWatermarks always) {
+    reach = reach.and(TimePartial.always(always));
+  }
+
+  private AllowedWatermarks silences(long[] bySourceMs) {
     List<Silences.Silence> bySource = new ArrayList<>();
-    for (int source = 0; source < settledMs.length; source++) {
+    for (int source = 0; source < bySourceMs.length; source++) {
       boolean isOwn = rules.all().get(source).equals(rules.own());
-      bySource.add(new Silences.Silence(isOwn && anySilent, settledMs[source]));
+      bySource.add(new Silences.Silence(isOwn && anySilent, bySourceMs[source]));
     }
-    return new Silences(bySource);
+    return AllowedWatermarks.of(new Silences(bySource));
   }
 
   /**
@@ -219,11 +229,10 @@ public final class Fronts implements Operator.Task {
   private void includeUnheard(Remainder remainder) {
     anySilent |= remainder == Remainder.LIVE;
     if (remainder == Remainder.BACKLOG) {
-      reach = reach.and(AllowedWatermarks.atMost(EventTime.NONE));
+      allow(AllowedWatermarks.atMost(EventTime.NONE));
     }
     if (remainder == Remainder.BACKLOG || remainder == Remainder.LIVE) {
-      reach =
-          reach.and(AllowedWatermarks.ofUnheard(isV3 ? stage.frame.step().batchesIn(idleMs) : 0));
+      allow(AllowedWatermarks.ofUnheard(isV3 ? stage.frame.step().batchesIn(idleMs) : 0));
     }
   }
 
@@ -262,29 +271,56 @@ public final class Fronts implements Operator.Task {
     long idleBatch = heardBatch + step.batchesIn(idleMs);
     boolean holds =
         remainder == Remainder.BACKLOG || (remainder != Remainder.NONE && step.batch() < idleBatch);
-    EventTime time = EventTime.of(step);
-    long allowedMs = beginsWhenDue() && !time.hasBegun() ? now.allowedAtFirstMs() : now.allowedMs();
     anySilent |= !holds && remainder != Remainder.NONE;
     boolean doubtful = isV3 && !holds && front.records() < Leap.RECORDS_OF_A_HABIT;
-    reach =
-        reach.and(
-            doubtful
-                ? AllowedWatermarks.ofDoubtful(allowedMs, firstBatch)
-                : AllowedWatermarks.ofHeard(holds, allowedMs, firstBatch));
-    // A watermark that moves has the next batch run anyway. This one is about to move by the clock.
-    if ((now.isEarly() && allowedMs <= time.watermarkMs())
-        || (isV3 && waitsForTheClock(allowedMs, time))) {
+    includeHeard(now, holds, doubtful, firstBatch);
+    if (mayMoveByTheClock(now, holds)) {
       wakeIn(step.batch() + 1);
     }
     wakeIn(idleBatch);
     wakeIn(now.nextLeapBatch());
-    for (int source = 0; source < settledMs.length; source++) {
-      long itsIdleMs = rules.all().get(source).idleMs();
-      settledMs[source] =
-          Math.max(settledMs[source], Math.min(allowedMs, now.settledMs(itsIdleMs)));
-      wakeIn((isV3 ? firstBatch : front.firstBatch()) + step.batchesIn(itsIdleMs));
-      front.recentResumptions().forEach(each -> wakeIn(each.settledBatch(step, itsIdleMs)));
+    for (WatermarkRules.Declared source : rules.all()) {
+      wakeIn((isV3 ? firstBatch : front.firstBatch()) + step.batchesIn(source.idleMs()));
+      front.recentResumptions().forEach(each -> wakeIn(each.settledBatch(step, source.idleMs())));
     }
+  }
+
+  private void includeHeard(Follower now, boolean holds, boolean doubtful, long firstBatch) {
+    // Only a partition that holds the watermark back can keep it out of its gap.
+    boolean hasGap = isV4 && holds;
+    long atFirstMs = allowedAtFirstMs(now);
+    long laterMs = hasGap ? now.allowedBeyondMs() : now.allowedMs();
+    LongFunction<AllowedWatermarks> allowing =
+        allowedMs ->
+            doubtful
+                ? AllowedWatermarks.ofDoubtful(allowedMs, firstBatch)
+                : AllowedWatermarks.ofHeard(holds, allowedMs, firstBatch);
+    Gaps gaps = hasGap ? now.gap() : Gaps.NONE;
+    reach = reach.and(new TimePartial(allowing.apply(atFirstMs), allowing.apply(laterMs), gaps));
+    if (isV4) {
+      allow(AllowedWatermarks.startingAt(now.firstDueMs(rules)));
+    }
+    for (int source = 0; source < settledMs.length; source++) {
+      long mostMs = now.settledMs(rules.all().get(source).idleMs());
+      settledAtFirstMs[source] = Math.max(settledAtFirstMs[source], Math.min(atFirstMs, mostMs));
+      settledMs[source] = Math.max(settledMs[source], Math.min(laterMs, mostMs));
+    }
+  }
+
+  private long allowedAtFirstMs(Follower now) {
+    return beginsWhenDue() ? now.allowedAtFirstMs() : now.allowedMs();
+  }
+
+  /** A watermark that moves has the next batch run anyway. This is for one that is about to. */
+  private boolean mayMoveByTheClock(Follower now, boolean holds) {
+    if (isV4) {
+      long mostMs = holds ? now.allowedBeyondMs() : now.allowedMs();
+      return mostMs >= presentMs() - rules.greatestLagMs();
+    }
+    EventTime time = EventTime.of(stage.frame.step());
+    long allowedMs = time.hasBegun() ? now.allowedMs() : allowedAtFirstMs(now);
+    return (now.isEarly() && allowedMs <= time.watermarkMs())
+        || (isV3 && waitsForTheClock(allowedMs, time));
   }
 
   /** Whether a source's lag behind the present may be all that keeps the watermark where it is. */

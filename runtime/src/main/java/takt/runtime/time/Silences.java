@@ -47,18 +47,18 @@ record Silences(List<Silence> bySource) {
   }
 
   int bytes() {
-    return bySource.size() * Silence.BYTES;
+    return 1 + bySource.size() * Silence.BYTES;
   }
 
   ByteBuffer write(ByteBuffer out) {
+    out.put((byte) bySource.size());
     bySource.forEach(silence -> out.put((byte) (silence.any ? 1 : 0)).putLong(silence.settledMs));
     return out;
   }
 
-  /** Reads all that remains. */
   static Silences read(ByteBuffer in) {
     List<Silence> bySource = new ArrayList<>();
-    while (in.hasRemaining()) {
+    for (int left = Byte.toUnsignedInt(in.get()); left > 0; left--) {
       bySource.add(new Silence(in.get() != 0, in.getLong()));
     }
     return new Silences(bySource);

@@ -18,7 +18,7 @@ public enum TimeFeedback implements Feedback {
 
   @Override
   public byte[] merge(byte[] carry, byte[] left, byte[] right) {
-    return AllowedWatermarks.of(left).and(AllowedWatermarks.of(right)).toPartial();
+    return TimePartial.of(left).and(TimePartial.of(right)).toBytes();
   }
 
   @Override
@@ -27,7 +27,7 @@ public enum TimeFeedback implements Feedback {
     if (this == CLOCK_ONLY && !time.inputEnded()) {
       time = new EventTime(EventTime.NONE, EventTime.NONE);
     }
-    long reachedMs = inputEnded ? EventTime.ENDED : AllowedWatermarks.of(partial).watermarkMs(step);
+    long reachedMs = inputEnded ? EventTime.ENDED : TimePartial.of(partial).watermarkMs(step);
     EventTime next = new EventTime(time.watermarkMs(), Math.max(time.watermarkMs(), reachedMs));
     return new Advance(next.toCarry(), new byte[0], 0, time.inputEnded());
   }

@@ -1,6 +1,7 @@
 package takt.runtime.time;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import takt.runtime.Step;
 
 /**
@@ -8,8 +9,11 @@ import takt.runtime.Step;
  *
  * @param all the declarations of all the job's sources
  * @param shown whether a function of the job can read the watermark
+ * @param firstDueMs from a record's time to the first watermark that could close a window of it, or
+ *     end a join's keeping of it; {@link Long#MAX_VALUE} if the source feeds neither
  */
-public record WatermarkRules(Declared own, List<Declared> all, boolean shown) {
+public record WatermarkRules(
+    Declared own, List<Declared> all, boolean shown, LongUnaryOperator firstDueMs) {
   /** The arguments of one call of {@link takt.api.Stream#watermarks}. */
   public record Declared(long lagMs, long idleMs) {}
 

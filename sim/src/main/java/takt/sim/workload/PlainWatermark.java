@@ -31,6 +31,10 @@ final class PlainWatermark {
     final List<Long> times = new ArrayList<>();
     final List<Leap> leaps = new ArrayList<>();
     long frontMs = NONE;
+
+    /** How far its latest record is in a leap that the watermark has reached. */
+    long confirmedMs = NONE;
+
     long usualStepMs;
     long widestStepMs;
     long firstAtMs;
@@ -70,6 +74,9 @@ final class PlainWatermark {
         (number, times) ->
             hear(partitions.computeIfAbsent(number, n -> new Partition()), times, clockMs));
     partitions.values().forEach(partition -> followLeaps(partition, clockMs));
+    partitions.forEach(
+        (number, partition) ->
+            partition.confirmedMs = holdsBack(number, clockMs) ? confirmedMs(partition) : NONE);
     long frontMs =
         left.keySet().stream()
             .filter(number -> holdsBack(number, clockMs))
@@ -85,6 +92,19 @@ final class PlainWatermark {
         frontMs == NONE || (waitsToBegin(frontMs) && frontMs - lagMs < firstDueMs)
             ? nowMs
             : Math.max(nowMs, frontMs - lagMs);
+  }
+
+  private long confirmedMs(Partition partition) {
+    long lastMs = partition.times.get(partition.times.size() - 1);
+    Leap own =
+        partition.leaps.stream()
+            .filter(leap -> leap.startMs <= lastMs + lagMs && leap.reachMs > partition.frontMs)
+            .reduce(null, (lower, higher) -> higher);
+    boolean counts =
+        own != null
+            && nowMs != NONE
+            && own.startMs <= Math.max(nowMs + lagMs, partition.frontMs) + lagMs;
+    return counts ? Math.min(lastMs, own.reachMs) : NONE;
   }
 
   private boolean isSilent(int number, long clockMs) {
@@ -135,7 +155,9 @@ final class PlainWatermark {
   }
 
   private long allowedMs(Partition partition, long clockMs) {
-    long frontMs = Math.min(partition.frontMs, originMs + clockMs + intervalMs);
+    long frontMs =
+        Math.min(
+            Math.max(partition.frontMs, partition.confirmedMs), originMs + clockMs + intervalMs);
     if (frontMs == NONE || !waitsToBegin(frontMs)) {
       return frontMs;
     }
@@ -185,7 +207,9 @@ final class PlainWatermark {
     }
     long beforeMs = partition.frontMs;
     long movedBeforeMs = partition.movedAtMs;
-    long expectedMs = Math.max(beforeMs + (clockMs - partition.movedAtMs), nowMs + lagMs);
+    long expectedMs = beforeMs + (clockMs - partition.movedAtMs);
+    long latestMs =
+        partition.times.isEmpty() ? NONE : partition.times.get(partition.times.size() - 1);
     partition.firstAtMs = partition.times.isEmpty() ? clockMs : partition.firstAtMs;
     for (long timeMs : times) {
       partition.times.add(timeMs);
@@ -204,7 +228,7 @@ final class PlainWatermark {
         partition.frontMs = timeMs;
         partition.usualStepMs = 0;
       } else {
-        addLeap(partition, timeMs, nearMs, clockMs);
+        addLeap(partition, timeMs, nearMs, latestMs, clockMs);
       }
     }
     int count = partition.times.size();
@@ -213,8 +237,9 @@ final class PlainWatermark {
       partition.moves++;
       partition.movedAtMs = clockMs;
     }
-    if (newestMs + lagMs < partition.frontMs) {
-      if (nowMs == NONE && partition.isProven()) {
+    boolean comesBack = newestMs + lagMs < partition.frontMs;
+    if (comesBack) {
+      if (partition.isProven()) {
         Leap back = new Leap();
         back.startMs = partition.frontMs;
         back.reachMs = partition.frontMs;
@@ -228,9 +253,8 @@ final class PlainWatermark {
       partition.frontMs = newestMs;
     }
     partition.leaps.removeIf(leap -> leap.reachMs <= partition.frontMs);
-    if (nowMs != NONE) {
-      partition.leaps.removeIf(
-          leap -> leap.isWayBack && times.get(times.size() - 1) + lagMs < leap.startMs);
+    if (!comesBack) {
+      partition.leaps.removeIf(leap -> leap.isWayBack && newestMs + lagMs < leap.startMs);
     }
     for (Leap leap : partition.leaps) {
       leap.backedMs += times.get(times.size() - 1) + lagMs >= leap.startMs ? intervalMs : 0;
@@ -241,10 +265,10 @@ final class PlainWatermark {
     partition.heardAtMs = clockMs;
   }
 
-  private void addLeap(Partition partition, long timeMs, long nearMs, long clockMs) {
+  private void addLeap(Partition partition, long timeMs, long nearMs, long latestMs, long clockMs) {
     List<Leap> leaps = partition.leaps;
     Leap top = leaps.isEmpty() ? null : leaps.get(leaps.size() - 1);
-    if (top != null && timeMs <= top.reachMs + lagMs) {
+    if (top != null && timeMs <= byClockMs(top, latestMs, partition.heardAtMs, clockMs) + lagMs) {
       top.reachMs = Math.max(top.reachMs, timeMs);
       return;
     }
@@ -263,6 +287,14 @@ final class PlainWatermark {
       leaps.get(at - 1).reachMs = leaps.remove(at).reachMs;
     }
     leaps.add(leap);
+  }
+
+  private static long byClockMs(Leap leap, long latestMs, long heardAtMs, long clockMs) {
+    if (leap.isWayBack || leap.atMs == clockMs) {
+      return leap.reachMs;
+    }
+    long leadMs = Math.max(leap.startMs - leap.atMs, Math.min(leap.reachMs, latestMs) - heardAtMs);
+    return Math.max(leap.reachMs, clockMs + leadMs);
   }
 
   private void followLeaps(Partition partition, long clockMs) {
