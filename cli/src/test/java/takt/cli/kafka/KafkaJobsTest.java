@@ -127,7 +127,7 @@ class KafkaJobsTest {
     JobRecord job = cluster.client.catalog().latestJob("quota").orElseThrow();
     try (TopicIngest former = new TopicIngest(job.spec().source().pinned(), "quota", job.id())) {
       for (int times = 0; times < 3; times++) {
-        former.slowProducers(true);
+        former.slowProducers(128 << (10 + times));
         BenchCluster.await("the quota's end", () -> !hasQuotas());
       }
     }

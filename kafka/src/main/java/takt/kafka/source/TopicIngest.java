@@ -43,8 +43,11 @@ public final class TopicIngest implements Closeable {
    */
   public static final String KEYLESS = "requests_without_key";
 
-  /** What a slowed producer may send to each broker. */
-  private static final double SLOWED_BYTES_A_SECOND = 128 << 10;
+  /** The rate of producers that are not slowed. */
+  public static final double NO_QUOTA = Double.POSITIVE_INFINITY;
+
+  /** The quota of Takt's own producers. It tells Takt's quotas from an operator's. */
+  private static final double EXEMPT = 1e15;
 
   private static final String RATE = "producer_byte_rate";
 
@@ -159,35 +162,37 @@ public final class TopicIngest implements Closeable {
   }
 
   /**
-   * Slows, or stops slowing, all producers but Takt's own, if Takt runs the brokers. Kafka's quotas
-   * cannot tell topics apart.
+   * Sets what all producers but Takt's own may send to each broker, if Takt runs the brokers.
+   * Kafka's quotas cannot tell topics apart.
    */
-  public void slowProducers(boolean slow) throws IOException {
+  public void slowProducers(double bytesASecond) throws IOException {
     if (pinned.ours()) {
+      boolean slow = bytesASecond < NO_QUOTA;
       var quotas =
           List.of(
-              quota(KafkaConnection.CLIENT_ID, slow ? Double.valueOf(1e15) : null),
-              quota(null, slow ? Double.valueOf(SLOWED_BYTES_A_SECOND) : null));
+              quota(KafkaConnection.CLIENT_ID, slow ? Double.valueOf(EXEMPT) : null),
+              quota(null, slow ? Double.valueOf(bytesASecond) : null));
       topic
           .topics()
           .askAnyBroker("set the producers' quota", any -> any.alterClientQuotas(quotas).all());
     }
   }
 
-  /** Whether the brokers have the quota that {@link #slowProducers} sets. */
-  public boolean areProducersSlowed() throws IOException {
-    var others = ClientQuotaFilterComponent.ofDefaultEntity(ClientQuotaEntity.CLIENT_ID);
+  /** The quota that {@link #slowProducers} has set, as the brokers have it. */
+  public double producersQuota() throws IOException {
+    var clients = ClientQuotaFilterComponent.ofEntityType(ClientQuotaEntity.CLIENT_ID);
     var answer =
         topic
             .topics()
             .admin()
-            .describeClientQuotas(ClientQuotaFilter.containsOnly(List.of(others)));
-    return pinned
-        .connection()
-        .await("read the producers' quota", answer.entities())
-        .values()
-        .stream()
-        .anyMatch(quotas -> Double.valueOf(SLOWED_BYTES_A_SECOND).equals(quotas.get(RATE)));
+            .describeClientQuotas(ClientQuotaFilter.containsOnly(List.of(clients)));
+    var quotas = pinned.connection().await("read the producers' quota", answer.entities());
+    return rateIn(quotas, KafkaConnection.CLIENT_ID) == EXEMPT ? rateIn(quotas, null) : NO_QUOTA;
+  }
+
+  private static double rateIn(
+      Map<ClientQuotaEntity, Map<String, Double>> quotas, @Nullable String client) {
+    return quotas.getOrDefault(quota(client, null).entity(), Map.of()).getOrDefault(RATE, NO_QUOTA);
   }
 
   /** Makes the hold of an admitted job last, also if it has to wait long for its workers. */

@@ -6,16 +6,16 @@ import org.junit.jupiter.api.Test;
 
 class UsualBacklogTest {
   @Test
-  void growsWithTheRateAndShrinksInAStandstill() {
+  void growsWithTheRateAndShrinksOnlyAfterALongStandstill() {
     UsualBacklog backlog = new UsualBacklog();
     assertThat(backlog.bound()).isEqualTo(5_000_000);
     for (long second = 0; second <= 60; second++) {
       backlog.done(second * 4_000_000, second * 1000);
     }
     assertThat(backlog.bound()).isEqualTo(80_000_000);
-    backlog.done(240_000_000, 70_000);
-    assertThat(backlog.bound()).isEqualTo(40_000_000);
     backlog.done(240_000_000, 81_000);
+    assertThat(backlog.bound()).isEqualTo(80_000_000);
+    backlog.done(240_000_000, 661_000);
     assertThat(backlog.bound()).isEqualTo(5_000_000);
   }
 }

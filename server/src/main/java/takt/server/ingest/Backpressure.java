@@ -1,11 +1,14 @@
 package takt.server.ingest;
 
+import static takt.kafka.source.TopicIngest.NO_QUOTA;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,7 +61,7 @@ final class Backpressure implements AutoCloseable {
   private final Set<String> swept = ConcurrentHashMap.newKeySet();
 
   /** What this leader last set, or has found since, on each cluster of brokers. */
-  private final Map<String, Boolean> slowed = new ConcurrentHashMap<>();
+  private final Map<String, Double> quotas = new ConcurrentHashMap<>();
 
   /** The tasks under way. Each has a thread, so brokers out of reach hold up no others. */
   private final Set<String> busy = ConcurrentHashMap.newKeySet();
@@ -237,9 +240,9 @@ final class Backpressure implements AutoCloseable {
           if (!swept.contains(cluster)) {
             start("Removing deleted jobs' groups from " + cluster, () -> sweep(jobs.get(0)));
           }
-          boolean slow = jobs.stream().anyMatch(SourceBacklog::presses);
-          if (slowed.getOrDefault(cluster, !slow) != slow) {
-            start("Setting the quotas of " + cluster, () -> slow(jobs.get(0), slow));
+          double quota = jobs.stream().mapToDouble(SourceBacklog::quota).min().orElseThrow();
+          if (!Objects.equals(quotas.get(cluster), quota)) {
+            start("Setting the quotas of " + cluster, () -> slow(jobs.get(0), quota));
           } else {
             start("Reading the quotas of " + cluster, () -> lookAtQuotas(jobs.get(0)));
           }
@@ -258,20 +261,22 @@ final class Backpressure implements AutoCloseable {
 
   /** Nothing fences a quota, so a former leader's change may arrive at any time. */
   private void lookAtQuotas(SourceBacklog through) throws IOException {
-    slowed.replace(through.topicIngest.ownCluster(), through.topicIngest.areProducersSlowed());
+    quotas.replace(through.topicIngest.ownCluster(), through.topicIngest.producersQuota());
   }
 
-  private void slow(SourceBacklog through, boolean slow) throws IOException {
+  private void slow(SourceBacklog through, double quota) throws IOException {
     try {
       viewIn(latestEpoch());
     } catch (NotLeaderException | HttpError e) {
       throw new IOException(e.getMessage(), e);
     }
-    Boolean before = slowed.remove(through.topicIngest.ownCluster());
-    through.topicIngest.slowProducers(slow);
-    slowed.put(through.topicIngest.ownCluster(), slow);
-    if (slow) {
-      LOG.warn("A job's backlog is over its bound: Kafka producers are slowed");
+    Double before = quotas.remove(through.topicIngest.ownCluster());
+    through.topicIngest.slowProducers(quota);
+    quotas.put(through.topicIngest.ownCluster(), quota);
+    if (quota < NO_QUOTA) {
+      LOG.warn(
+          "A job's backlog is over its bound: Kafka producers are slowed to {} KiB/s a broker",
+          (long) quota >> 10);
     } else if (before != null) {
       LOG.info("Every backlog is within its bound: Kafka producers are no longer slowed");
     }
@@ -297,8 +302,8 @@ final class Backpressure implements AutoCloseable {
         groupsOf(deleted),
         () -> {
           if (leaving.contains(deleted)) {
-            if (slowed.getOrDefault(deleted.topicIngest.ownCluster(), false)) {
-              slow(deleted, false);
+            if (quotas.getOrDefault(deleted.topicIngest.ownCluster(), NO_QUOTA) < NO_QUOTA) {
+              slow(deleted, NO_QUOTA);
             }
             deleted.topicIngest.forgetJob();
             leaving.remove(deleted);
@@ -319,7 +324,7 @@ final class Backpressure implements AutoCloseable {
     leaving.clear();
     stranding.clearAll();
     swept.clear();
-    slowed.clear();
+    quotas.clear();
   }
 
   private void start(String name, Task task) {

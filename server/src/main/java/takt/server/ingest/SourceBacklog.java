@@ -40,7 +40,7 @@ final class SourceBacklog {
 
   private volatile InputProgress progress = InputProgress.NONE;
   private volatile boolean measured;
-  private volatile boolean over;
+  private volatile double quota = TopicIngest.NO_QUOTA;
   private volatile JobRecord job;
   private volatile @Nullable String lost;
 
@@ -106,7 +106,9 @@ final class SourceBacklog {
     base = records - before;
     measured = true;
     // Producers are let go only well below the bound, since each change costs a metadata write.
-    over = records > (over ? topicIngest.bound() - topicIngest.bound() / 4 : topicIngest.bound());
+    long bound = topicIngest.bound();
+    boolean over = records > (quota < TopicIngest.NO_QUOTA ? bound - bound / 4 : bound);
+    quota = over ? ProducerQuota.bytesASecond(records, bound) : TopicIngest.NO_QUOTA;
   }
 
   /**
@@ -127,9 +129,9 @@ final class SourceBacklog {
     return topicIngest.backlog(now.get().in(index(), job.spec().source().parts().size()));
   }
 
-  /** Whether plain producers should be slowed for this job. */
-  boolean presses() {
-    return over && job.state().isActive();
+  /** The bytes a second to which plain producers should be slowed for this job. */
+  double quota() {
+    return job.state().isActive() ? quota : TopicIngest.NO_QUOTA;
   }
 
   long records() throws IOException {
