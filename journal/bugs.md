@@ -299,3 +299,4 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N354 | in a backlog, a frozen or cut-off worker costs over 10 s | [busy or dead](N354-busy-or-dead.md) | `BacklogTest` | fixed |
 | N355 | a worker that keeps pausing for over a second costs over 10 s | [busy or dead](N354-busy-or-dead.md) | `BacklogTest` | fixed |
 | N370 | a sink's timestamps put batches up to 16 ms out of order across partitions | [timestamps out of order](N370-sink-timestamps-out-of-order.md) | none; `checker/check` showed it once | open |
+| N380 | producers that were slowed for 2.5 s stayed slow for over 40 s | [muted producers](N380-slowed-producers-stayed-muted.md) | `ProducerQuotaTest` | fixed |
