@@ -83,8 +83,12 @@ final class TextCodec extends Codec {
   }
 
   static void skip(Words in) {
-    long header = in.next();
-    in.take(words((int) header >>> 1, (header & 1) != 0 ? 2 : 1) - 1);
+    in.take(wordsOf(in.next()) - 1);
+  }
+
+  /** The words of the string that starts with this one. */
+  static int wordsOf(long header) {
+    return words((int) header >>> 1, 1 + ((int) header & 1));
   }
 
   @Override

@@ -13,12 +13,14 @@ public final class Tuple {
   public final Type.Struct type;
   private final int numbers;
   private final List<Codec> values;
+  private final List<Skipper> skippers;
 
   /**
    * @param names of the numbers, and then of the values
    */
   public Tuple(List<String> names, Codec... values) {
     this.values = List.of(values);
+    skippers = this.values.stream().map(codec -> new Skipper(codec.type)).toList();
     numbers = names.size() - values.length;
     List<Type> types = new ArrayList<>(Collections.nCopies(numbers, Type.Primitive.LONG));
     this.values.forEach(codec -> types.add(codec.type));
@@ -38,6 +40,20 @@ public final class Tuple {
       out.array[field.word()] |= bits << field.shift();
     }
     Words.checkSize(out.size);
+    return out;
+  }
+
+  /** Like {@link #write}, for values that are encoded already, and not null. */
+  public Words assemble(Words out, Words... parts) {
+    out.clear();
+    out.addZeros(type.headWords());
+    for (int i = 0; i < parts.length; i++) {
+      Type.Field field = type.fields().get(numbers + i);
+      field.put(out.array, 0, field.hasBody() ? 1 : parts[i].array[parts[i].at]);
+      if (field.hasBody()) {
+        out.add(parts[i].array, parts[i].at, parts[i].size - parts[i].at);
+      }
+    }
     return out;
   }
 
@@ -91,7 +107,7 @@ public final class Tuple {
       if (field.hasBody() && field.type().words() != Type.VARIABLE) {
         in.take(field.nullWords());
       } else if (field.hasBody() && field.get(tuple.array, tuple.at) != 0) {
-        Trees.read(field.type(), in);
+        in.at = skippers.get(i).end(in.array, in.at);
       }
     }
     return in;

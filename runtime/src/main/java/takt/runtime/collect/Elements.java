@@ -1,5 +1,8 @@
 package takt.runtime.collect;
 
+import takt.runtime.codec.Hashes;
+import takt.runtime.state.KeyList;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -15,11 +18,19 @@ import takt.runtime.state.StoreCursor;
 
 /**
  * One list or map, for all keys of a lane. A key has a <em>head</em> while it has elements, and
- * each element lies in a numbered <em>slot</em>. Slots are handed out in rising order, from 1. An
- * element's first word is the clock at which it was written.
+ * that holds a {@link Page} of them. An element in no page is <em>loose</em>: an entry of its own,
+ * under a numbered <em>slot</em>, whose first word is the clock at which it was written. Slots are
+ * handed out in rising order, from 1.
+ *
+ * <p>The head is written once, when the record has passed. Other writes go through the journal.
  */
 abstract class Elements {
-  static final Tuple HEAD = new Tuple(List.of("oldest_ms", "first", "last", "size", "slots"));
+  // The words of a head.
+  static final int FIRST = 1;
+  static final int LAST = 2;
+  static final int SIZE = 3;
+  private static final int SLOTS = 4;
+  private static final int NUMBERS = 5;
 
   final CollectionLayout layout;
   final Stage stage;
@@ -29,26 +40,43 @@ abstract class Elements {
   final Words key;
 
   final Words encoded = new Words();
-  final StoreCursor slots;
-  private final StoreCursor heads;
+  final StoreCursor heads;
+  private final StoreCursor loose;
   private final Words slotKey = new Words();
-  private final Words head = new Words(new long[HEAD.type.words()], 0, HEAD.type.words());
+  private final Words head = new Words(new long[NUMBERS], 0, NUMBERS);
 
   // The current key's head, after load().
+  final Page newest;
   long first;
   long last;
   long size;
   long slotsUsed;
+
+  /** The current key's hash for the work digest, before it is finished. */
+  private long keyHash;
+
+  private boolean isLoaded;
+  private boolean isChanged;
+
+  /** The keys that have been loaded since the last block began, and how many it had. */
+  private int keysUsed;
+
+  private int keysInBlock;
 
   Elements(Stage stage, CollectionLayout layout, Journal journal, Words key) {
     this.stage = stage;
     this.layout = layout;
     this.journal = journal;
     this.key = key;
-    heads = StoreCursor.dueByValue(stage.state(), layout.shapes().get(0), layout.key(), HEAD.type);
-    slots =
-        StoreCursor.byKeyAndTime(
-            stage.state(), layout.shapes().get(1), layout.key(), layout.element().type);
+    heads =
+        StoreCursor.dueByValue(
+            stage.state(), layout.heads.shape(), layout.key, layout.heads.value());
+    loose = numbered(stage, layout, layout.loose);
+    newest = new Page(layout.columns);
+  }
+
+  static StoreCursor numbered(Stage stage, CollectionLayout layout, CollectionLayout.Part part) {
+    return StoreCursor.byKeyAndNumber(stage.state(), part.shape(), layout.key, part.value());
   }
 
   /**
@@ -56,16 +84,45 @@ abstract class Elements {
    */
   abstract void dropFirst();
 
+  /** When the first element was written. */
+  abstract long oldestMs();
+
+  /** Called when the head's fields have been set anew. */
+  void loaded() {}
+
   void begin(Step step) {
     heads.begin(step);
-    slots.begin(step);
+    loose.begin(step);
+    leave();
   }
+
+  /** Fetches for a block of keys, unless the block before had next to no use for that. */
+  final void maybeFetch(KeyList keys) {
+    if (isCommon(keysUsed, keysInBlock) && FETCH) {
+      fetch(keys);
+    }
+    keysUsed = 0;
+    keysInBlock = keys.size();
+  }
+  static final boolean FETCH = !Boolean.getBoolean("nofetch");
+
+  static boolean isCommon(int uses, int keys) {
+    return 8L * uses >= keys;
+  }
+
+  void fetch(KeyList keys) {
+    heads.fetch(keys);
+  }
+
+  /** For keys whose heads have been fetched. */
+  void fetchOldest(KeyList keys) {}
 
   /** Removes what has expired, and returns the next batch in which something does. */
   final long expire() {
-    long expiryMs = layout.spec().expiryMs();
+    long expiryMs = layout.spec.expiryMs();
     long nowMs = stage.frame.clockMs();
     long oldestMs = Long.MAX_VALUE;
+    heads.fetchDueBy(nowMs - expiryMs, this::fetchOldest);
     BitSet groups = stage.state().groups();
     for (int group = groups.nextSetBit(0);
         group >= 0 && expiryMs != StateSpec.NEVER;
@@ -79,10 +136,13 @@ abstract class Elements {
         key.clear();
         key.add(due.array, due.at, due.size - due.at);
         load();
-        dropFirst();
+        do {
+          dropFirst();
+          stage.charge(group, 1);
+        } while (size > 0 && nowMs - oldestMs() >= expiryMs);
         save();
+        keep();
         journal.keep();
-        stage.charge(group, 1);
       }
     }
     return oldestMs >= Long.MAX_VALUE - expiryMs
@@ -91,52 +151,85 @@ abstract class Elements {
   }
 
   final void load() {
-    heads.seek(key);
-    Words stored = heads.value();
-    first = stored == null ? 0 : stored.array[stored.at + 1];
-    last = stored == null ? 0 : stored.array[stored.at + 2];
-    size = stored == null ? 0 : stored.array[stored.at + 3];
-    slotsUsed = stored == null ? 0 : stored.array[stored.at + 4];
+    if (!isLoaded) {
+      keysUsed++;
+      keyHash = 1;
+      for (int i = key.at; i < key.size; i++) {
+        keyHash = Hashes.step(keyHash, key.array[i]);
+      }
+      heads.seek(key);
+      open(heads.value());
+      isLoaded = true;
+    } else if (size == 0) {
+      open(null);
+    }
   }
 
+  private void open(@Nullable Words stored) {
+    first = stored == null ? 0 : stored.array[stored.at + FIRST];
+    last = stored == null ? 0 : stored.array[stored.at + LAST];
+    size = stored == null ? 0 : stored.array[stored.at + SIZE];
+    slotsUsed = stored == null ? 0 : stored.array[stored.at + SLOTS];
+    newest.open(stored, NUMBERS);
+    loaded();
+  }
+
+  /** Ends a change. */
   final void save() {
-    head.array[0] = size == 0 ? 0 : element(first).next();
-    head.array[1] = first;
-    head.array[2] = last;
-    head.array[3] = size;
-    head.array[4] = slotsUsed;
-    journal.write(heads, size == 0 ? null : head);
+    isChanged = true;
+    long[] numbers = head.array;
+    numbers[0] = size == 0 ? 0 : oldestMs();
+    numbers[FIRST] = first;
+    numbers[LAST] = last;
+    numbers[SIZE] = size;
+    numbers[SLOTS] = slotsUsed;
+    head.size = NUMBERS;
+    journal.note(Hashes.finish(keyHash), size == 0 ? null : head);
   }
 
-  /** A view, valid until the next write. */
+  /** Writes the current key's head if it has changed, and leaves the key. */
+  final void keep() {
+    if (isChanged && size == 0) {
+      heads.clear();
+    } else if (isChanged) {
+      if (layout.packs) {
+        newest.write(newest.size(), head);
+      }
+      heads.set(head);
+    }
+    leave();
+  }
+
+  final void leave() {
+    isLoaded = false;
+    isChanged = false;
+  }
+
+  /** A view of a loose element, valid until the next write. */
   final Words element(long slot) {
-    seek(slot);
-    return requireNonNull(slots.value());
+    loose.seek(slotKey.setTo(key, slot));
+    return requireNonNull(loose.value());
   }
 
-  final void write(long slot, @Nullable Words element) {
-    seek(slot);
-    journal.write(slots, element);
+  final void writeLoose(long slot, @Nullable Words element) {
+    loose.seek(slotKey.setTo(key, slot));
+    journal.write(loose, element);
   }
 
-  private void seek(long slot) {
-    slotKey.clear();
-    slotKey.add(key.array, key.at, key.size - key.at);
-    slotKey.add(slot);
-    slots.seek(slotKey);
+  /** Adds a slot's change to the work digest. */
+  final void note(long slot, @Nullable Words element) {
+    journal.note(Hashes.finish(Hashes.step(keyHash, slot)), element);
   }
 
-  /** Stores an element after the last. */
-  final void append(Words element) {
-    element.array[0] = stage.frame.clockMs();
+  /** Counts an element after the last. */
+  final void takeSlot() {
     last = ++slotsUsed;
     first = size++ == 0 ? last : first;
-    write(last, element);
   }
 
   final Object require(@Nullable Object part) {
     if (part == null) {
-      throw new RejectedException("State '" + layout.spec().name() + "' cannot hold null");
+      throw new RejectedException("State '" + layout.spec.name() + "' cannot hold null");
     }
     return part;
   }

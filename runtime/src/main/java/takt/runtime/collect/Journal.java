@@ -29,14 +29,17 @@ final class Journal {
     int valueAt = saved.size;
     save(store.value());
     writes.add(new Write(store, keyAt, valueAt, saved.size));
-    long hash = Hashes.of(1, saved.array, keyAt, valueAt - keyAt);
     if (value == null) {
-      digest += hash;
       store.clear();
     } else {
-      digest += Hashes.of(hash, value.array, value.at, value.size - value.at);
       store.set(value);
     }
+  }
+
+  /** Adds a change to the work digest. */
+  void note(long keyHash, @Nullable Words value) {
+    digest +=
+        value == null ? keyHash : Hashes.of(keyHash, value.array, value.at, value.size - value.at);
   }
 
   private void save(@Nullable Words words) {
@@ -48,8 +51,10 @@ final class Journal {
   /** Lets the writes stand, and returns their part in the work digest. */
   long keep() {
     long kept = digest;
-    writes.clear();
-    saved.clearAndTrim();
+    if (!writes.isEmpty()) {
+      writes.clear();
+      saved.clearAndTrim();
+    }
     digest = 0;
     return kept;
   }

@@ -1,5 +1,8 @@
 package takt.runtime.collect;
 
+import java.util.Arrays;
+import takt.runtime.state.KeyList;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,23 +16,24 @@ public final class KeyCollections {
   private final Stage stage;
   private final Journal journal = new Journal();
   private final Words key = new Words();
-  private final Map<String, Elements> byName = new LinkedHashMap<>();
+  private final Elements[] all;
 
   public KeyCollections(Stage stage, List<CollectionLayout> layouts) {
     this.stage = stage;
-    for (CollectionLayout layout : layouts) {
-      byName.put(
-          layout.spec().name(),
-          layout.mapKey() == null
-              ? new StoredList(stage, layout, journal, key)
-              : new StoredMap(stage, layout, journal, key));
-    }
+    all =
+        layouts.stream()
+            .map(
+                layout ->
+                    layout.mapKey == null
+                        ? new StoredList(stage, layout, journal, key)
+                        : new StoredMap(stage, layout, journal, key))
+            .toArray(Elements[]::new);
   }
 
   /** Starts a batch, without the elements that have expired. */
   public void begin() {
     journal.keep();
-    for (Elements elements : byName.values()) {
+    for (Elements elements : all) {
       elements.begin(stage.frame.step());
       elements.expire();
     }
@@ -37,7 +41,14 @@ public final class KeyCollections {
 
   /** The next batch in which an element expires. */
   public long nextBatch() {
-    return byName.values().stream().mapToLong(Elements::expire).min().orElseThrow();
+    return Arrays.stream(all).mapToLong(Elements::expire).min().orElseThrow();
+  }
+
+  /** Brings what these keys have into the cache. */
+  public void fetch(KeyList keys) {
+    for (Elements elements : all) {
+      elements.maybeFetch(keys);
+    }
   }
 
   public void open(Words current) {
@@ -47,16 +58,26 @@ public final class KeyCollections {
 
   /** The {@code ListState} or {@code MapState}, or null if the operator has none such. */
   public @Nullable Object get(CollectionSpec spec) {
-    Elements found = byName.get(spec.name());
-    return found != null && found.layout.spec().equals(spec) ? found : null;
+    for (Elements elements : all) {
+      if (elements.layout.spec.equals(spec)) {
+        return elements;
+      }
+    }
+    return null;
   }
 
   /** Lets the current call's changes stand. */
   public void keep() {
+    for (Elements elements : all) {
+      elements.keep();
+    }
     stage.addWork(journal.keep());
   }
 
   public void takeBack() {
+    for (Elements elements : all) {
+      elements.leave();
+    }
     journal.takeBack();
   }
 }

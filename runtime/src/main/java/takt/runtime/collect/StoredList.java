@@ -3,45 +3,236 @@ package takt.runtime.collect;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
-import java.util.NoSuchElementException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import takt.api.ListState;
+import takt.runtime.Step;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;
+import takt.runtime.state.KeyList;
+import takt.runtime.state.StoreCursor;
 
-/** A list's elements lie in slots without gaps. */
+/**
+ * A list's elements lie in slots without gaps. The head has the newest, and older ones are in pages
+ * of 32 slots, which are entries of their own. So a change writes a bounded number of words,
+ * however long the list is.
+ *
+ * <p>An element that its page does not have is loose: it is large, or was added before semantics
+ * V4. The work digest is as if all were, so it does not depend on where they lie.
+ */
 final class StoredList extends Elements implements ListState<Object> {
+  /** Part of the stored format. */
+  static final int PAGE_SLOTS = Integer.getInteger("page", 32);
+  static final int HEAD_SLOTS = Integer.getInteger("head", 32);
+
+  /** The first page is written anew without its removed elements once they are this many. */
+  private static final int TRIM_SLOTS = Integer.getInteger("trim", 8);
+
+  /** A larger element costs its neighbours more in copies than a look-up costs. */
+  private static final int MAX_PACKED_WORDS = 64;
+
+  /** More for each of a block's keys would not stay in the cache. */
+  private static final int MAX_PAGES_AHEAD = 16;
+
+  private final ListCursor cursors;
+  private final @Nullable StoreCursor pages;
+
+  // The stored pages that were last used. An end slot of 0 stands for none.
+  private final Page firstPage;
+  private final Page otherPage;
+
+  private final Words pageKey = new Words();
+  private final Words pageWords = new Words();
+
+  /** Where a loose element has its value. An enum's code takes the place of the bit for null. */
+  private final int valueAt;
+
+  /** Where {@link #find} last found an element. */
+  final Words found = new Words();
+
   /** How often it has lost its last element. Slots are then handed out from 1 again. */
-  private long emptied;
+  long emptied;
+
+  long changes;
+
+  /** How often pages after the first have been read since the last block began. */
+  private int laterPagesRead;
 
   StoredList(Stage stage, CollectionLayout layout, Journal journal, Words key) {
     super(stage, layout, journal, key);
+    cursors = requireNonNull(layout.cursors);
+    pages = layout.pages == null ? null : numbered(stage, layout, layout.pages);
+    firstPage = new Page(layout.columns);
+    otherPage = new Page(layout.columns);
+    valueAt = layout.element.type.fields().get(1).hasBody() ? 2 : 1;
+  }
+
+  @Override
+  void begin(Step step) {
+    super.begin(step);
+    if (pages != null) {
+      pages.begin(step);
+    }
+  }
+
+  @Override
+  void fetch(KeyList keys) {
+    super.fetch(keys);
+    fetchPages(keys, isCommon(laterPagesRead, keys.size()) ? MAX_PAGES_AHEAD : 1);
+    laterPagesRead = 0;
+  }
+
+  @Override
+  void fetchOldest(KeyList keys) {
+    fetchPages(keys, 1);
+  }
+
+  private void fetchPages(KeyList keys, int wanted) {
+    for (int i = 0; pages != null && i < keys.size(); i++) {
+      Words its = keys.get(i);
+      heads.seek(its);
+      Words head = heads.value();
+      if (head != null && head.array[head.at + SIZE] > 0) {
+        long from = pageOf(head.array[head.at + FIRST]);
+        long to = Math.min(from + wanted, pageOf(head.array[head.at + LAST]));
+        for (long page = from; page < to; page++) {
+          pages.expect(its, page);
+        }
+      }
+    }
+    if (pages != null) {
+      pages.fetchExpected();
+    }
+  }
+
+  private static long pageOf(long slot) {
+    return (slot - 1) / PAGE_SLOTS;
+  }
+
+  private static long endOfPage(long slot) {
+    return (pageOf(slot) + 1) * PAGE_SLOTS + 1;
+  }
+
+  @Override
+  void loaded() {
+    newest.endSlot = last + 1;
+    forgetPages();
+  }
+
+  private void forgetPages() {
+    firstPage.endSlot = 0;
+    otherPage.endSlot = 0;
+  }
+
+  /** The page that has a slot's element, unless that is loose. */
+  private Page pageFor(long slot) {
+    if (pages == null || newest.indexOf(slot) >= 0) {
+      return newest;
+    }
+    Page page = pageOf(slot) == pageOf(first) ? firstPage : otherPage;
+    if (page.endSlot != endOfPage(slot)) {
+      pages.seek(pageKey.setTo(key, pageOf(slot)));
+      page.open(pages.value(), 0);
+      page.endSlot = endOfPage(slot);
+      laterPagesRead += page.equals(otherPage) ? 1 : 0;
+    }
+    return page;
+  }
+
+  /** Points {@link #found} to an element, and returns how many lie end to end from there. */
+  int find(long slot) {
+    Page page = pageFor(slot);
+    int run = page.runFrom(slot);
+    if (run > 0) {
+      found.array = page.values.array();
+      found.at = page.values.start(page.indexOf(slot));
+    } else {
+      Words element = element(slot);
+      found.array = element.array;
+      found.at = element.at + valueAt;
+    }
+    found.size = found.array.length;
+    return Math.max(1, run);
+  }
+
+  @Override
+  long oldestMs() {
+    Page page = pageFor(first);
+    int index = page.indexOf(first);
+    return index < 0 ? element(first).next() : page.clocks.word(index);
   }
 
   @Override
   void dropFirst() {
-    write(first++, null);
+    changes++;
+    Page page = pageFor(first);
+    long slot = first++;
+    note(slot, null);
+    if (page.runFrom(slot) == 0) {
+      writeLoose(slot, null);
+    }
+    if (page.equals(newest)) {
+      newest.dropBefore(first);
+    } else if (slot % TRIM_SLOTS == 0 && page.indexOf(slot) >= 0) {
+      page.dropBefore(first);
+      writePage(pageOf(slot), page, page.size());
+    }
     if (--size == 0 && stage.semantics().atLeastV3()) {
       emptied++;
     }
   }
 
+  private void writePage(long number, Page from, int count) {
+    pageWords.clear();
+    from.write(count, pageWords);
+    requireNonNull(pages).seek(pageKey.setTo(key, number));
+    journal.write(pages, count == 0 ? null : pageWords);
+    forgetPages();
+  }
+
   @Override
   public Object get(int index) {
     Objects.checkIndex(index, size());
-    return read(first + index);
-  }
-
-  private Object read(long slot) {
-    return requireNonNull(layout.element().read(element(slot), 0));
+    find(first + index);
+    return cursors.decode(found);
   }
 
   @Override
   public void add(Object element) {
-    layout.element().write(encoded, require(element));
+    encoded.clear();
+    encoded.extend(2);
+    encoded.array[0] = stage.frame.clockMs();
+    encoded.array[1] = 1;
+    encoded.size = valueAt;
+    layout.value.write(require(element), encoded);
+    Words.checkSize(encoded.size);
     load();
-    append(encoded);
+    changes++;
+    takeSlot();
+    note(last, encoded);
+    boolean isPacked = layout.packs && encoded.size - valueAt <= MAX_PACKED_WORDS;
+    if (layout.packs) {
+      addToHead(isPacked);
+    }
+    newest.endSlot = last + 1;
+    if (!isPacked) {
+      writeLoose(last, encoded);
+    }
     save();
+  }
+
+  private void addToHead(boolean withValue) {
+    if (newest.size() == HEAD_SLOTS) {
+      long oldest = newest.endSlot - newest.size();
+      writePage(pageOf(oldest), newest, newest.indexOf(endOfPage(oldest)));
+      newest.dropBefore(endOfPage(oldest));
+    }
+    newest.clocks.add(encoded.array[0]);
+    if (withValue) {
+      newest.values.add(encoded.array, valueAt, encoded.size);
+    } else {
+      newest.values.addNull();
+    }
   }
 
   @Override
@@ -52,34 +243,9 @@ final class StoredList extends Elements implements ListState<Object> {
     return removed;
   }
 
-  /**
-   * It goes on to elements that are added meanwhile, and passes over those that are removed. Before
-   * semantics V3 it misses some that are added after the list was empty.
-   */
   @Override
   public Iterator<Object> iterator() {
     load();
-    return new Iterator<>() {
-      private long next;
-      private long emptiedBefore = emptied;
-
-      @Override
-      public boolean hasNext() {
-        if (emptiedBefore != emptied) {
-          emptiedBefore = emptied;
-          next = 0;
-        }
-        return size > 0 && next <= last;
-      }
-
-      @Override
-      public Object next() {
-        if (!hasNext()) {
-          throw new NoSuchElementException();
-        }
-        next = Math.max(next, first) + 1;
-        return read(next - 1);
-      }
-    };
+    return cursors.over(this);
   }
 }

@@ -1,5 +1,7 @@
 package takt.runtime.collect;
 
+import takt.runtime.codec.Hashes;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -14,8 +16,9 @@ import takt.runtime.exec.Stage;
 import takt.runtime.state.StoreCursor;
 
 /**
- * A map's entries are linked in the order of their last writes, and an index gives each one's slot.
- * Slot 0 stands for none.
+ * A small map is its head's page, and has no slots. One that outgrows that has only loose entries,
+ * until it is empty again. They are linked in the order of their last writes, and an index gives
+ * each one's slot. Slot 0 stands for none.
  */
 final class StoredMap extends Elements implements MapState<Object, Object> {
   private static final int BEFORE = 1;
@@ -23,16 +26,23 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
   private static final int VALUE = 1;
   private static final int KEY = 0;
 
+  /** Beyond this, to copy the page for each change costs more than loose entries do. */
+  private static final int MAX_PAGE_WORDS = 512;
+
   private final Codec keyCodec;
   private final StoreCursor index;
   private final Words indexKey = new Words();
   private final Words scratch = new Words();
 
+  // What the user has passed.
+  private final Words givenKey = new Words();
+  private final Words givenValue = new Words();
+
   StoredMap(Stage stage, CollectionLayout layout, Journal journal, Words key) {
     super(stage, layout, journal, key);
-    keyCodec = requireNonNull(layout.mapKey());
-    index =
-        StoreCursor.byKeyAndSuffix(stage.state(), layout.shapes().get(2), CollectionLayout.SLOT);
+    keyCodec = requireNonNull(layout.mapKey);
+    CollectionLayout.Part part = requireNonNull(layout.index);
+    index = StoreCursor.byKeyAndSuffix(stage.state(), part.shape(), part.value());
   }
 
   @Override
@@ -41,35 +51,68 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
     index.begin(step);
   }
 
+  private boolean isLinked() {
+    return slotsUsed > 0;
+  }
+
+  private void encodeKey(Object mapKey) {
+    givenKey.clear();
+    keyCodec.write(require(mapKey), givenKey);
+  }
+
   /** Turns the index to a map's key, and returns its slot. */
-  private long find(Object mapKey) {
-    startIndexKey();
-    keyCodec.write(require(mapKey), indexKey);
-    return seekIndex();
-  }
-
-  private void startIndexKey() {
+  private long find(Words mapKey) {
+    int keyWords = key.size - key.at;
     indexKey.clear();
-    indexKey.add(key.array, key.at, key.size - key.at);
-  }
-
-  private long seekIndex() {
-    indexKey.add((long) key.size - key.at);
+    indexKey.add(key.array, key.at, keyWords);
+    indexKey.add(mapKey.array, mapKey.at, mapKey.size - mapKey.at);
+    if (layout.indexedKey instanceof KeptKeyCodec kept) {
+      kept.recodeLast(indexKey, keyWords);
+    }
+    indexKey.add(keyWords);
     index.seek(indexKey);
     Words slot = index.value();
     return slot == null ? 0 : slot.next();
   }
 
+  private void writeIndex(@Nullable Words slot) {
+    journal.note(Hashes.of(1, indexKey.array, 0, indexKey.size), slot);
+    journal.write(index, slot);
+  }
+
+  private void write(long slot, @Nullable Words element) {
+    note(slot, element);
+    writeLoose(slot, element);
+  }
+
+  @Override
+  long oldestMs() {
+    return isLinked() ? element(first).next() : newest.clocks.word(0);
+  }
+
   @Override
   void dropFirst() {
-    startIndexKey();
-    int start = indexKey.size;
-    layout.element().copy(element(first), KEY, indexKey);
-    if (keyCodec instanceof KeptKeyCodec kept) {
-      kept.recodeLast(indexKey, start);
+    if (isLinked()) {
+      scratch.clear();
+      layout.element.copy(element(first), KEY, scratch);
+      unlink(find(scratch));
+      writeIndex(null);
+    } else {
+      note(0, newest.keys.view(0));
+      newest.dropFirst(1);
+      size--;
     }
-    unlink(seekIndex());
-    journal.write(index, null);
+  }
+
+  /** Returns whether the page had the key. */
+  private boolean removeFromPage() {
+    int at = newest.keys.indexOf(givenKey);
+    if (at >= 0) {
+      note(0, givenKey);
+      newest.remove(at);
+      size--;
+    }
+    return at >= 0;
   }
 
   private void unlink(long slot) {
@@ -96,45 +139,90 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
 
   @Override
   public @Nullable Object get(Object mapKey) {
-    long slot = find(mapKey);
-    return slot == 0 ? null : layout.element().read(element(slot), VALUE);
+    encodeKey(mapKey);
+    load();
+    if (isLinked()) {
+      long slot = find(givenKey);
+      return slot == 0 ? null : layout.element.read(element(slot), VALUE);
+    }
+    int at = newest.keys.indexOf(givenKey);
+    return at < 0 ? null : layout.value.read(newest.values.view(at));
   }
 
   @Override
   public void put(Object mapKey, Object value) {
-    long old = find(mapKey);
-    layout.element().write(encoded, mapKey, require(value));
+    encodeKey(mapKey);
+    givenValue.clear();
+    layout.value.write(require(value), givenValue);
+    int words = givenKey.size + givenValue.size;
+    if (words > MAX_PAGE_WORDS) {
+      Words.checkSize(layout.element.assemble(encoded, givenKey, givenValue).size);
+    }
     load();
+    boolean unused = removeFromPage();
+    if (layout.packs
+        && !isLinked()
+        && size < Column.MAX_SIZE
+        && newest.keys.words() + newest.values.words() + words <= MAX_PAGE_WORDS) {
+      note(Hashes.ofKey(givenKey.array, 0, givenKey.size), givenValue);
+      newest.clocks.add(stage.frame.clockMs());
+      newest.keys.add(givenKey.array, 0, givenKey.size);
+      newest.values.add(givenValue.array, 0, givenValue.size);
+      size++;
+    } else {
+      loosenPage();
+      putLoose(stage.frame.clockMs(), givenKey, givenValue);
+    }
+    save();
+  }
+
+  private void loosenPage() {
+    size -= newest.size();
+    for (int i = 0; i < newest.size(); i++) {
+      putLoose(newest.clocks.word(i), newest.keys.view(i), newest.values.view(i));
+    }
+    newest.clear();
+  }
+
+  private void putLoose(long clockMs, Words mapKey, Words value) {
+    long old = find(mapKey);
     if (old != 0) {
       unlink(old);
     }
+    layout.element.assemble(encoded, mapKey, value);
+    encoded.array[0] = clockMs;
     encoded.array[BEFORE] = last;
     link(last, AFTER, slotsUsed + 1);
-    append(encoded);
+    takeSlot();
+    write(last, encoded);
     scratch.clear();
     scratch.add(last);
-    journal.write(index, scratch);
-    save();
+    writeIndex(scratch);
   }
 
   @Override
   public void remove(Object mapKey) {
-    long slot = find(mapKey);
+    encodeKey(mapKey);
+    load();
+    long slot = isLinked() ? find(givenKey) : 0;
     if (slot != 0) {
-      load();
       unlink(slot);
-      journal.write(index, null);
+      writeIndex(null);
+      save();
+    } else if (removeFromPage()) {
       save();
     }
   }
 
   @Override
   public Map<Object, Object> toMap() {
-    load();
-    Map<Object, Object> copy = new LinkedHashMap<>();
+    Map<Object, Object> copy = new LinkedHashMap<>(size() / 3 * 4 + 4);
+    for (int i = 0; i < newest.size(); i++) {
+      copy.put(keyCodec.read(newest.keys.view(i)), layout.value.read(newest.values.view(i)));
+    }
     for (long slot = first; slot != 0; ) {
       Words element = element(slot);
-      copy.put(layout.element().read(element, KEY), layout.element().read(element, VALUE));
+      copy.put(layout.element.read(element, KEY), layout.element.read(element, VALUE));
       slot = element.array[element.at + AFTER];
     }
     return copy;

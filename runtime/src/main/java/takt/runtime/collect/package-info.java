@@ -1,4 +1,4 @@
-/** Lists and maps of a key, whose elements are entries of their own. */
+/** Lists and maps of a key. Small elements lie together, and a change writes only a few of them. */
 @NullMarked
 package takt.runtime.collect;
 

@@ -59,7 +59,7 @@ final class Processing {
         streams.stream()
             .flatMap(stream -> stream.collections().stream())
             .distinct()
-            .map(each -> CollectionLayout.of(each, keyCodec.type, job.codecs))
+            .map(each -> new CollectionLayout(each, keyCodec.type, job.codecs, job.semantics))
             .toList();
     for (CollectionLayout layout : layouts) {
       job.addStore(layout.shapes().get(0));

@@ -1,61 +1,149 @@
 package takt.runtime.state;
 
 import java.util.Arrays;
+import takt.runtime.codec.Hashes;
 
-/** Addresses by time, the earliest first. */
+/**
+ * Addresses by time, the earliest first.
+ *
+ * <p>Most times are added long before they are due. They wait in no order, and whenever the sorted
+ * <em>run</em> is used up, about the earliest fifth of them becomes the next. That misses the cache
+ * far less than a heap, and tells which entries come next. Only a time before the run's last goes
+ * into a heap.
+ */
 final class DueHeap {
   private static final int MIN_CAPACITY = 8;
+  private static final int SAMPLES = 19;
+  private static final int SAMPLES_IN_RUN = 4;
+  private static final long[] NONE = {};
+
+  private final TimeHeap early = new TimeHeap();
+
+  /** Each word is a time after {@link #baseMs}, and in its low half an address. */
+  private long[] run = NONE;
+
+  private long baseMs;
+  private int runAt;
+
+  /** How much of the run has been {@linkplain #preview previewed}. */
+  private int previewed;
+
+  /** No time in the run or the heap is later, and none that waits is earlier. */
+  private long borderMs = Long.MIN_VALUE;
 
   private long[] times = new long[MIN_CAPACITY];
   private int[] addresses = new int[MIN_CAPACITY];
-  private int size;
+  private int waiting;
 
   int size() {
-    return size;
-  }
-
-  long firstTime() {
-    return times[0];
-  }
-
-  int firstAddress() {
-    return addresses[0];
+    return early.size() + run.length - runAt + waiting;
   }
 
   void add(long time, int address) {
-    if (size == times.length) {
-      resize(2 * size);
+    if (time < borderMs) {
+      early.add(time, address);
+      return;
     }
-    int at = size++;
-    for (; at > 0 && times[(at - 1) / 2] > time; at = (at - 1) / 2) {
-      times[at] = times[(at - 1) / 2];
-      addresses[at] = addresses[(at - 1) / 2];
+    if (waiting == times.length) {
+      resize(2 * waiting);
     }
-    times[at] = time;
-    addresses[at] = address;
+    times[waiting] = time;
+    addresses[waiting++] = address;
+  }
+
+  long firstTime() {
+    return isFirstInRun() ? timeInRun(runAt) : early.firstTime();
+  }
+
+  int firstAddress() {
+    return isFirstInRun() ? (int) run[runAt] : early.firstAddress();
   }
 
   void removeFirst() {
-    size--;
-    replaceFirst(times[size], addresses[size]);
-    if (times.length > MIN_CAPACITY && size < times.length / 4) {
-      resize(times.length / 2);
+    if (isFirstInRun()) {
+      runAt++;
+    } else {
+      early.removeFirst();
+    }
+    if (size() == 0) {
+      startRun(NONE);
+      borderMs = Long.MIN_VALUE;
     }
   }
 
-  void replaceFirst(long time, int address) {
-    int at = 0;
-    for (int child = 1; child < size; child = 2 * at + 1) {
-      child += child + 1 < size && times[child + 1] < times[child] ? 1 : 0;
-      if (times[child] >= time) {
-        break;
+  /**
+   * Once those that it gave last have been removed, gives some of the next addresses that are due
+   * by a time, and returns their number.
+   */
+  int preview(long time, int[] into) {
+    int count = 0;
+    if (previewed <= runAt && isFirstInRun()) {
+      for (previewed = runAt;
+          previewed < run.length && count < into.length && timeInRun(previewed) <= time;
+          previewed++) {
+        into[count++] = (int) run[previewed];
       }
-      times[at] = times[child];
-      addresses[at] = addresses[child];
-      at = child;
     }
-    times[at] = time;
-    addresses[at] = address;
+    return count;
+  }
+
+  private boolean isFirstInRun() {
+    if (runAt == run.length && early.size() == 0) {
+      nextRun();
+    }
+    return runAt < run.length && (early.size() == 0 || timeInRun(runAt) <= early.firstTime());
+  }
+
+  private long timeInRun(int index) {
+    return baseMs + (run[index] >>> Integer.SIZE);
+  }
+
+  private void nextRun() {
+    borderMs = sampledBorder();
+    baseMs = borderMs;
+    int wanted = 0;
+    for (int i = 0; i < waiting; i++) {
+      baseMs = Math.min(baseMs, times[i]);
+      wanted += times[i] <= borderMs ? 1 : 0;
+    }
+    long[] next = new long[wanted];
+    int taken = 0;
+    int kept = 0;
+    for (int i = 0; i < waiting; i++) {
+      if (times[i] > borderMs) {
+        times[kept] = times[i];
+        addresses[kept++] = addresses[i];
+      } else if (Long.compareUnsigned(times[i] - baseMs, Integer.MAX_VALUE) <= 0) {
+        next[taken++] = (times[i] - baseMs) << Integer.SIZE | Integer.toUnsignedLong(addresses[i]);
+      } else {
+        early.add(times[i], addresses[i]);
+      }
+    }
+    waiting = kept;
+    startRun(taken == wanted ? next : Arrays.copyOf(next, taken));
+    if (baseMs != borderMs) {
+      Arrays.sort(run);
+    }
+    if (times.length > MIN_CAPACITY && waiting < times.length / 4) {
+      resize(Math.max(MIN_CAPACITY, 2 * waiting));
+    }
+  }
+
+  private void startRun(long[] next) {
+    run = next;
+    runAt = 0;
+    previewed = 0;
+  }
+
+  /** Key groups draw different samples, so they do not all sort in the same batch. */
+  private long sampledBorder() {
+    long[] sample = new long[SAMPLES];
+    for (int i = 0; i < SAMPLES; i++) {
+      long drawn = Hashes.finish(Hashes.step(addresses[0], (long) waiting * SAMPLES + i));
+      sample[i] = times[Math.floorMod(drawn, waiting)];
+    }
+    Arrays.sort(sample);
+    return sample[waiting <= 2 * SAMPLES ? SAMPLES - 1 : SAMPLES_IN_RUN - 1];
   }
 
   private void resize(int capacity) {

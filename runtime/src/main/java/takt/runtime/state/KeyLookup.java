@@ -1,5 +1,9 @@
 package takt.runtime.state;
 
+import java.util.HashMap;
+import java.util.function.BiConsumer;
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -24,8 +28,13 @@ public final class KeyLookup {
 
   public static final String WITH_MAP = " with a map by ";
 
-  /** Ends the name of the store that has their elements. */
+  /** Ends the name of the store that has their loose elements. */
   public static final String ELEMENTS = "/elements";
+
+  /** Ends the name of the store that has a list's pages, each of which covers so many slots. */
+  public static final String PAGES = "/pages";
+
+  public static final int PAGE_SLOTS = 32;
 
   /**
    * @param stored has the expiry under which the job ran up to the checkpoint
@@ -34,13 +43,12 @@ public final class KeyLookup {
 
   private final DropCounts drops;
   private final StoreShape shape;
-  private final boolean isCollection;
-  private final StoreShape searched;
+  private final List<StoreShape> searched;
   private final Type keyType;
   private final Words key = new Words();
 
-  /** By slot, which is 0 for a plain value. */
-  private final TreeMap<Long, Found> found = new TreeMap<>();
+  /** By what follows the state's name in the store's, and by what follows the key, or 0. */
+  private final Map<String, Map<Long, Found>> found = new HashMap<>();
 
   /**
    * @param keyText JSON, or for a key that JSON has as a string, that string itself
@@ -59,13 +67,9 @@ public final class KeyLookup {
                     new IllegalArgumentException(
                         "the job has no state '%s' that can be shown; it has %s"
                             .formatted(state, shown.stream().map(StoreShape::name).toList())));
-    searched =
-        stores.stream()
-            .filter(store -> store.name().equals(state + ELEMENTS))
-            .findAny()
-            .orElse(shape);
-    isCollection = !searched.equals(shape);
-    keyType = Shapes.parse(searched.key());
+    List<String> names = List.of(state, state + ELEMENTS, state + PAGES);
+    searched = stores.stream().filter(store -> names.contains(store.name())).toList();
+    keyType = Shapes.parse(shape.key().split(" ", 2)[0]);
     boolean isText =
         keyType instanceof Type.Text
             || keyType instanceof Type.Choice
@@ -90,11 +94,16 @@ public final class KeyLookup {
   /** Takes the key group's chunks, oldest first. */
   public void accept(int group, ByteBuf chunk) {
     Chunks.Opened opened = Chunks.open(chunk, group, drops);
-    if (!opened.shape().name().equals(searched.name())) {
-      return;
-    }
-    int suffix = isCollection ? 1 : 0;
-    Type type = Shapes.parse(searched.value());
+    searched.stream()
+        .filter(store -> store.name().equals(opened.shape().name()))
+        .forEach(store -> search(store, opened));
+  }
+
+  private void search(StoreShape store, Chunks.Opened opened) {
+    String part = store.name().substring(shape.name().length());
+    Map<Long, Found> entries = found.computeIfAbsent(part, unused -> new TreeMap<>());
+    int suffix = part.isEmpty() ? 0 : 1;
+    Type type = Shapes.parse(store.value());
     ChunkSegment.readAll(
         opened.body(),
         keyType.words() == Type.VARIABLE ? Type.VARIABLE : keyType.words() + suffix,
@@ -102,8 +111,8 @@ public final class KeyLookup {
         type,
         (batch, its, value) -> {
           if (Arrays.equals(its.array, its.at, its.size - suffix, key.array, 0, key.size)) {
-            found.put(
-                isCollection ? its.array[its.size - 1] : 0,
+            entries.put(
+                suffix > 0 ? its.array[its.size - 1] : 0,
                 new Found(batch, opened.shape(), value == null ? null : Trees.read(type, value)));
           }
         });
@@ -114,22 +123,47 @@ public final class KeyLookup {
    * if the key has no value.
    */
   public @Nullable Object result(long batch, long intervalMs) {
-    var values =
-        found.values().stream()
-            .filter(
-                each -> each.value != null && each.batch > each.stored.expiredAt(batch, intervalMs))
-            .map(Found::value);
-    return isCollection
-        ? values.map(element -> shown((Map<?, ?>) element)).toList()
-        : values.findAny().orElse(null);
+    Found own = found.getOrDefault("", Map.of()).get(0L);
+    Object value =
+        own != null && own.batch > own.stored.expiredAt(batch, intervalMs) ? own.value : null;
+    if (searched.size() == 1) {
+      return value;
+    }
+    return value == null ? List.of() : elements((Map<?, ?>) value);
   }
 
-  private @Nullable Object shown(Map<?, ?> element) {
-    if (shape.key().endsWith(WITH_LIST)) {
-      return element.get("value");
+  private List<Object> elements(Map<?, ?> head) {
+    TreeMap<Long, Object> bySlot = new TreeMap<>();
+    forEach(ELEMENTS, (slot, loose) -> put(slot, loose.get("key"), loose.get("value"), bySlot));
+    forEach(PAGES, (number, page) -> putPage(page, (number + 1) * PAGE_SLOTS, bySlot));
+    // The first page may still have elements that were removed.
+    bySlot.headMap((Long) requireNonNull(head.get("first"))).clear();
+    putPage(head, (Long) requireNonNull(head.get("last")), bySlot);
+    return List.copyOf(bySlot.values());
+  }
+
+  private void forEach(String part, BiConsumer<Long, Map<?, ?>> action) {
+    for (var entry : found.getOrDefault(part, Map.of()).entrySet()) {
+      if (entry.getValue().value instanceof Map<?, ?> fields) {
+        action.accept(entry.getKey(), fields);
+      }
     }
-    Map<?, ?> entry = new LinkedHashMap<>(element);
-    entry.keySet().retainAll(List.of("key", "value"));
-    return entry;
+  }
+
+  private static void putPage(Map<?, ?> page, long lastSlot, Map<Long, Object> bySlot) {
+    if (page.get("value") instanceof List<?> values) {
+      for (int i = 0; i < values.size(); i++) {
+        Object mapKey = page.get("key") instanceof List<?> keys ? keys.get(i) : null;
+        put(lastSlot + 1 - values.size() + i, mapKey, values.get(i), bySlot);
+      }
+    }
+  }
+
+  private static void put(
+      long slot, @Nullable Object mapKey, @Nullable Object value, Map<Long, Object> bySlot) {
+    if (value != null) {
+      bySlot.put(
+          slot, mapKey == null ? value : new TreeMap<>(Map.of("key", mapKey, "value", value)));
+    }
   }
 }

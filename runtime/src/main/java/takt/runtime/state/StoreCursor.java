@@ -1,5 +1,7 @@
 package takt.runtime.state;
 
+import java.util.function.Consumer;
+
 import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -32,6 +34,12 @@ public final class StoreCursor {
   private final KeyedStore store;
   private final Due due;
   private final Words changed = new Words();
+  private final Lookahead lookahead;
+  private final Words expected = new Words();
+  private final int[] comingEntries = new int[Prefetcher.ENTRY_BLOCK];
+  private final KeyList comingKeys = new KeyList();
+  private @Nullable Consumer<KeyList> beforeDue;
+  private long fetchedByMs = Long.MIN_VALUE;
   private long batch;
   private Words key = new Words();
   private long hash;
@@ -40,6 +48,7 @@ public final class StoreCursor {
   private StoreCursor(KeyedStore store, Due due) {
     this.store = store;
     this.due = due;
+    lookahead = new Lookahead(store);
   }
 
   /** Adds a store whose entries are never due. */
@@ -49,9 +58,17 @@ public final class StoreCursor {
 
   /** Adds a store whose keys are followed by the time at which their entries are due. */
   public static StoreCursor byKeyAndTime(LaneState lane, StoreShape shape, Type key, Type value) {
+    return new StoreCursor(withWord(lane, shape, key, value), Due.LAST_KEY_WORD);
+  }
+
+  /** Adds a store whose keys are followed by a number, and whose entries are never due. */
+  public static StoreCursor byKeyAndNumber(LaneState lane, StoreShape shape, Type key, Type value) {
+    return new StoreCursor(withWord(lane, shape, key, value), Due.NEVER);
+  }
+
+  private static KeyedStore withWord(LaneState lane, StoreShape shape, Type key, Type value) {
     int words = key.words() == Type.VARIABLE ? Type.VARIABLE : key.words() + 1;
-    return new StoreCursor(
-        lane.addKeyed(shape, words, KeyHash.WITH_TIME, value), Due.LAST_KEY_WORD);
+    return lane.addKeyed(shape, words, KeyHash.WITH_TIME, value);
   }
 
   /** Adds a store whose keys are followed by any words, and last by their own size. */
@@ -74,6 +91,53 @@ public final class StoreCursor {
     batch = step.batch();
     store.begin(batch, step.intervalMs(), changed.size);
     changed.clearAndTrim();
+    lookahead.clear();
+  }
+
+  /** Says that a {@link #seek} of this key of the lane's will soon follow. */
+  public void expect(Words sought) {
+    lookahead.add(store.keyHash.of(sought.array, sought.at, sought.size - sought.at));
+  }
+
+  /** As above, for a key that a time or a number follows. */
+  public void expect(Words sought, long last) {
+    expect(expected.setTo(sought, last));
+  }
+
+  /** Brings the expected entries into the cache. */
+  public void fetchExpected() {
+    lookahead.fetch();
+  }
+
+  public void fetch(KeyList keys) {
+    for (int i = 0; i < keys.size(); i++) {
+      expect(keys.get(i));
+    }
+    fetchExpected();
+  }
+
+  /**
+   * Has {@link #seekFirstDue} fetch the entries that are due by this time, in blocks.
+   *
+   * @param listener first sees each block's keys, without their times
+   */
+  public void fetchDueBy(long timeMs, @Nullable Consumer<KeyList> listener) {
+    fetchedByMs = timeMs;
+    beforeDue = listener;
+  }
+
+  private void fetchComing(int count) {
+    store.prefetcher.fetch(comingEntries, 0, count);
+    if (beforeDue != null) {
+      comingKeys.clear();
+      for (int i = 0; i < count; i++) {
+        if (isLive(comingEntries[i])) {
+          Words its = keyOf(comingEntries[i]);
+          comingKeys.add(its.array, its.at, its.size - (due == Due.LAST_KEY_WORD ? 1 : 0));
+        }
+      }
+      beforeDue.accept(comingKeys);
+    }
   }
 
   /** Turns to a key, whose words must stay as they are while the cursor is there. */
@@ -204,11 +268,16 @@ public final class StoreCursor {
       heap = made;
     }
     while (heap.size() > 0) {
+      int coming = heap.preview(fetchedByMs, comingEntries);
+      if (coming > 0) {
+        fetchComing(coming);
+      }
       int first = heap.firstAddress();
       if (!isLive(first)) {
         heap.removeFirst();
       } else if (dueOf(first) > heap.firstTime()) {
-        heap.replaceFirst(dueOf(first), first);
+        heap.removeFirst();
+        heap.add(dueOf(first), first);
       } else {
         moveTo(first);
         return true;

@@ -1,5 +1,7 @@
 package takt.runtime.time;
 
+import takt.runtime.state.KeyList;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -39,6 +41,7 @@ public final class ProcessLoop extends Relay
   private final @Nullable Handler<Object, Object, Object, Object> onTimer;
   private final @Nullable KeyCollections collections;
   private final KeyBlock block;
+  private final KeyList coming = new KeyList();
   private final Words key = new Words();
 
   /** Records and timers since the last batch began. */
@@ -91,11 +94,24 @@ public final class ProcessLoop extends Relay
   private void processAll(Arrivals arrivals) {
     long[] words = arrivals.words();
     for (int i = 0; i < arrivals.count(); ) {
-      for (int end = block.load(arrivals, i); i < end; i++) {
+      int end = block.load(arrivals, i);
+      if (collections != null) {
+        collections.fetch(keysOf(arrivals, i, end));
+      }
+      for (; i < end; i++) {
         process(words, arrivals.start(i), block.hash(i), block.guess(i), 0);
       }
       stage.drainFullTapes();
     }
+  }
+
+  private KeyList keysOf(Arrivals arrivals, int from, int to) {
+    coming.clear();
+    for (int i = from; i < to; i++) {
+      findKey(arrivals.words(), arrivals.start(i));
+      coming.add(key.array, key.at, key.size);
+    }
+    return coming;
   }
 
   private void findKey(long[] words, int start) {
