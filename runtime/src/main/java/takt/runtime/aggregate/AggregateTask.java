@@ -1,5 +1,7 @@
 package takt.runtime.aggregate;
 
+import takt.runtime.state.Prefetcher;
+
 import static java.util.Objects.requireNonNull;
 
 import takt.runtime.codec.Hashes;
@@ -52,10 +54,34 @@ abstract class AggregateTask implements Operator.Task {
   final void mergeParts(Arrivals arrivals) {
     begin();
     while (arrivals.next()) {
-      for (int i = 0; i < arrivals.count(); i++) {
-        addPart(arrivals.words(), arrivals.start(i));
+      for (int from = 0; from < arrivals.count(); from += Prefetcher.ENTRY_BLOCK) {
+        mergeBlock(arrivals, from, Math.min(arrivals.count(), from + Prefetcher.ENTRY_BLOCK));
       }
     }
+  }
+
+  private void mergeBlock(Arrivals arrivals, int from, int to) {
+    Edge edge = aggregation.edge();
+    long[] words = arrivals.words();
+    for (int i = from; i < to; i++) {
+      int start = arrivals.start(i);
+      int at = edge.keyAt(start, words[start + 1]);
+      int end = at + edge.keyWords(words, at);
+      expect(new Words(words, at, end), words[end], words[end + 1]);
+    }
+    fetchExpected();
+    for (int i = from; i < to; i++) {
+      addPart(words, arrivals.start(i));
+    }
+  }
+
+  /** Names the entries that {@link #add} will turn to. */
+  void expect(Words key, long firstMs, long lastMs) {
+    store.expect(key);
+  }
+
+  void fetchExpected() {
+    store.fetchExpected();
   }
 
   /** Tells the values of one entry apart, by a time that one of them covers. */
@@ -105,7 +131,11 @@ abstract class AggregateTask implements Operator.Task {
       return;
     }
     encoded.clear();
-    aggregation.codec().write(merge(read(before), read(value)), encoded);
+    if (isSum) {
+      encoded.add(wraps.add(before.array[before.at], value.array[value.at]));
+    } else {
+      aggregation.codec().write(merge(read(before), read(value)), encoded);
+    }
     wraps.attribute(into.key(), storeNumber);
     Words.checkSize(encoded.size);
     into.set(encoded);

@@ -1,5 +1,8 @@
 package takt.runtime.aggregate;
 
+import java.util.BitSet;
+import takt.runtime.Step;
+
 import org.jspecify.annotations.Nullable;
 import takt.api.StateSpec;
 import takt.runtime.codec.Shapes;
@@ -37,8 +40,16 @@ final class PaneSums {
   final StoreCursor store;
   private final Words slotKey = new Words();
 
+  /** Unless this is so, the store is empty, as it nearly always is. */
+  private boolean mayHaveWraps;
+
   PaneSums(LaneState lane, StoreShape shape, Type key) {
     store = StoreCursor.byKeyAndTime(lane, shape, key, COUNT);
+  }
+
+  void begin(Step step, BitSet groups) {
+    store.begin(step);
+    mayHaveWraps = groups.stream().anyMatch(store::seekFirstDue);
   }
 
   static StoreShape shape(StoreShape windows) {
@@ -75,12 +86,19 @@ final class PaneSums {
   }
 
   private long wrapsAt(Words key, long slot) {
+    if (!mayHaveWraps) {
+      return 0;
+    }
     store.seek(slotKey.setTo(key, slot));
     Words count = store.value();
     return count == null ? 0 : count.next();
   }
 
   private void setWraps(Words key, long slot, long count) {
+    mayHaveWraps |= count != 0;
+    if (!mayHaveWraps) {
+      return;
+    }
     store.seek(slotKey.setTo(key, slot));
     if (count == 0) {
       store.clear();

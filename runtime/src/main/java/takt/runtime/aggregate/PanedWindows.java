@@ -1,5 +1,7 @@
 package takt.runtime.aggregate;
 
+import takt.runtime.state.KeyList;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -38,6 +40,9 @@ import takt.runtime.state.StoreShape;
 public final class PanedWindows extends SlidingWindows {
   /** Up to here, an entry for each window is cheaper. */
   private static final int MAX_PLAIN_OVERLAP = 3;
+
+  /** How many panes are fetched for a queue that is about to be turned. */
+  private static final int MAX_PANES_AHEAD = 64;
 
   /**
    * @param shapes of the waiting panes, the queues and the queued panes, and if there is a fourth,
@@ -81,6 +86,11 @@ public final class PanedWindows extends SlidingWindows {
   /** The store whose entry is due first. */
   private StoreCursor due;
 
+  // The pane that was last asked for, and its times.
+  private long lastPane;
+  private long paneFromMs;
+  private long paneToMs;
+
   // The current key's queue. Its front is the places from first to split, and its back the rest.
   private long nextEndMs;
   private long first;
@@ -105,7 +115,7 @@ public final class PanedWindows extends SlidingWindows {
             stage.state(), layout.shapes.get(0), keys, aggregation.codec().type);
     queues = StoreCursor.dueByValue(stage.state(), layout.shapes.get(1), keys, layout.queue.type);
     queued =
-        StoreCursor.byKeyAndTime(stage.state(), layout.shapes.get(2), keys, layout.queued.type);
+        StoreCursor.byKeyAndNumber(stage.state(), layout.shapes.get(2), keys, layout.queued.type);
     PaneSums opened =
         layout.shapes.size() > 3 ? new PaneSums(stage.state(), layout.shapes.get(3), keys) : null;
     sums = Addition.isSum(aggregation.merge()) ? opened : null;
@@ -121,8 +131,15 @@ public final class PanedWindows extends SlidingWindows {
     super.begin();
     List.of(panes, queues, queued).forEach(cursor -> cursor.begin(stage.frame.step()));
     if (sums != null) {
-      sums.store.begin(stage.frame.step());
+      sums.begin(stage.frame.step(), stage.state().groups());
     }
+  }
+
+  @Override
+  void fetchDueBy(long nowMs) {
+    super.fetchDueBy(nowMs);
+    panes.fetchDueBy(nowMs, this::fetchToEnqueue);
+    queues.fetchDueBy(nowMs, this::fetchToClose);
   }
 
   @Override
@@ -164,10 +181,52 @@ public final class PanedWindows extends SlidingWindows {
    * A pane is stored under its first window's end. If it has one window fewer than others, it is
    * stored 1 ms before.
    */
+  private long paneOf(long timeMs) {
+    if (timeMs < paneFromMs || timeMs >= paneToMs) {
+      long firstEndMs = firstEndAfter(windows, timeMs);
+      long lastEndMs = lastEndMs(windows, timeMs);
+      long lastStartMs = lastEndMs - windows.sizeMs();
+      paneFromMs = Math.max(firstEndMs - windows.slideMs(), lastStartMs);
+      paneToMs = Math.min(firstEndMs, lastStartMs + windows.slideMs());
+      lastPane = lastEndMs - firstEndMs == spanMs ? firstEndMs : firstEndMs - 1;
+    }
+    return lastPane;
+  }
+
+  @Override
+  void expect(Words of, long firstMs, long lastMs) {
+    panes.expect(of, paneOf(firstMs));
+  }
+
+  @Override
+  void fetchExpected() {
+    panes.fetchExpected();
+  }
+
+  private void fetchToEnqueue(KeyList keys) {
+    queues.fetch(keys);
+    for (int i = 0; i < keys.size(); i++) {
+      loadPlaces(keys.get(i));
+      queued.expect(keys.get(i), end);
+    }
+    queues.expectAgain();
+    queued.fetchExpected();
+  }
+
+  private void fetchToClose(KeyList keys) {
+    for (int i = 0; i < keys.size(); i++) {
+      loadPlaces(keys.get(i));
+      long beyond = Math.min(end, first + (first == split ? MAX_PANES_AHEAD : 2));
+      for (long place = first; place < beyond; place++) {
+        queued.expect(keys.get(i), place);
+      }
+    }
+    queued.fetchExpected();
+  }
+
   @Override
   void add(Words of, long firstMs, long lastMs, Words value) {
-    long firstEndMs = firstEndAfter(windows, firstMs);
-    long dueMs = lastEndMs(windows, firstMs) - firstEndMs == spanMs ? firstEndMs : firstEndMs - 1;
+    long dueMs = paneOf(firstMs);
     if (dueMs <= closedMs) {
       super.add(of, firstMs, lastMs, value);
     } else {
@@ -298,9 +357,14 @@ public final class PanedWindows extends SlidingWindows {
   }
 
   private void loadQueue() {
-    queues.seek(key);
+    loadPlaces(key);
     Words stored = queues.value();
     back = stored == null ? null : load(Place.BACK.slot(0), layout.queue.read(stored, 0));
+  }
+
+  private void loadPlaces(Words of) {
+    queues.seek(of);
+    Words stored = queues.value();
     nextEndMs = stored == null ? 0 : stored.next();
     first = stored == null ? 0 : stored.next();
     split = stored == null ? 0 : stored.next();

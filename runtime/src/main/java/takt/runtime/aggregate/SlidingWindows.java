@@ -49,6 +49,14 @@ public sealed class SlidingWindows extends WindowTask permits PanedWindows {
   }
 
   @Override
+  void expect(Words key, long firstMs, long lastMs) {
+    long passedMs = Math.max(lastMs, closedMs);
+    for (long endMs = lastEndMs(windows, firstMs); endMs > passedMs; endMs -= windows.slideMs()) {
+      store.expect(key, endMs);
+    }
+  }
+
+  @Override
   void add(Words key, long firstMs, long lastMs, Words value) {
     timedKey.clear();
     timedKey.add(key.array, key.at, key.size - key.at);

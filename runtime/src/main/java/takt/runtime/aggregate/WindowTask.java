@@ -37,11 +37,17 @@ abstract class WindowTask extends AggregateTask {
     return cursor.seekFirstDue(group) ? cursor.dueMs() : Long.MAX_VALUE;
   }
 
+  /** See {@link StoreCursor#fetchDueBy}. */
+  void fetchDueBy(long nowMs) {
+    store.fetchDueBy(nowMs, null);
+  }
+
   @Override
   void emitDue() {
     Step step = stage.frame.step();
     long nowMs = EventTime.nowMs(kind, step);
     firstDueMs = Long.MAX_VALUE;
+    fetchDueBy(nowMs);
     BitSet groups = stage.state().groups();
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
       for (long dueMs = seekFirstDue(group); dueMs != Long.MAX_VALUE; dueMs = seekFirstDue(group)) {

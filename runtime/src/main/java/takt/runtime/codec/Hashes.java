@@ -42,7 +42,25 @@ public final class Hashes {
   }
 
   public static long ofKey(long[] words, int start, int count) {
-    return count == 1 ? finish(step(ODD, words[start])) : of(ODD, words, start, count);
+    return finish(unfinishedKey(words, start, count));
+  }
+
+  /** Most keys have a few words, for which a loop would take longer to set up than to run. */
+  public static long unfinishedKey(long[] words, int start, int count) {
+    long hash = ODD;
+    int at = start;
+    for (int left = count; left > 0; left -= 3) {
+      hash = step(hash, words[at++]);
+      if (left == 1) {
+        break;
+      }
+      hash = step(hash, words[at++]);
+      if (left == 2) {
+        break;
+      }
+      hash = step(hash, words[at++]);
+    }
+    return hash;
   }
 
   /** Takes the hash's top bits, since a table's index takes the low ones. */

@@ -110,6 +110,12 @@ final class TextCodec extends Codec {
     for (int i = 0; i < words; i++) {
       ByteWriter.LONGS.set(bytes, 8 * i, array[start + i]);
     }
-    return new String(bytes, HEADER_BYTES, length, ISO_8859_1);
+    return narrow(bytes, length);
+  }
+
+  /** The constructor that takes a charset is too large to be inlined, and does the same. */
+  @SuppressWarnings("deprecation")
+  private static String narrow(byte[] bytes, int length) {
+    return new String(bytes, 0, HEADER_BYTES, length);
   }
 }

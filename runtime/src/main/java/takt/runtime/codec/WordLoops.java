@@ -26,8 +26,12 @@ public class WordLoops {
     return (WordLoops) ClassCopies.make(ClassCopies.define(UnrolledLoops.class, words));
   }
 
-  /** Not arraycopy, which measured slower: its wide loads may reach a line that was not fetched. */
+  /** For a few words arraycopy is slower: its wide loads may reach a line that was not fetched. */
   public void copy(long[] from, int start, long[] to, int at, int count) {
+    if (count > 2 * MAX_UNROLLED_WORDS) {
+      System.arraycopy(from, start, to, at, count);
+      return;
+    }
     for (int i = 0; i < count; i++) {
       to[at + i] = from[start + i];
     }

@@ -37,6 +37,12 @@ final class Column {
     end = 0;
   }
 
+  /** Keeps the first few values. */
+  void cutTo(int count) {
+    end = start(count);
+    show(count, below(count), starts[0]);
+  }
+
   /** Turns to a stored list that is not empty, and returns where it ends. */
   int open(long[] words, int start) {
     open(words, start, 0);
@@ -166,16 +172,21 @@ final class Column {
     }
   }
 
+  long marks() {
+    return marks;
+  }
+
   int words() {
     return end - starts[0];
   }
 
   /** Appends the list of the first few values, which must not be none. */
-  void write(int count, Words out) {
+  void write(int count, int spareZeros, Words out) {
     int words = (count == size ? end : start(count)) - starts[0];
     int at = out.extend(2 + words);
-    out.array[at] = count;
-    out.array[at + 1] = below(count);
+    out.array[at] = (long) count + spareZeros;
+    out.array[at + 1] = below(count) | ((1L << spareZeros) - 1) << count;
     System.arraycopy(array, starts[0], out.array, at + 2, words);
+    out.addZeros(spareZeros);
   }
 }

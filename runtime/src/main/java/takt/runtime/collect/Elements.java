@@ -70,13 +70,13 @@ abstract class Elements {
     this.key = key;
     heads =
         StoreCursor.dueByValue(
-            stage.state(), layout.heads.shape(), layout.key, layout.heads.value());
+            stage.state(), layout.heads.shape(), layout.key, layout.heads.value()).withoutDigest();
     loose = numbered(stage, layout, layout.loose);
     newest = new Page(layout.columns);
   }
 
   static StoreCursor numbered(Stage stage, CollectionLayout layout, CollectionLayout.Part part) {
-    return StoreCursor.byKeyAndNumber(stage.state(), part.shape(), layout.key, part.value());
+    return StoreCursor.byKeyAndNumber(stage.state(), part.shape(), layout.key, part.value()).withoutDigest();
   }
 
   /**
@@ -98,13 +98,12 @@ abstract class Elements {
 
   /** Fetches for a block of keys, unless the block before had next to no use for that. */
   final void maybeFetch(KeyList keys) {
-    if (isCommon(keysUsed, keysInBlock) && FETCH) {
+    if (isCommon(keysUsed, keysInBlock)) {
       fetch(keys);
     }
     keysUsed = 0;
     keysInBlock = keys.size();
   }
-  static final boolean FETCH = !Boolean.getBoolean("nofetch");
 
   static boolean isCommon(int uses, int keys) {
     return 8L * uses >= keys;
@@ -192,12 +191,20 @@ abstract class Elements {
     if (isChanged && size == 0) {
       heads.clear();
     } else if (isChanged) {
-      if (layout.packs) {
-        newest.write(newest.size(), head);
-      }
-      heads.set(head);
+      writeHead(head);
     }
     leave();
+  }
+
+  void writeHead(Words numbers) {
+    rewriteHead(numbers, 0);
+  }
+
+  final void rewriteHead(Words numbers, int room) {
+    if (layout.packs) {
+      newest.write(newest.size(), room, numbers);
+    }
+    heads.set(numbers);
   }
 
   final void leave() {

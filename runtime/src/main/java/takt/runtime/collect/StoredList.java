@@ -1,5 +1,9 @@
 package takt.runtime.collect;
 
+import takt.runtime.state.KeyLookup;
+
+import takt.runtime.state.Patch;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
@@ -14,28 +18,35 @@ import takt.runtime.state.StoreCursor;
 
 /**
  * A list's elements lie in slots without gaps. The head has the newest, and older ones are in pages
- * of 32 slots, which are entries of their own. So a change writes a bounded number of words,
- * however long the list is.
+ * of 64 slots, which are entries of their own. Most changes only patch the head: it has room for a
+ * quarter more, and removed elements stay in it until they are a quarter.
  *
  * <p>An element that its page does not have is loose: it is large, or was added before semantics
  * V4. The work digest is as if all were, so it does not depend on where they lie.
  */
 final class StoredList extends Elements implements ListState<Object> {
-  /** Part of the stored format. */
-  static final int PAGE_SLOTS = Integer.getInteger("page", 32);
-  static final int HEAD_SLOTS = Integer.getInteger("head", 32);
+  private static final int PAGE_SLOTS = KeyLookup.PAGE_SLOTS;
+  private static final int SLACK_SHARE = 4;
 
   /** The first page is written anew without its removed elements once they are this many. */
-  private static final int TRIM_SLOTS = Integer.getInteger("trim", 8);
+  private static final int TRIM_SLOTS = PAGE_SLOTS / SLACK_SHARE;
 
   /** A larger element costs its neighbours more in copies than a look-up costs. */
   private static final int MAX_PACKED_WORDS = 64;
 
   /** More for each of a block's keys would not stay in the cache. */
-  private static final int MAX_PAGES_AHEAD = 16;
+  private static final int MAX_PAGES_AHEAD = 4;
 
   private final ListCursor cursors;
   private final @Nullable StoreCursor pages;
+
+  /** The elements after those of the head's page, until the head is written. */
+  private final Page added;
+
+  /** Whether the head's page is as it is stored. */
+  private boolean mayPatch;
+
+  private final Patch patch = new Patch();
 
   // The stored pages that were last used. An end slot of 0 stands for none.
   private final Page firstPage;
@@ -62,6 +73,7 @@ final class StoredList extends Elements implements ListState<Object> {
     super(stage, layout, journal, key);
     cursors = requireNonNull(layout.cursors);
     pages = layout.pages == null ? null : numbered(stage, layout, layout.pages);
+    added = new Page(layout.columns);
     firstPage = new Page(layout.columns);
     otherPage = new Page(layout.columns);
     valueAt = layout.element.type.fields().get(1).hasBody() ? 2 : 1;
@@ -92,7 +104,7 @@ final class StoredList extends Elements implements ListState<Object> {
       Words its = keys.get(i);
       heads.seek(its);
       Words head = heads.value();
-      if (head != null && head.array[head.at + SIZE] > 0) {
+      if (head != null && head.array[head.at + SIZE] > PAGE_SLOTS) {
         long from = pageOf(head.array[head.at + FIRST]);
         long to = Math.min(from + wanted, pageOf(head.array[head.at + LAST]));
         for (long page = from; page < to; page++) {
@@ -100,6 +112,7 @@ final class StoredList extends Elements implements ListState<Object> {
         }
       }
     }
+    heads.expectAgain();
     if (pages != null) {
       pages.fetchExpected();
     }
@@ -116,6 +129,9 @@ final class StoredList extends Elements implements ListState<Object> {
   @Override
   void loaded() {
     newest.endSlot = last + 1;
+    mayPatch = newest.size() > 0;
+    added.clear();
+    added.endSlot = last + 1;
     forgetPages();
   }
 
@@ -126,7 +142,9 @@ final class StoredList extends Elements implements ListState<Object> {
 
   /** The page that has a slot's element, unless that is loose. */
   private Page pageFor(long slot) {
-    if (pages == null || newest.indexOf(slot) >= 0) {
+    if (slot >= newest.endSlot) {
+      return added;
+    } else if (pages == null || newest.indexOf(slot) >= 0) {
       return newest;
     }
     Page page = pageOf(slot) == pageOf(first) ? firstPage : otherPage;
@@ -171,9 +189,7 @@ final class StoredList extends Elements implements ListState<Object> {
     if (page.runFrom(slot) == 0) {
       writeLoose(slot, null);
     }
-    if (page.equals(newest)) {
-      newest.dropBefore(first);
-    } else if (slot % TRIM_SLOTS == 0 && page.indexOf(slot) >= 0) {
+    if (page.equals(firstPage) && slot % TRIM_SLOTS == 0 && page.indexOf(slot) >= 0) {
       page.dropBefore(first);
       writePage(pageOf(slot), page, page.size());
     }
@@ -184,7 +200,7 @@ final class StoredList extends Elements implements ListState<Object> {
 
   private void writePage(long number, Page from, int count) {
     pageWords.clear();
-    from.write(count, pageWords);
+    from.write(count, 0, pageWords);
     requireNonNull(pages).seek(pageKey.setTo(key, number));
     journal.write(pages, count == 0 ? null : pageWords);
     forgetPages();
@@ -208,30 +224,60 @@ final class StoredList extends Elements implements ListState<Object> {
     Words.checkSize(encoded.size);
     load();
     changes++;
+    if (added.size() == PAGE_SLOTS) {
+      moveAdded();
+    }
     takeSlot();
     note(last, encoded);
-    boolean isPacked = layout.packs && encoded.size - valueAt <= MAX_PACKED_WORDS;
+    added.endSlot++;
     if (layout.packs) {
-      addToHead(isPacked);
-    }
-    newest.endSlot = last + 1;
-    if (!isPacked) {
+      pack();
+    } else {
       writeLoose(last, encoded);
     }
     save();
   }
 
-  private void addToHead(boolean withValue) {
-    if (newest.size() == HEAD_SLOTS) {
-      long oldest = newest.endSlot - newest.size();
-      writePage(pageOf(oldest), newest, newest.indexOf(endOfPage(oldest)));
-      newest.dropBefore(endOfPage(oldest));
-    }
-    newest.clocks.add(encoded.array[0]);
-    if (withValue) {
-      newest.values.add(encoded.array, valueAt, encoded.size);
+  private void pack() {
+    added.clocks.add(encoded.array[0]);
+    if (encoded.size - valueAt <= MAX_PACKED_WORDS) {
+      added.values.add(encoded.array, valueAt, encoded.size);
     } else {
-      newest.values.addNull();
+      added.values.addNull();
+      writeLoose(last, encoded);
+    }
+  }
+
+  /** Moves the added elements to the head's page, and that page's oldest to pages of their own. */
+  private void moveAdded() {
+    mayPatch = false;
+    for (int i = 0; i < added.size(); i++) {
+      newest.dropBefore(Math.min(first, newest.endSlot));
+      if (newest.size() == PAGE_SLOTS) {
+        long oldest = newest.endSlot - PAGE_SLOTS;
+        writePage(pageOf(oldest), newest, newest.indexOf(endOfPage(oldest)));
+        newest.dropBefore(endOfPage(oldest));
+      }
+      newest.add(added, i);
+    }
+    added.clear();
+    newest.dropBefore(Math.min(first, newest.endSlot));
+  }
+
+  @Override
+  void writeHead(Words numbers) {
+    if (mayPatch
+        && added.size() <= newest.room
+        && newest.indexOf(first) <= newest.size() / SLACK_SHARE) {
+      patch.clear();
+      for (int i = 0; i < numbers.size; i++) {
+        patch.set(i, numbers.array[i]);
+      }
+      newest.patch(requireNonNull(heads.value()).at, added, patch);
+      heads.patch(patch);
+    } else {
+      moveAdded();
+      rewriteHead(numbers, Math.min(newest.size() / SLACK_SHARE, PAGE_SLOTS - newest.size()));
     }
   }
 

@@ -42,7 +42,7 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
     super(stage, layout, journal, key);
     keyCodec = requireNonNull(layout.mapKey);
     CollectionLayout.Part part = requireNonNull(layout.index);
-    index = StoreCursor.byKeyAndSuffix(stage.state(), part.shape(), part.value());
+    index = StoreCursor.byKeyAndSuffix(stage.state(), part.shape(), part.value()).withoutDigest();
   }
 
   @Override

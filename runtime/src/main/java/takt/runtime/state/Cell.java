@@ -85,6 +85,26 @@ final class Cell {
     return growth;
   }
 
+  /** Like {@link #fill}, but it keeps the words that still fit, and any new ones hold anything. */
+  int resize(long[] slab, int entry, int count) {
+    int address = (int) slab[entry + offset];
+    int had = words(slab, entry);
+    int growth = Pieces.rounded(count) - Pieces.rounded(had);
+    if (growth != 0) {
+      int old = address;
+      address = pieces.allocate(count);
+      System.arraycopy(
+          arena.slab(old),
+          Arena.place(old),
+          arena.slab(address),
+          Arena.place(address),
+          Math.min(had, count));
+      pieces.free(old, had);
+    }
+    slab[entry + offset] = (long) count << 32 | Integer.toUnsignedLong(address);
+    return growth;
+  }
+
   /** Gives back what the cell took from the arena, and returns how many words that was. */
   int free(long[] slab, int entry) {
     long reference = slab[entry + offset];

@@ -19,13 +19,23 @@ enum KeyHash {
   private static final int GROUP_SHIFT = 48;
 
   long of(long[] words, int start, int count) {
+    if (this == WITH_TIME) {
+      long state = Hashes.unfinishedKey(words, start, count - 1);
+      long whole = Hashes.finish(Hashes.step(state, words[start + count - 1]));
+      return inGroup(Hashes.finish(state) >>> GROUP_SHIFT, whole);
+    }
     long whole = Hashes.ofKey(words, start, count);
     if (this == WHOLE) {
       return whole;
     }
-    int keyWords = this == WITH_SUFFIX ? (int) words[start + count - 1] : count - 1;
-    long group =
-        this == PARTITION ? words[start] : Hashes.ofKey(words, start, keyWords) >>> GROUP_SHIFT;
-    return group << GROUP_SHIFT | (whole & ((1L << GROUP_SHIFT) - 1));
+    return inGroup(
+        this == PARTITION
+            ? words[start]
+            : Hashes.ofKey(words, start, (int) words[start + count - 1]) >>> GROUP_SHIFT,
+        whole);
+  }
+
+  private static long inGroup(long group, long hash) {
+    return group << GROUP_SHIFT | (hash & ((1L << GROUP_SHIFT) - 1));
   }
 }

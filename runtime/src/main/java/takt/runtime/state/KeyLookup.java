@@ -34,7 +34,7 @@ public final class KeyLookup {
   /** Ends the name of the store that has a list's pages, each of which covers so many slots. */
   public static final String PAGES = "/pages";
 
-  public static final int PAGE_SLOTS = 32;
+  public static final int PAGE_SLOTS = 64;
 
   /**
    * @param stored has the expiry under which the job ran up to the checkpoint
@@ -136,9 +136,11 @@ public final class KeyLookup {
     TreeMap<Long, Object> bySlot = new TreeMap<>();
     forEach(ELEMENTS, (slot, loose) -> put(slot, loose.get("key"), loose.get("value"), bySlot));
     forEach(PAGES, (number, page) -> putPage(page, (number + 1) * PAGE_SLOTS, bySlot));
-    // The first page may still have elements that were removed.
-    bySlot.headMap((Long) requireNonNull(head.get("first"))).clear();
     putPage(head, (Long) requireNonNull(head.get("last")), bySlot);
+    if (shape.key().endsWith(WITH_LIST)) {
+      // The first page may still have elements that were removed.
+      bySlot.headMap((Long) requireNonNull(head.get("first"))).clear();
+    }
     return List.copyOf(bySlot.values());
   }
 

@@ -53,6 +53,9 @@ public final class KeyedStore implements Store {
    */
   UndoLog copies;
 
+  /** The last batch with a patch. In it, an entry's stamp does not say that undo has all of it. */
+  private long patchedBatch = -1;
+
   /** What this batch stamps a value with. */
   long liveStamp;
 
@@ -203,33 +206,55 @@ public final class KeyedStore implements Store {
    * @return the write's part in the work digest
    */
   public long write(long hash, int address, @Nullable Words value) {
+    put(hash, address, value);
+    int words = valueWords(address);
+    return value == null ? hash : values.loops.hash(hash, value.array, value.at, words);
+  }
+
+  /** Does {@link #write} without the digest. */
+  void put(long hash, int address, @Nullable Words value) {
     long[] slab = arena.slab(address);
     int entry = Arena.place(address);
-    long stamp = stamp(batch, value);
-    if (slab[entry] != stamp) {
-      restamp(Hashes.group(hash, tables.length), address, slab, entry, stamp);
+    int group = Hashes.group(hash, tables.length);
+    if (beginWrite(group, slab, entry) || patchedBatch == batch) {
+      copies.add(group, address, slab, values);
     }
-    setValue(table(Hashes.group(hash, tables.length)), slab, entry, value);
-    int words = values.words(slab, entry);
-    return value == null ? hash : values.loops.hash(hash, value.array, value.at, words);
+    replace(table(group), address, batch, value);
+  }
+
+  /** Changes the value of an entry that has one, of variable size. It spoils the patch. */
+  void patch(long hash, int address, Patch patch) {
+    long[] slab = arena.slab(address);
+    int entry = Arena.place(address);
+    int group = Hashes.group(hash, tables.length);
+    beginWrite(group, slab, entry);
+    int length = values.words(slab, entry);
+    Table table = table(group);
+    table.outsideWords += values.resize(slab, entry, length + patch.appended.size);
+    long[] array = values.array(slab, entry);
+    int start = values.start(slab, entry);
+    System.arraycopy(patch.appended.array, 0, array, start + length, patch.appended.size);
+    Patch.swap(patch.changes, array, start);
+    copies.addPatch(group, address, slab[entry], patch.changes, length);
+    patchedBatch = batch;
+    slab[entry] = liveStamp;
+    table.noteStamp(liveStamp);
   }
 
   private static long stamp(long written, @Nullable Words value) {
     return written << 2 | (value == null ? CLEARED : LIVE);
   }
 
-  /** Before a batch's first write to an entry, copies it for whoever may still need it. */
-  private void restamp(int group, int address, long[] slab, int entry, long stamp) {
-    long old = slab[entry];
-    if (old == Table.FREE || batchOf(old) != batch) {
-      TableSaver saver = savers[group];
-      if (saver != null) {
-        saver.beforeWrite(batch, slab, entry);
-      }
-      copies.add(group, address, slab, values);
+  /** Lets a checkpoint under way copy an entry. Returns whether this batch has yet to write it. */
+  private boolean beginWrite(int group, long[] slab, int entry) {
+    if (slab[entry] != Table.FREE && batchOf(slab[entry]) == batch) {
+      return false;
     }
-    slab[entry] = stamp;
-    table(group).noteStamp(stamp);
+    TableSaver saver = savers[group];
+    if (saver != null) {
+      saver.beforeWrite(batch, slab, entry);
+    }
+    return true;
   }
 
   private void setValue(Table table, long[] slab, int entry, @Nullable Words value) {
@@ -278,7 +303,18 @@ public final class KeyedStore implements Store {
 
   @Override
   public void undoAfter(long kept) {
-    undo.unwindTo(kept, this::putBack);
+    undo.unwindTo(kept, this::putBack, this::unpatch);
+  }
+
+  private void unpatch(int group, int address, long stamp, Words changes) {
+    Table table = Objects.requireNonNull(tables[group]);
+    table.forgetOrders();
+    long[] slab = arena.slab(address);
+    int entry = Arena.place(address);
+    table.outsideWords += values.resize(slab, entry, (int) changes.array[--changes.size]);
+    Patch.swap(changes, values.array(slab, entry), values.start(slab, entry));
+    slab[entry] = stamp;
+    table.noteStamp(stamp);
   }
 
   private void putBack(int group, int address, long stamp, Words value) {

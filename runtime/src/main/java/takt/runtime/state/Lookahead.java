@@ -1,54 +1,87 @@
 package takt.runtime.state;
 
-/** Gathers the keys that a cursor will soon turn to, so that their cache misses overlap. */
-final class Lookahead {
+import takt.runtime.codec.Words;
+
+/** Gathers the keys that will soon be looked up, so that their cache misses overlap. */
+public final class Lookahead {
   private static final int LINE_WORDS = 8;
 
   /** The processor fetches the rest of a longer value by itself, once it is being read. */
-  private static final int MAX_VALUE_WORDS = 256;
+  private static final int MAX_VALUE_WORDS = 320;
+
+  private static final int MAX_PASSED_OVER = 4;
 
   private final KeyedStore store;
-  private final long[] hashes = new long[Prefetcher.ENTRY_BLOCK];
-  private final int[] guesses = new int[Prefetcher.ENTRY_BLOCK];
-  private int count;
+  private final Words hashes = new Words();
+  private final long[] blockHashes = new long[Prefetcher.ENTRY_BLOCK];
+  private final int[] blockGuesses = new int[Prefetcher.ENTRY_BLOCK];
+  private int[] guesses = {};
+
+  /** How many of the hashes have been fetched: all, or none. */
+  private int fetched;
 
   /** Keeps the compiler from dropping the reads. */
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
-  Lookahead(KeyedStore store) {
+  public Lookahead(KeyedStore store) {
     this.store = store;
   }
 
-  void add(long hash) {
-    hashes[count++] = hash;
-    if (count == hashes.length) {
-      fetch();
+  public void add(long hash) {
+    if (fetched > 0) {
+      clear();
+    }
+    hashes.add(hash);
+  }
+
+  public void fetch() {
+    if (guesses.length < hashes.size) {
+      guesses = new int[hashes.array.length];
+    }
+    while (fetched < hashes.size) {
+      int count = Math.min(blockHashes.length, hashes.size - fetched);
+      System.arraycopy(hashes.array, fetched, blockHashes, 0, count);
+      store.prefetcher.guess(blockHashes, blockGuesses, count, (group, keys) -> {});
+      fetchEntries(blockGuesses, count);
+      System.arraycopy(blockGuesses, 0, guesses, fetched, count);
+      fetched += count;
     }
   }
 
-  void fetch() {
-    int fetched = count;
-    if (fetched == 0) {
-      return;
-    }
-    count = 0;
-    store.prefetcher.guess(hashes, guesses, fetched, (group, keys) -> {});
-    store.prefetcher.fetch(guesses, 0, fetched);
+  void fetchEntries(int[] entries, int count) {
+    store.prefetcher.fetch(entries, 0, count);
     if (!store.values.inline) {
-      tightTouchValues(fetched);
+      tightTouchValues(entries, count);
     }
   }
 
-  /** Drops what a failed batch has left, whose key groups may be elsewhere by now. */
-  void clear() {
-    count = 0;
+  /** What to pass to {@link KeyedStore#find}, if keys are sought in about the order of adding. */
+  public int guess(long hash) {
+    for (int i = hashes.at; i < Math.min(fetched, hashes.at + MAX_PASSED_OVER); i++) {
+      if (hashes.array[i] == hash) {
+        hashes.at = i + 1;
+        return guesses[i];
+      }
+    }
+    return KeyedStore.ABSENT;
   }
 
-  private void tightTouchValues(int entries) {
+  /** Says that the keys will be sought once more, from the first. */
+  void rewind() {
+    hashes.at = 0;
+  }
+
+  /** A guess holds only in its batch. */
+  public void clear() {
+    hashes.clear();
+    fetched = 0;
+  }
+
+  private void tightTouchValues(int[] entries, int count) {
     long sum = 0;
-    for (int i = 0; i < entries; i++) {
-      long reference = store.values.reference(guesses[i]);
+    for (int i = 0; i < count; i++) {
+      long reference = store.values.reference(entries[i]);
       long[] slab = store.arena.slab((int) reference);
       int start = Arena.place((int) reference);
       int last = start + Math.min(MAX_VALUE_WORDS, Cell.length(reference)) - 1;

@@ -40,6 +40,9 @@ public final class StoreCursor {
   private final KeyList comingKeys = new KeyList();
   private @Nullable Consumer<KeyList> beforeDue;
   private long fetchedByMs = Long.MIN_VALUE;
+  private boolean digests = true;
+  private long valuesDigest;
+  private long clearedDigest;
   private long batch;
   private Words key = new Words();
   private long hash;
@@ -92,6 +95,8 @@ public final class StoreCursor {
     store.begin(batch, step.intervalMs(), changed.size);
     changed.clearAndTrim();
     lookahead.clear();
+    valuesDigest = 0;
+    clearedDigest = 0;
   }
 
   /** Says that a {@link #seek} of this key of the lane's will soon follow. */
@@ -107,6 +112,11 @@ public final class StoreCursor {
   /** Brings the expected entries into the cache. */
   public void fetchExpected() {
     lookahead.fetch();
+  }
+
+  /** Says that the fetched keys will be sought once more. */
+  public void expectAgain() {
+    lookahead.rewind();
   }
 
   public void fetch(KeyList keys) {
@@ -127,7 +137,7 @@ public final class StoreCursor {
   }
 
   private void fetchComing(int count) {
-    store.prefetcher.fetch(comingEntries, 0, count);
+    lookahead.fetchEntries(comingEntries, count);
     if (beforeDue != null) {
       comingKeys.clear();
       for (int i = 0; i < count; i++) {
@@ -144,7 +154,7 @@ public final class StoreCursor {
   public void seek(Words sought) {
     key = sought;
     hash = store.keyHash.of(key.array, key.at, key.size - key.at);
-    address = store.find(hash, key.array, key.at, key.size - key.at, KeyedStore.ABSENT);
+    address = store.find(hash, key.array, key.at, key.size - key.at, lookahead.guess(hash));
   }
 
   private void moveTo(int entry) {
@@ -179,6 +189,12 @@ public final class StoreCursor {
     }
   }
 
+  /** Changes a value of variable size, which must be there, and must not fall due any earlier. */
+  public void patch(Patch patch) {
+    noteChange();
+    store.patch(hash, address, patch);
+  }
+
   public void clear() {
     if (store.hasValue(address)) {
       write(null);
@@ -189,11 +205,31 @@ public final class StoreCursor {
   }
 
   private void write(@Nullable Words value) {
+    if (!noteChange() && digests) {
+      count(value(), -1);
+    }
+    if (digests) {
+      count(value, 1);
+    }
+    store.put(hash, address, value);
+  }
+
+  /** Returns whether this is the batch's first change to the entry. */
+  private boolean noteChange() {
     long stamp = stampOf(address);
-    if (stamp == Table.FREE || KeyedStore.batchOf(stamp) != batch) {
+    boolean first = stamp == Table.FREE || KeyedStore.batchOf(stamp) != batch;
+    if (first) {
       changed.add(address);
     }
-    store.write(hash, address, value);
+    return first;
+  }
+
+  private void count(@Nullable Words value, int sign) {
+    if (value == null) {
+      clearedDigest += sign * hash;
+    } else {
+      valuesDigest += sign * Hashes.of(hash, value.array, value.at, value.size - value.at);
+    }
   }
 
   private Table table() {
@@ -312,26 +348,18 @@ public final class StoreCursor {
    * the way there may depend on the placement.
    */
   public long digest() {
-    return digest(true);
+    return valuesDigest + clearedDigest;
   }
 
   /** Like {@link #digest}, without the entries that end the batch cleared. */
   public long digestOfValues() {
-    return digest(false);
+    return valuesDigest;
   }
 
-  private long digest(boolean withCleared) {
-    long sum = 0;
-    for (int i = 0; i < changed.size; i++) {
-      moveTo((int) changed.array[i]);
-      Words value = value();
-      if (value != null) {
-        sum += Hashes.of(hash, value.array, value.at, value.size - value.at);
-      } else if (withCleared) {
-        sum += hash;
-      }
-    }
-    return sum;
+  /** Spares writes their hashing, for an owner that digests its changes itself. Returns this. */
+  public StoreCursor withoutDigest() {
+    digests = false;
+    return this;
   }
 
   private void scan(Table table, IntConsumer visitor) {

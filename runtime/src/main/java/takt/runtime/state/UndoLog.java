@@ -1,11 +1,15 @@
 package takt.runtime.state;
 
+import java.util.stream.IntStream;
+
 import java.util.ArrayDeque;
 import takt.runtime.codec.Words;
 
 /**
  * For each batch that is not committed, the stamp and value of every entry as the batch first found
  * it. A copy is led by two words: its key group and address, and its stamp and length.
+ *
+ * <p>A {@link Patch} leaves only its changes, followed by the length that the value had.
  */
 final class UndoLog {
   static final int HEADER_WORDS = 2;
@@ -20,6 +24,9 @@ final class UndoLog {
    * copy fills a page of its own.
    */
   private static final int WHOLE_PAGE = (1 << LENGTH_BITS) - 1;
+
+  /** Set in the first word of a patch. */
+  private static final long PATCH = Long.MIN_VALUE;
 
   private static final long[] NONE = {};
 
@@ -58,6 +65,23 @@ final class UndoLog {
     size += words;
   }
 
+  /** Notes the changes that undo a patch, of an entry that had this stamp and length. */
+  void addPatch(int group, int address, long stamp, Words changes, int length) {
+    int words = changes.size + 1;
+    if (size + HEADER_WORDS + words > page.length) {
+      turnPage(HEADER_WORDS + words);
+    }
+    lead(page, size, group, address, stamp, words);
+    page[size] |= PATCH;
+    System.arraycopy(changes.array, 0, page, size + HEADER_WORDS, changes.size);
+    size += HEADER_WORDS + words;
+    page[size - 1] = length;
+  }
+
+  private static int groupOf(long lead) {
+    return (int) ((lead & ~PATCH) >>> 32);
+  }
+
   static void lead(long[] page, int at, int group, int address, long stamp, int words) {
     page[at] = (long) group << 32 | Integer.toUnsignedLong(address);
     page[at + 1] = stamp << LENGTH_BITS | words;
@@ -85,17 +109,19 @@ final class UndoLog {
     }
   }
 
-  /** Shows and drops the copies after a batch, the newest batch first. */
-  void unwindTo(long kept, Visitor visitor) {
+  /** Shows and drops the copies and patches after a batch, the newest first. */
+  void unwindTo(long kept, Visitor ofCopies, Visitor ofPatches) {
     closePage();
     while (!pages.isEmpty() && pages.getLast().batch() > kept) {
       Page last = pages.removeLast();
       long[] words = last.words();
-      for (int at = 0; at < last.size(); at = next(words, at)) {
+      int[] starts = IntStream.iterate(0, at -> at < last.size(), at -> next(words, at)).toArray();
+      for (int i = starts.length - 1; i >= 0; i--) {
+        int at = starts[i];
         if (words[at] != 0) {
           Words value = new Words(words, at + HEADER_WORDS, next(words, at));
-          long stamp = words[at + 1] >>> LENGTH_BITS;
-          visitor.entry((int) (words[at] >>> 32), (int) words[at], stamp, value);
+          Visitor visitor = (words[at] & PATCH) == 0 ? ofCopies : ofPatches;
+          visitor.entry(groupOf(words[at]), (int) words[at], words[at + 1] >>> LENGTH_BITS, value);
         }
       }
       recycle(last);
@@ -107,7 +133,7 @@ final class UndoLog {
     for (Page each : pages) {
       long[] words = each.words();
       for (int at = 0; at < each.size(); at = next(words, at)) {
-        if (words[at] >>> 32 == group) {
+        if (groupOf(words[at]) == group) {
           words[at] = 0;
         }
       }

@@ -1,5 +1,7 @@
 package takt.runtime.time;
 
+import takt.runtime.state.Lookahead;
+
 import takt.runtime.state.KeyList;
 
 import static java.util.Objects.requireNonNull;
@@ -41,6 +43,7 @@ public final class ProcessLoop extends Relay
   private final @Nullable Handler<Object, Object, Object, Object> onTimer;
   private final @Nullable KeyCollections collections;
   private final KeyBlock block;
+  private final Lookahead firing;
   private final KeyList coming = new KeyList();
   private final Words key = new Words();
 
@@ -69,6 +72,7 @@ public final class ProcessLoop extends Relay
     this.onTimer = onTimer;
     this.collections = collections;
     block = new KeyBlock(stage, first.edge(), store);
+    firing = new Lookahead(store);
     stage.skips.firesBehind(first.edge(), keyCodec.type);
   }
 
@@ -87,6 +91,7 @@ public final class ProcessLoop extends Relay
       processAll(arrivals);
     }
     if (timers != null) {
+      firing.clear();
       timers.fireDue(this);
     }
   }
@@ -148,6 +153,18 @@ public final class ProcessLoop extends Relay
   }
 
   @Override
+  public void fetch(KeyList keys) {
+    for (int i = 0; i < keys.size(); i++) {
+      Words its = keys.get(i);
+      firing.add(Hashes.ofKey(its.array, its.at, its.size - its.at));
+    }
+    firing.fetch();
+    if (collections != null) {
+      collections.fetch(keys);
+    }
+  }
+
+  @Override
   public void fire(Timer timer, Words of) {
     handled++;
     key.array = of.array;
@@ -159,7 +176,7 @@ public final class ProcessLoop extends Relay
   private void fire(Timer timer, int retries) {
     int pathWords = frame.path.size;
     long hash = Hashes.ofKey(key.array, key.at, key.size - key.at);
-    open(hash, KeyedStore.ABSENT);
+    open(hash, firing.guess(hash));
     try {
       stage.skips.checkFiring();
       out.begin();

@@ -1,5 +1,9 @@
 package takt.runtime.time;
 
+import takt.runtime.state.Prefetcher;
+
+import takt.runtime.state.KeyList;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -32,6 +36,9 @@ public final class Timers {
   /** Calls the user's function. */
   interface Callback {
     void fire(Timer timer, Words key);
+
+    /** Brings the state of keys whose timers are about to fire into the cache. */
+    void fetch(KeyList keys);
   }
 
   private final Stage stage;
@@ -43,8 +50,16 @@ public final class Timers {
   /** The current call's changes: for each its kind, its time and its value. */
   private final Words requests = new Words();
 
-  /** Changes to moments that have had their turn: for each its value, its size, key and time. */
+  /** Changes to moments that have had their turn. See {@link #putOff}. */
   private final Words postponed = new Words();
+
+  /** Changes that no firing can see yet. They wait, so that their entries are fetched together. */
+  private final Words gathered = new Words();
+
+  private int gatheredCount;
+
+  /** For each kind of timer, the time up to which it is firing. */
+  private final long[] firingByMs = new long[KINDS.length];
 
   private final Words timedKey = new Words();
   private final Words value = new Words(new long[1], 0, 1);
@@ -85,6 +100,8 @@ public final class Timers {
     chain = 0;
     requests.clear();
     postponed.clear();
+    gathered.clear();
+    gatheredCount = 0;
     for (StoreCursor store : stores) {
       store.begin(stage.frame.step());
     }
@@ -117,18 +134,50 @@ public final class Timers {
     while (requests.at < requests.size) {
       int kind = (int) requests.next();
       long timeMs = requests.next();
-      timedKey.clear();
-      timedKey.add(key, at, words);
-      timedKey.add(timeMs);
-      if (firing != null && firing.kind().ordinal() == kind && timeMs <= firing.timeMs()) {
-        postponed.add(requests.next());
-        postponed.add(timedKey.size);
-        postponed.add(timedKey.array, 0, timedKey.size);
+      if (firing == null || timeMs > firingByMs[kind]) {
+        stores[kind].expect(putOff(gathered, kind, new Words(key, at, at + words), timeMs));
+        if (++gatheredCount == Prefetcher.ENTRY_BLOCK) {
+          makeGathered();
+        }
+      } else if (firing.kind().ordinal() == kind && timeMs <= firing.timeMs()) {
+        putOff(postponed, kind, new Words(key, at, at + words), timeMs);
       } else {
+        timedKey.setTo(new Words(key, at, at + words), timeMs);
         change(stores[kind], timedKey, requests.next());
       }
     }
     requests.clear();
+  }
+
+  /** Appends the request's kind, value and size, and then its key and time, which it returns. */
+  private Words putOff(Words changes, int kind, Words key, long timeMs) {
+    int words = key.size - key.at;
+    int start = changes.extend(4 + words) + 3;
+    long[] array = changes.array;
+    array[start - 3] = kind;
+    array[start - 2] = requests.next();
+    array[start - 1] = words + 1L;
+    System.arraycopy(key.array, key.at, array, start, words);
+    array[start + words] = timeMs;
+    return new Words(array, start, changes.size);
+  }
+
+  private void makeGathered() {
+    for (StoreCursor store : stores) {
+      store.fetchExpected();
+    }
+    make(gathered);
+    gatheredCount = 0;
+  }
+
+  private void make(Words changes) {
+    while (changes.at < changes.size) {
+      StoreCursor store = stores[(int) changes.next()];
+      long to = changes.next();
+      int start = changes.take((int) changes.next());
+      change(store, new Words(changes.array, start, changes.at), to);
+    }
+    changes.clear();
   }
 
   private void change(StoreCursor store, Words key, long to) {
@@ -148,18 +197,24 @@ public final class Timers {
   /** Ends the batch. */
   void fireDue(Callback callback) {
     Step step = stage.frame.step();
-    long eventMs = EventTime.nowMs(Timer.Kind.EVENT_TIME, step);
-    long clockMs = EventTime.nowMs(Timer.Kind.CLOCK, step);
+    makeGathered();
+    for (int kind = 0; kind < KINDS.length; kind++) {
+      firingByMs[kind] = EventTime.nowMs(KINDS[kind], step);
+      stores[kind].fetchDueBy(firingByMs[kind], callback::fetch);
+    }
     Arrays.fill(firstDueMs, Long.MAX_VALUE);
     BitSet groups = stage.state().groups();
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
       int round = 0;
       int fired;
       do {
-        fired = fire(group, Timer.Kind.EVENT_TIME, eventMs, round, callback);
-        fired += fire(group, Timer.Kind.CLOCK, clockMs, round++, callback);
+        fired = fire(group, Timer.Kind.EVENT_TIME, round, callback);
+        fired += fire(group, Timer.Kind.CLOCK, round++, callback);
         stage.charge(group, fired);
       } while (fired > 0 && time.inputEnded());
+    }
+    makeGathered();
+    for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
       for (int kind = 0; kind < KINDS.length; kind++) {
         if (stores[kind].seekFirstDue(group)) {
           firstDueMs[kind] = Math.min(firstDueMs[kind], stores[kind].dueMs());
@@ -174,8 +229,9 @@ public final class Timers {
     }
   }
 
-  private int fire(int group, Timer.Kind kind, long nowMs, int round, Callback callback) {
+  private int fire(int group, Timer.Kind kind, int round, Callback callback) {
     StoreCursor store = stores[kind.ordinal()];
+    long nowMs = firingByMs[kind.ordinal()];
     int fired = 0;
     for (; store.seekFirstDue(group) && store.dueMs() <= nowMs; fired++) {
       Timer timer = new Timer(kind, store.dueMs());
@@ -188,12 +244,7 @@ public final class Timers {
       stage.frame.extendPath(round);
       callback.fire(timer, key);
     }
-    while (postponed.at < postponed.size) {
-      long to = postponed.next();
-      int start = postponed.take((int) postponed.next());
-      change(store, new Words(postponed.array, start, postponed.at), to);
-    }
-    postponed.clear();
+    make(postponed);
     return fired;
   }
 
