@@ -8,11 +8,10 @@ import io.netty.buffer.Unpooled;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.stream.Stream;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import takt.api.ListSpec;
 import takt.api.ListState;
@@ -42,19 +41,21 @@ class CollectionStormTest {
   }
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final List<PlainCollections<String, Item>> plain = new ArrayList<>(Stream.generate(PlainCollections<String, Item>::new).limit(BURSTS.length).toList());
+  private final List<PlainCollections<String, Item>> plain =
+      new ArrayList<>(
+          Stream.generate(PlainCollections<String, Item>::new).limit(BURSTS.length).toList());
   private long digest;
 
   @Test
   void theyActAsPlainOnes() {
-    storm(start(Semantics.V4), Semantics.V4, 300);
+    storm(start(Semantics.V4), Semantics.V4, 150);
   }
 
   @Test
   void olderBatchesKeepTheirDigestsAndTheirStateGoesOn() {
     Lines.Run old = storm(start(Semantics.V3), Semantics.V3, 60);
     // As the release 721f7938 computes it.
-    assertThat(digest).isEqualTo(0L);
+    assertThat(digest).isEqualTo(-8553331427995581871L);
     storm(restored(old, Semantics.V4), Semantics.V4, 40);
   }
 

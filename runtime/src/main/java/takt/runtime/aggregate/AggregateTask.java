@@ -1,7 +1,5 @@
 package takt.runtime.aggregate;
 
-import takt.runtime.state.Prefetcher;
-
 import static java.util.Objects.requireNonNull;
 
 import takt.runtime.codec.Hashes;
@@ -13,6 +11,7 @@ import takt.runtime.exec.UserCode;
 import takt.runtime.shuffle.Arrivals;
 import takt.runtime.shuffle.Edge;
 import takt.runtime.shuffle.Envelope;
+import takt.runtime.state.Prefetcher;
 import takt.runtime.state.StoreCursor;
 
 /** Merges a batch's parts into a store, in the order of their origins, and then gives results. */

@@ -1,10 +1,9 @@
 package takt.runtime.aggregate;
 
 import java.util.BitSet;
-import takt.runtime.Step;
-
 import org.jspecify.annotations.Nullable;
 import takt.api.StateSpec;
+import takt.runtime.Step;
 import takt.runtime.codec.Shapes;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;

@@ -1,7 +1,5 @@
 package takt.runtime.aggregate;
 
-import takt.runtime.state.KeyList;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -22,6 +20,7 @@ import takt.runtime.codec.Words;
 import takt.runtime.exec.Addition;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.UserCode;
+import takt.runtime.state.KeyList;
 import takt.runtime.state.StoreCursor;
 import takt.runtime.state.StoreShape;
 

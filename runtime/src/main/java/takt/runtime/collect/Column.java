@@ -145,7 +145,7 @@ final class Column {
   void dropFirst(int count) {
     starts[0] = start(count);
     known = 0;
-    marks >>>= count;
+    marks = count == MAX_SIZE ? 0 : marks >>> count;
     size -= count;
   }
 

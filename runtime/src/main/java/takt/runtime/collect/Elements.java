@@ -1,19 +1,16 @@
 package takt.runtime.collect;
 
-import takt.runtime.codec.Hashes;
-import takt.runtime.state.KeyList;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
 import takt.api.StateSpec;
 import takt.runtime.Step;
-import takt.runtime.codec.Tuple;
+import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;
+import takt.runtime.state.KeyList;
 import takt.runtime.state.StoreCursor;
 
 /**
@@ -70,13 +67,15 @@ abstract class Elements {
     this.key = key;
     heads =
         StoreCursor.dueByValue(
-            stage.state(), layout.heads.shape(), layout.key, layout.heads.value()).withoutDigest();
+                stage.state(), layout.heads.shape(), layout.key, layout.heads.value())
+            .withoutDigest();
     loose = numbered(stage, layout, layout.loose);
     newest = new Page(layout.columns);
   }
 
   static StoreCursor numbered(Stage stage, CollectionLayout layout, CollectionLayout.Part part) {
-    return StoreCursor.byKeyAndNumber(stage.state(), part.shape(), layout.key, part.value()).withoutDigest();
+    return StoreCursor.byKeyAndNumber(stage.state(), part.shape(), layout.key, part.value())
+        .withoutDigest();
   }
 
   /**

@@ -1,15 +1,12 @@
 package takt.runtime.collect;
 
 import java.util.Arrays;
-import takt.runtime.state.KeyList;
-
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.api.CollectionSpec;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;
+import takt.runtime.state.KeyList;
 
 /** One operator's lists and maps on one lane. */
 public final class KeyCollections {

@@ -58,7 +58,7 @@ abstract class ListCursor implements Iterator<Object> {
     }
     slot = Math.max(slot, list.first);
     changesBefore = list.changes;
-    left = list.find(slot);
+    left = list.findNext(slot);
     array = list.found.array;
     at = list.found.at;
   }

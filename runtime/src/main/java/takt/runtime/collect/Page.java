@@ -1,11 +1,10 @@
 package takt.runtime.collect;
 
-import takt.runtime.state.Patch;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.state.Patch;
 
 /**
  * Some elements of one key that are stored together, oldest first. They are the last fields of a

@@ -1,9 +1,5 @@
 package takt.runtime.collect;
 
-import takt.runtime.state.KeyLookup;
-
-import takt.runtime.state.Patch;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
@@ -14,6 +10,8 @@ import takt.runtime.Step;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;
 import takt.runtime.state.KeyList;
+import takt.runtime.state.KeyLookup;
+import takt.runtime.state.Patch;
 import takt.runtime.state.StoreCursor;
 
 /**
@@ -34,8 +32,8 @@ final class StoredList extends Elements implements ListState<Object> {
   /** A larger element costs its neighbours more in copies than a look-up costs. */
   private static final int MAX_PACKED_WORDS = 64;
 
-  /** More for each of a block's keys would not stay in the cache. */
-  private static final int MAX_PAGES_AHEAD = 4;
+  /** How many pages an iterator fetches together. */
+  private static final int PAGES_AHEAD = 16;
 
   private final ListCursor cursors;
   private final @Nullable StoreCursor pages;
@@ -66,8 +64,11 @@ final class StoredList extends Elements implements ListState<Object> {
 
   long changes;
 
-  /** How often pages after the first have been read since the last block began. */
-  private int laterPagesRead;
+  /** Whether a stored page has been read since the last block began. */
+  private boolean usesPages;
+
+  /** The current key's pages before this one have been fetched, or are not needed. */
+  private long fetchedPages;
 
   StoredList(Stage stage, CollectionLayout layout, Journal journal, Words key) {
     super(stage, layout, journal, key);
@@ -90,28 +91,20 @@ final class StoredList extends Elements implements ListState<Object> {
   @Override
   void fetch(KeyList keys) {
     super.fetch(keys);
-    fetchPages(keys, isCommon(laterPagesRead, keys.size()) ? MAX_PAGES_AHEAD : 1);
-    laterPagesRead = 0;
+    fetchOldest(keys);
   }
 
   @Override
   void fetchOldest(KeyList keys) {
-    fetchPages(keys, 1);
-  }
-
-  private void fetchPages(KeyList keys, int wanted) {
-    for (int i = 0; pages != null && i < keys.size(); i++) {
+    for (int i = 0; pages != null && usesPages && i < keys.size(); i++) {
       Words its = keys.get(i);
       heads.seek(its);
       Words head = heads.value();
       if (head != null && head.array[head.at + SIZE] > PAGE_SLOTS) {
-        long from = pageOf(head.array[head.at + FIRST]);
-        long to = Math.min(from + wanted, pageOf(head.array[head.at + LAST]));
-        for (long page = from; page < to; page++) {
-          pages.expect(its, page);
-        }
+        pages.expect(its, pageOf(head.array[head.at + FIRST]));
       }
     }
+    usesPages = false;
     heads.expectAgain();
     if (pages != null) {
       pages.fetchExpected();
@@ -128,6 +121,7 @@ final class StoredList extends Elements implements ListState<Object> {
 
   @Override
   void loaded() {
+    fetchedPages = pageOf(first) + 1;
     newest.endSlot = last + 1;
     mayPatch = newest.size() > 0;
     added.clear();
@@ -152,13 +146,25 @@ final class StoredList extends Elements implements ListState<Object> {
       pages.seek(pageKey.setTo(key, pageOf(slot)));
       page.open(pages.value(), 0);
       page.endSlot = endOfPage(slot);
-      laterPagesRead += page.equals(otherPage) ? 1 : 0;
+      usesPages = true;
     }
     return page;
   }
 
+  /** Like {@link #find}, for an iterator. */
+  int findNext(long slot) {
+    if (pages != null && pageOf(slot) >= fetchedPages) {
+      fetchedPages = Math.min(pageOf(slot) + PAGES_AHEAD, pageOf(last));
+      for (long page = pageOf(slot); page < fetchedPages; page++) {
+        pages.expect(key, page);
+      }
+      pages.fetchExpected();
+    }
+    return find(slot);
+  }
+
   /** Points {@link #found} to an element, and returns how many lie end to end from there. */
-  int find(long slot) {
+  private int find(long slot) {
     Page page = pageFor(slot);
     int run = page.runFrom(slot);
     if (run > 0) {

@@ -1,7 +1,5 @@
 package takt.runtime.collect;
 
-import takt.runtime.codec.Hashes;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -10,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.MapState;
 import takt.runtime.Step;
 import takt.runtime.codec.Codec;
+import takt.runtime.codec.Hashes;
 import takt.runtime.codec.KeptKeyCodec;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;

@@ -1,15 +1,14 @@
 package takt.runtime.state;
 
-import java.util.HashMap;
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.KeyCodec;

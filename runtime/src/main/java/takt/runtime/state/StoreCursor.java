@@ -1,12 +1,11 @@
 package takt.runtime.state;
 
-import java.util.function.Consumer;
-
 import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.Step;

@@ -1,8 +1,7 @@
 package takt.runtime.state;
 
-import java.util.stream.IntStream;
-
 import java.util.ArrayDeque;
+import java.util.stream.IntStream;
 import takt.runtime.codec.Words;
 
 /**

@@ -1,9 +1,5 @@
 package takt.runtime.time;
 
-import takt.runtime.state.Lookahead;
-
-import takt.runtime.state.KeyList;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -24,7 +20,9 @@ import takt.runtime.exec.StateCell;
 import takt.runtime.shuffle.Arrivals;
 import takt.runtime.shuffle.Edge;
 import takt.runtime.shuffle.Envelope;
+import takt.runtime.state.KeyList;
 import takt.runtime.state.KeyedStore;
+import takt.runtime.state.Lookahead;
 
 /**
  * Passes the records of one or two streams, and then the timers that are due, to functions that use

@@ -1,9 +1,5 @@
 package takt.runtime.time;
 
-import takt.runtime.state.Prefetcher;
-
-import takt.runtime.state.KeyList;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -17,6 +13,8 @@ import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;
 import takt.runtime.shuffle.Edge;
+import takt.runtime.state.KeyList;
+import takt.runtime.state.Prefetcher;
 import takt.runtime.state.StoreCursor;
 import takt.runtime.state.StoreShape;
 
