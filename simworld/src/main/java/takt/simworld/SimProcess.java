@@ -172,6 +172,11 @@ public final class SimProcess implements World {
   }
 
   @Override
+  public long heapBytes() {
+    return sim.heapBytes;
+  }
+
+  @Override
   public int recordScale() {
     return sim.scale.factor();
   }

@@ -61,6 +61,7 @@ public final class Simulation {
 
   Scale scale = Scale.NONE;
   long taskNanos = 200_000;
+  long heapBytes = 8L << 30;
   boolean tracesBuffers;
 
   /** The process whose task is running. */
@@ -136,6 +137,11 @@ public final class Simulation {
   /** The machine whose task is running, if it is any machine's. */
   public @Nullable SimMachine currentMachine() {
     return current == null ? null : current.machine();
+  }
+
+  /** Sets what each process is told that its heap can hold; 8 GiB at first. */
+  public void setHeapBytes(long bytes) {
+    heapBytes = bytes;
   }
 
   /** Sets the longest that most strand tasks take by themselves; 200 µs at first. */

@@ -6,9 +6,9 @@ import java.io.IOException;
 /** Reads some partitions, batch by batch. One thread calls {@link #read} and {@link #reread}. */
 public interface SourceReader extends Closeable {
   /**
-   * Whether {@link #read} can cut this batch in every partition without waiting. Called from
-   * another thread, after the batch before has been read and, for a paced source, once the interval
-   * is over. Must not block. A reader that has failed says true, and throws from {@link #read}.
+   * Whether {@link #read} can cut this batch in every partition without waiting. Called from any
+   * thread, after the earlier batches have been read and, for a paced source, once the interval is
+   * over. Must not block. A reader that has failed says true, and throws from {@link #read}.
    */
   default boolean ready(long batch) {
     return true;
@@ -37,13 +37,11 @@ public interface SourceReader extends Closeable {
   }
 
   /**
-   * Whether {@link #ready} would always say true. An unpaced job then need not ask it, and keeps
-   * its cores busier by queuing several batches at once. A paced and bounded source may then have
-   * its first batches read ahead of their time, by a reader that is used only for a warm-up. Called
-   * from another thread.
+   * Whether {@link #ready} would always say true. A paced and bounded source may then have its
+   * first batches read ahead of their time, by a reader that is used only for a warm-up.
    *
-   * <p>The gain was not measured by itself. It is off because a queued read that waits for input
-   * holds a core. Turn it on if all input is there from the start. No journal entry covers it.
+   * <p>The gain was not measured by itself. It is off because a read that waits for input holds a
+   * core. Turn it on if all input is there from the start. No journal entry covers it.
    */
   default boolean isAlwaysReady() {
     return false;

@@ -94,15 +94,12 @@ final class CheckpointPolicy {
     wantedBatch = batch;
   }
 
-  void ran(Receipt receipt) {
-    measured = Math.min(measured + 1, CheckpointTuning.SMOOTHED_BATCHES);
-    batchMicros += (receipt.busyMicros() - batchMicros) / measured;
-    keptHalfFull = receipt.keptHalfFull();
-  }
-
-  /** How many batches the busiest lanes can compute in this time, at their recent speed. */
-  long batchesIn(long workMs) {
-    return 1000 * workMs / Math.max(1, batchMicros);
+  void ran(StretchReceipt stretch) {
+    for (Receipt receipt : stretch.batches()) {
+      measured = Math.min(measured + 1, CheckpointTuning.SMOOTHED_BATCHES);
+      batchMicros += (receipt.busyMicros() - batchMicros) / measured;
+    }
+    keptHalfFull = stretch.progress().keptHalfFull();
   }
 
   /** Whether to order a checkpoint, now that this batch is committed. */

@@ -11,11 +11,8 @@ import takt.store.Winners;
  * What the committer tells all workers. Each message has its whole status, so only the newest
  * matters.
  *
- * @param done the last batch that is committed or, in a replay, confirmed; it may leap over empty
- *     batches that nobody ran
- * @param limit the last batch that may be started
- * @param carry after a leap, what the next batch gets
- * @param leaps those that are decided and not yet committed
+ * @param done the last batch that is committed or, in a replay, confirmed
+ * @param limit the last batch that may be run; it may be lower than before
  * @param order a checkpoint that is to be taken
  * @param checkpointed the batch of the checkpoint that counts, or that a replay started from
  */
@@ -25,8 +22,6 @@ public record CommitNews(
     long done,
     long limit,
     boolean ended,
-    byte @Nullable [] carry,
-    List<Leap> leaps,
     @Nullable CheckpointOrder order,
     long checkpointed,
     TrimMarks trimMarks,
@@ -40,10 +35,4 @@ public record CommitNews(
    * @param winners of the latest batches
    */
   public record Twin(long committed, long storeAfterMs, boolean isFirst, List<Winners> winners) {}
-
-  /**
-   * A run of empty batches that need not be run: those after {@code after}, through {@code
-   * through}. Every worker has already begun {@code after}.
-   */
-  public record Leap(long after, long through) {}
 }

@@ -2,16 +2,12 @@ package takt.engine.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
-import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Checkpoint;
@@ -30,7 +26,6 @@ import takt.engine.protocol.Heartbeat;
 import takt.engine.shuffle.ShuffleRoutes;
 import takt.runtime.Advance;
 import takt.runtime.Program;
-import takt.runtime.Step;
 import takt.store.BlockId;
 
 /**
@@ -75,30 +70,17 @@ public final class Committer {
     /** The revision of the code that runs a batch. */
     int revisionAt(long batch);
 
-    /** The last batch that is sure to run the same revision as this one, as far as is known now. */
-    long lastBatchOfRevisionAt(long batch);
-
     /** The oldest revision that is known to keep its state as the latest does. */
     int firstRevision();
   }
-
-  /** A batch's receipt, and what it ran with. */
-  private record Finished(Receipt receipt, byte[] carry) {}
-
-  /**
-   * @param leapEnd the last of the empty batches that are committed with it, or the batch itself
-   */
-  private record Ending(Advance advance, long leapEnd) {}
 
   private final Scope scope;
   private final ClusterClock clock;
   private final AttemptStart start;
   private final JobRecord job;
-  private final Program program;
-  private final boolean worksWithoutInput;
   private final Host host;
   private final ReplayCheck check;
-  private final ErrorLedger errors;
+  private final ManifestMaker maker;
   private final MetastoreCalls meta;
   private final LogWriter log;
   private final CommitterBlocks blocks;
@@ -109,9 +91,7 @@ public final class Committer {
   private final CheckpointPolicy policy;
   private final OwnerNotes owners;
   private final Punctuality punctuality;
-  private final NavigableMap<Long, Finished> finished = new TreeMap<>();
-  private final Map<Long, Ending> advances = new HashMap<>();
-  private final EmptyBatches empty;
+  private final Deque<StretchReceipt> finished = new ArrayDeque<>();
   private final CommitWindow window;
 
   /** Null in a second twin, which neither seals the log nor takes checkpoints. */
@@ -125,7 +105,7 @@ public final class Committer {
   private long reportAt = Long.MAX_VALUE;
 
   private long checkpointed;
-  private long next;
+  private long manifestsSinceOrder;
   private long sequence;
   private long reportedThrough = Long.MIN_VALUE;
 
@@ -135,8 +115,6 @@ public final class Committer {
    */
   private boolean owesFirstReport;
 
-  private boolean sawLast;
-  private byte @Nullable [] leapCarry;
   private @Nullable CheckpointOrder order;
 
   public Committer(
@@ -151,18 +129,21 @@ public final class Committer {
     this.scope = scope;
     this.clock = clock;
     this.start = start;
-    this.program = program;
     this.host = host;
-    worksWithoutInput = program.worksWithoutInput();
     job = start.job();
     meta = new MetastoreCalls(scope);
     AttemptStart.Root root = requireNonNull(start.root());
     check = new ReplayCheck(start, layout, program);
-    errors = new ErrorLedger(root.head(), job.restarts(), host::revisionAt);
-    owners = new OwnerNotes(layout, start.committed().batch());
+    maker = new ManifestMaker(clock, start, program, host::revisionAt, this::append);
+    owners =
+        new OwnerNotes(
+            layout,
+            start.committed().batch(),
+            job.mode().paced()
+                ? job.batchesClosedBy(clock.millis() + CommitTuning.WINDOW_AHEAD_MS)
+                : -1);
     reader = LogReader.ofLineage(scope, puts.blocks(), job.id());
     storeDelay = new TwinStoreDelay(job);
-    empty = new EmptyBatches(job, clock, host::lastBatchOfRevisionAt);
     owesFirstReport = layout.seats().length > Grid.DIRECT_LIMIT;
     checkpointed = start.firstDone();
     log =
@@ -189,8 +170,7 @@ public final class Committer {
     order = start.checkpoint();
     policy = new CheckpointPolicy(scope, clock, job, host.firstRevision(), root, order);
     punctuality = new Punctuality(clock, job);
-    next = start.committed().batch() + 1;
-    window = new CommitWindow(job, clock, empty, policy, start.committed().batch());
+    window = new CommitWindow(job, clock, start.committed().batch());
     scope.execute(this::announce);
     scope.every(
         CommitTuning.STALL_REPORT_MS,
@@ -214,10 +194,6 @@ public final class Committer {
     policy.want(batch);
   }
 
-  public boolean maySkipBeyond(long batch) {
-    return empty.maySkipBeyond(batch);
-  }
-
   public Heartbeat.Commits state() {
     Head head = log.head();
     return new Heartbeat.Commits(
@@ -231,37 +207,9 @@ public final class Committer {
         log.stalledMs());
   }
 
-  /**
-   * Takes the root's result of a batch that feeds back, before the batch's receipt or soon after.
-   * No worker starts another batch until it hears the answer.
-   *
-   * @param busyBatch the first later batch that may have anything to do
-   * @return the batch to run next
-   */
-  public long advanced(Step step, Advance advance, long busyBatch) {
-    long batch = step.batch();
-    boolean settled =
-        !advance.last()
-            && program.readsSource(step.carry())
-            && Arrays.equals(step.carry(), advance.carry());
-    long leapEnd = settled ? empty.afterResult(batch, busyBatch) : batch;
-    advances.put(batch, new Ending(advance, leapEnd));
-    commitWhatIsReady();
-    return leapEnd + 1;
-  }
-
-  /**
-   * Hears from a batch's first shuffle that no worker has input before {@code nextInput}, and may
-   * announce a leap. A job that can have work in batches without input is left out here, since only
-   * its later stages know of that.
-   */
-  public void pausesAfter(long batch, long nextInput) {
-    long end =
-        worksWithoutInput || batch < next ? batch : empty.afterFirstShuffle(batch, nextInput);
-    if (end > batch) {
-      window.leapsTo(end);
-      announce();
-    }
+  /** Takes the result of a batch that changes the carry, before the batch's receipt. */
+  public void advanced(long batch, Advance advance) {
+    maker.advanced(batch, advance);
   }
 
   /** Takes the whole cluster's digests of a stretch of the replay. */
@@ -274,12 +222,10 @@ public final class Committer {
     }
   }
 
-  /** Takes a whole batch's receipt. They may come in any order. */
-  public void finished(long batch, byte[] carry, Receipt receipt) {
-    if (batch >= next) {
-      finished.put(batch, new Finished(receipt, carry));
-      commitWhatIsReady();
-    }
+  /** Takes the whole cluster's receipt for the next batches. */
+  public void finished(StretchReceipt stretch) {
+    finished.add(stretch);
+    commitWhatIsReady();
   }
 
   /** Takes the index of the checkpoint that was ordered, all of whose chunks have their copies. */
@@ -320,75 +266,21 @@ public final class Committer {
   }
 
   private void commitWhatIsReady() {
-    while (check.isComplete()
-        && !sawLast
-        && finished.containsKey(next)
-        && (!program.feedsBack() || advances.containsKey(next))) {
-      Finished batch = requireNonNull(finished.remove(next));
-      Ending ending = advances.remove(next);
-      append(batch, ending != null ? ending : endWithoutFeedback(batch));
+    while (check.isComplete() && !finished.isEmpty()) {
+      StretchReceipt stretch = finished.remove();
+      window.finished(maker.next(), stretch);
+      policy.ran(stretch);
+      maker.take(stretch);
     }
     log.flush();
   }
 
-  private Ending endWithoutFeedback(Finished batch) {
-    Receipt receipt = batch.receipt();
-    return new Ending(
-        new Advance(
-            program.carryWithoutFeedback(batch.carry()), new byte[0], 0, receipt.inputEnded()),
-        receipt.inputEnded() ? next : empty.afterReceipt(next, receipt.nextBatch()));
-  }
-
-  private void append(Finished batch, Ending ending) {
-    Advance advance = ending.advance();
-    Receipt receipt = batch.receipt();
-    boolean iteration = !program.readsSource(batch.carry());
-    long closedAtMs = job.mode().paced() && !iteration ? job.closesAtMs(next) : receipt.cutAtMs();
-    byte[] rows =
-        job.spec().sink().equals(Endpoint.DISCARD)
-            ? new byte[0]
-            : Receipt.join(receipt.rows(), advance.rows());
-    Manifest manifest =
-        new Manifest(
-            next,
-            next,
-            closedAtMs,
-            0,
-            errors.admit(next, receipt, iteration),
-            receipt.digest() + advance.outputDigest(),
-            receipt.blocks(),
-            rows,
-            receipt.cuts(),
-            advance.carry(),
-            receipt.replay(),
-            receipt.holdup(),
-            host.revisionAt(next),
-            receipt.inputEnded(),
-            new byte[0],
-            receipt.splitKeys(),
-            0);
+  private void append(LogWriter.Entry entry) {
+    Manifest manifest = entry.manifest();
+    long counted = log.head().checkpoint().batch();
+    manifestsSinceOrder++;
     log.append(
-        new LogWriter.Entry(
-            owners.maybeNote(manifest, log.role(), log.head().checkpoint().batch()),
-            errors.budgets(),
-            iteration,
-            advance.last(),
-            false,
-            clock.millis()));
-    policy.ran(receipt);
-    sawLast = advance.last();
-    if (ending.leapEnd() > next) {
-      log.append(
-          new LogWriter.Entry(
-              manifest.emptyUntil(ending.leapEnd()),
-              errors.budgets(),
-              false,
-              false,
-              true,
-              clock.millis()));
-      finished.headMap(ending.leapEnd(), true).clear();
-    }
-    next = ending.leapEnd() + 1;
+        manifest.isSkipped() ? entry : entry.with(owners.maybeNote(manifest, log.role(), counted)));
   }
 
   private void maybeStartSealing() {
@@ -421,9 +313,6 @@ public final class Committer {
     long done = log.confirmed();
     if (!confirmed.isEmpty()) {
       confirmed.forEach(entry -> punctuality.committed(entry.manifest()));
-      LogWriter.Entry last = confirmed.get(confirmed.size() - 1);
-      confirmed.forEach(entry -> empty.committed(entry.manifest()));
-      leapCarry = last.leap() ? last.manifest().carry() : null;
       maybeOrderCheckpoint();
       window.committed(done, confirmed.size());
     }
@@ -443,22 +332,33 @@ public final class Committer {
     return log.head().ended() && log.confirmed() == log.head().committed();
   }
 
+  /**
+   * An order is replaced if the window has since drawn far back from it, as it does where sparse
+   * input turns dense.
+   */
   private void maybeOrderCheckpoint() {
     Head head = log.head();
-    if (order == null
-        && sealer != null
-        && !head.ended()
-        && head.checkpoint().batch() < log.confirmed()
-        && policy.isDue(log.confirmed(), head, host.copiesDoubt())) {
-      orderCheckpoint(
-          OwnerNotes.checkpointBatch(Math.max(window.limit(), head.committed()), log.role()),
-          false);
+    long done = log.confirmed();
+    if (sealer == null || head.ended() || head.checkpoint().batch() >= done) {
+      return;
+    }
+    // Empty batches get their manifests even beyond the window.
+    long earliest = Math.max(window.frontier(), Math.max(head.committed(), maker.next() - 1));
+    long batch = OwnerNotes.checkpointBatch(earliest, log.role());
+    boolean isDue =
+        order != null
+            ? order.batch() - batch > CommitTuning.MAX_WINDOW + 8 * (batch - done)
+            : manifestsSinceOrder >= CommitTuning.MANIFESTS_A_CHECKPOINT
+                || policy.isDue(done, head, host.copiesDoubt());
+    if (isDue) {
+      orderCheckpoint(batch, false);
     }
   }
 
   private void orderCheckpoint(long batch, boolean awaited) {
     order = policy.order(batch, log.head(), host.copiesDoubt(), host.rosterVersion(), awaited);
     owners.checkpointOrdered(batch);
+    manifestsSinceOrder = 0;
   }
 
   private void announce() {
@@ -478,10 +378,8 @@ public final class Committer {
         new CommitNews(
             ++sequence,
             done,
-            window.limit(),
+            window.tell(sequence),
             hasEnded(),
-            leapCarry,
-            empty.announced(),
             order,
             checkpointed,
             head.trimMarks(job.id(), start.spent()),

@@ -53,7 +53,8 @@ final class ErrorLedger {
    *
    * @param iteration whether the batch meets the same records as others, and so counts alone
    */
-  Totals admit(long batch, Receipt receipt, boolean iteration) {
+  Totals admit(Receipt receipt, boolean inputEnded, boolean iteration) {
+    long batch = receipt.batch();
     long before = debt;
     boolean forgiven = revision != revisionAt.applyAsInt(batch);
     Budgets start =
@@ -71,7 +72,7 @@ final class ErrorLedger {
       throw refusal(batch, iteration, GateBudget.complaint(receipt.errors()) + MEND_THROWS);
     }
     // A job with timers or windows ends with a batch that has no input.
-    boolean last = receipt.inputEnded() && receipt.totals().records() == 0;
+    boolean last = inputEnded && receipt.totals().records() == 0;
     Optional<String> allThrew = last ? ofSteps.complaintAtEnd() : Optional.empty();
     if (allThrew.isPresent()) {
       throw refusal(batch, iteration, allThrew.get() + MEND_THROWS);

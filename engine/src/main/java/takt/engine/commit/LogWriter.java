@@ -48,20 +48,18 @@ final class LogWriter {
    * A batch that is ready to be committed.
    *
    * @param iteration whether it is one of an iterative job's iterations
-   * @param leap whether it stands for empty batches that were not run
    * @param readyAtMs by the cluster's clock
    */
   record Entry(
-      Manifest manifest,
-      Budgets budgets,
-      boolean iteration,
-      boolean last,
-      boolean leap,
-      long readyAtMs) {
-    /** What is left of a leap after this batch. */
+      Manifest manifest, Budgets budgets, boolean iteration, boolean last, long readyAtMs) {
+    /** What is left of a run of empty batches after this batch. */
     Entry after(long batch) {
       return new Entry(
-          manifest.empty(batch + 1, manifest.lastBatch()), budgets, false, false, true, readyAtMs);
+          manifest.empty(batch + 1, manifest.lastBatch()), budgets, false, false, readyAtMs);
+    }
+
+    Entry with(Manifest other) {
+      return new Entry(other, budgets, iteration, last, readyAtMs);
     }
   }
 

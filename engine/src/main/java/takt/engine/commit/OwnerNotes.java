@@ -29,7 +29,10 @@ final class OwnerNotes {
 
   private long last;
 
-  OwnerNotes(AttemptLayout layout, long committed) {
+  /**
+   * @param furthest no window that is widened for a backlog reaches beyond this batch by now
+   */
+  OwnerNotes(AttemptLayout layout, long committed, long furthest) {
     packed =
         Wire.pack(
             new Owners(
@@ -38,7 +41,7 @@ final class OwnerNotes {
                     .map(layout::seatOfLane)
                     .toArray()));
     last = committed;
-    unalignedThrough = committed + CommitTuning.MAX_WINDOW;
+    unalignedThrough = Math.max(committed, furthest) + CommitTuning.MAX_WINDOW;
   }
 
   /** The batch for a checkpoint: the earliest possible, or with twins the next aligned one. */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import takt.api.connector.Position;
-import takt.base.Message;
 import takt.engine.log.Digests;
 import takt.engine.log.Holdup;
 import takt.engine.log.Totals;
@@ -17,13 +16,11 @@ import takt.store.BlockRef;
  *
  * @param rows those that are so few that they go into the manifest, and into no block
  * @param splitKeys those of their keys that were split
- * @param nextBatch the first later batch in which they may have anything to do
  * @param cutAtMs when the last of them began
  * @param busyMicros the time of their busiest lane
- * @param keptHalfFull whether one of them has used half of its room for kept parcels
  */
-@Message(tag = 13)
 public record Receipt(
+    long batch,
     Totals totals,
     Errors errors,
     long digest,
@@ -32,11 +29,8 @@ public record Receipt(
     byte[] rows,
     List<Position> cuts,
     long[] splitKeys,
-    long nextBatch,
-    boolean inputEnded,
     long cutAtMs,
     long busyMicros,
-    boolean keptHalfFull,
     Holdup holdup) {
   public static Receipt merge(List<Receipt> parts, Holdup link) {
     Receipt sum = parts.get(0);
@@ -47,6 +41,7 @@ public record Receipt(
       cuts.addAll(part.cuts);
       sum =
           new Receipt(
+              sum.batch,
               sum.totals.plus(part.totals),
               sum.errors.plus(part.errors),
               sum.digest + part.digest,
@@ -55,11 +50,8 @@ public record Receipt(
               join(sum.rows, part.rows),
               cuts,
               join(sum.splitKeys, part.splitKeys),
-              Math.min(sum.nextBatch, part.nextBatch),
-              sum.inputEnded && part.inputEnded,
               Math.max(sum.cutAtMs, part.cutAtMs),
               Math.max(sum.busyMicros, part.busyMicros),
-              sum.keptHalfFull || part.keptHalfFull,
               sum.holdup.max(part.holdup).max(link));
     }
     return sum;

@@ -8,7 +8,7 @@ public final class CommitTuning {
    */
   public static final int MIN_WINDOW = 12;
 
-  /** The largest window, since each batch holds memory until it is committed. */
+  /** Slow writes widen the window up to this. Only light batches widen it further. */
   public static final int MAX_WINDOW = 256;
 
   /**
@@ -17,22 +17,55 @@ public final class CommitTuning {
    */
   public static final long WINDOW_WORK_MS = 300;
 
-  /** Past this much in batches that are not yet committed or confirmed, no more are started. */
+  /** No widened window reaches batches that close later than this from now. */
+  public static final long WINDOW_AHEAD_MS = 1000;
+
+  /**
+   * A batch that is run counts as at least this much work, which is about what its commit costs.
+   */
+  public static final long LEAST_BATCH_MICROS = 50;
+
+  /** A finished stretch widens the window by at most this many times its own length. */
+  public static final int WINDOW_GROWTH = 3;
+
+  /** The most batches that one commit passes over, which keeps frames' keys from overflowing. */
+  public static final long LONGEST_LEAP = 1L << 32;
+
+  /**
+   * Past this much in batches that are not yet committed or confirmed, no more are read. Later
+   * stages stop at twice as much.
+   */
   public static final long OPEN_BYTES_A_LANE = 64 << 20;
 
-  /**
-   * Batches that the lanes may have begun and not finished. More would only push records out of the
-   * cache.
-   */
-  public static final int LIVE_OVERLAP = 8;
+  /** A heap that is not this many times the bytes of all lanes lowers them. */
+  public static final int HEAP_TO_OPEN_BYTES = 8;
 
-  /** Like {@link #LIVE_OVERLAP}, while a backlog's frames are held back to share packets. */
-  public static final int CONVOY_OVERLAP = MIN_WINDOW;
+  /** What a batch counts as beside its parcels and rows. */
+  public static final long BARE_BATCH_BYTES = 4 << 10;
 
   /**
-   * Runs of empty batches that are announced and not committed. All travel in each piece of news.
+   * A lane's task takes on no further batch after this long. That is several times what a shuffle
+   * costs a worker among hundreds, and other stages wait no longer for the lane.
    */
-  public static final int MAX_LEAPS_AHEAD = 4;
+  public static final long TASK_MS = 50;
+
+  /** Nor after so many batches, so that the loop takes in its results within milliseconds. */
+  public static final int TASK_BATCHES = 512;
+
+  /** Nor once it has made this part of {@link #OPEN_BYTES_A_LANE}. */
+  public static final int TASKS_IN_MEMORY = 16;
+
+  /**
+   * A lane's stage is at most so many full tasks ahead of the last stage. More would only push
+   * records out of the cache.
+   */
+  public static final int TASKS_AHEAD = 4;
+
+  /**
+   * A checkpoint is due after so many manifests, however light, since a recovery holds all of them
+   * in memory.
+   */
+  public static final int MANIFESTS_A_CHECKPOINT = 50_000;
 
   /**
    * The time that a group of batches spans unless the user sets its size. Each costs the

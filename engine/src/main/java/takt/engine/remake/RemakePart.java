@@ -334,11 +334,11 @@ final class RemakePart {
   }
 
   private void runSecondRound(Round its, int stage, RemakeLanes.Made first) {
-    Shuffle.exchangeAside(
+    Shuffle.exchangeBundles(
         transport,
-        round,
-        stage,
+        FrameKeys.shuffle(round, stage, true),
         first.handedOut(),
+        false,
         shares ->
             compute(
                 shares.parcels(),
@@ -376,8 +376,12 @@ final class RemakePart {
   }
 
   private void shuffle(int toStage, List<Parcel> bundles, Consumer<List<Parcel>> done) {
-    Shuffle.exchange(
-        transport, round, toStage, bundles, 0, false, got -> done.accept(got.parcels()));
+    Shuffle.exchangeBundles(
+        transport,
+        FrameKeys.shuffle(round, toStage, false),
+        bundles,
+        false,
+        got -> done.accept(got.parcels()));
   }
 
   private void finish(List<Parcel> ownRows) {

@@ -11,7 +11,7 @@ public final class FrameKeys {
   /** Checkpoints outlast their batch's commit, so their keys lie above all batches'. */
   static final long FIRST_CHECKPOINT = 1L << 62;
 
-  private static final int POINTS = 1 << 14;
+  private static final int POINTS = 1 << 16;
 
   private FrameKeys() {}
 
@@ -25,9 +25,14 @@ public final class FrameKeys {
     return batch * POINTS + 1;
   }
 
-  /** The first hop of the shuffle into a stage, or into its second round. */
-  static long shuffle(long batch, int stage, boolean secondRound) {
+  /** The first hop of a shuffle into a stage, or into its second round. */
+  public static long shuffle(long batch, int stage, boolean secondRound) {
     return batch * POINTS + ShuffleGrid.MAX_HOPS * (2L * stage + (secondRound ? 1 : 0));
+  }
+
+  /** A worker's receipt for a stretch that begins with this batch. */
+  public static long receiptFrom(int rank, long batch) {
+    return batch * POINTS + POINTS / 2 + rank;
   }
 
   public static long partial(long batch) {

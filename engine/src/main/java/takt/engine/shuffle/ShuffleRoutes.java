@@ -96,7 +96,7 @@ public final class ShuffleRoutes {
     return shuffleGrid.next(hop, self, rankOfSeat[layout.seatOfLane(lane)]);
   }
 
-  int[] children() {
+  public int[] children() {
     return children;
   }
 

@@ -141,8 +141,12 @@ final class DueRecords {
     }
     Position end = Marks.after(from, lastOf(taken), runs.getFirst().offset, batch + 1, false);
     var absence = absences.floorEntry(batch);
-    boolean absent = absence != null && batch < absence.getValue();
-    return new Taken(taken, new Cut(absent ? Marks.asAbsent(end) : end, nextDue(), late));
+    // The watermark must hear in time that the partition has joined.
+    return new Taken(
+        taken,
+        absence != null && batch < absence.getValue()
+            ? new Cut(Marks.asAbsent(end), Math.min(nextDue(), absence.getValue()), late)
+            : new Cut(end, nextDue(), late));
   }
 
   /**

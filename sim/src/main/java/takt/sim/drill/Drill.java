@@ -105,7 +105,16 @@ public final class Drill {
     this.out = out;
     random = sim.newRandom();
     Settings settings =
-        Settings.DEFAULT.withTwin(options.twin).withSpread(Settings.parseSpread(options.spread));
+        new Settings(
+                options.intervalMs,
+                Settings.AUTOMATIC,
+                Settings.AUTOMATIC,
+                Settings.AUTOMATIC,
+                Settings.DAY_MS,
+                Settings.Shuffling.AUTOMATIC,
+                true)
+            .withTwin(options.twin)
+            .withSpread(Settings.parseSpread(options.spread));
     int lanes = workers * options.cores;
     boolean kafka = options.sinkPartitions > 0;
     int partitions = options.partitions > 0 ? options.partitions : kafka ? KAFKA_PARTITIONS : lanes;

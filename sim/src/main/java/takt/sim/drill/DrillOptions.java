@@ -27,6 +27,9 @@ public final class DrillOptions {
   @Option(names = "--surge-hot", description = "That share in a surge (default: 0.05).")
   double surgeHotShare = 0.05;
 
+  @Option(names = "--batch", paramLabel = "MS", description = "The batch interval (default: 100).")
+  long intervalMs = 100;
+
   @Option(names = "--seconds", description = "How long calm and a surge last (default: 10).")
   int seconds = 10;
 

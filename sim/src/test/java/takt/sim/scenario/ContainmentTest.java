@@ -105,7 +105,7 @@ class ContainmentTest {
     AtomicBoolean hasThrown = new AtomicBoolean();
     onCall =
         called -> {
-          if (called.equals("stages") && !hasThrown.getAndSet(true)) {
+          if (called.equals("replaysInPart") && !hasThrown.getAndSet(true)) {
             throw new IllegalStateException("of this worker's own");
           }
         };

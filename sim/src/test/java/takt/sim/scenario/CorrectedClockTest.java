@@ -23,6 +23,9 @@ class CorrectedClockTest {
   void aJobRunsThroughTheCorrectionOfAGuessAndKeepsItsOutput() {
     restart(few(), -BEHIND_MS);
     Run run = submit().until(100);
+    // The correction makes all input overdue, and the job must not have finished it before the
+    // stop.
+    run.owner().job().log().setCost(1_000_000);
     nodes.stream().filter(node -> !node.machine().isRunning()).forEach(SimNode::start);
     trial.sim().runFor(4_000);
     assertThat(Math.abs(Runs.clusterView(trial).nowMs() - trial.sim().unixMs())).isLessThan(1_000);

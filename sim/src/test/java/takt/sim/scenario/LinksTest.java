@@ -5,7 +5,6 @@ import static takt.engine.job.Settings.AUTOMATIC;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,25 +155,6 @@ class LinksTest {
     assertThat(run.commits().subList(10, 40))
         .allSatisfy(commit -> assertThat(Run.latencyMs(commit)).isGreaterThan(140));
     assertThat(detours[0]).as("messages by detours in 30 batches").isZero();
-  }
-
-  @Test
-  void theFramesOfABacklogSharePackets() {
-    Trial trial = Runs.cluster(1, 9);
-    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(9, 60, 1), 100, 7);
-    log.setBacklog(60);
-    List<String> frames = new ArrayList<>();
-    trial
-        .sim()
-        .network()
-        .tap(
-            (from, to, message) -> {
-              if (is(FRAME_TAG, message)) {
-                frames.add(from + " to " + to + " at " + trial.sim().nanos());
-              }
-            });
-    Runs.submit(trial, new Fraud(500), log, GRID).finish();
-    assertThat(frames.size()).isGreaterThan(3 * Set.copyOf(frames).size());
   }
 
   private static SimMachine committer(Run run) {

@@ -68,7 +68,7 @@ class StandstillTest {
 
   @Test
   void aWorkerWhoseReadsFailIsLeftOut() {
-    Run run = submit(SimLog.Kind.UNPACED, 300).until(20);
+    Run run = submit(SimLog.Kind.UNPACED, 3000).until(20);
     log(run).cutOff(workers.get(1).machine());
     long batch = run.ledger().head().committed();
     trial.await(

@@ -202,11 +202,6 @@ public final class Attempt implements Committer.Host {
   }
 
   @Override
-  public long lastBatchOfRevisionAt(long batch) {
-    return Math.min(schedule.heldAfter(), context.localState.revisions().lastBatchAt(batch));
-  }
-
-  @Override
   public int firstRevision() {
     return context.localState.revisions().firstNumber();
   }

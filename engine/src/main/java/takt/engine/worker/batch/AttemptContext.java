@@ -192,22 +192,46 @@ public final class AttemptContext {
   }
 
   public boolean isTooMuch(long openBytes) {
-    return openBytes * scope.world().recordScale() > CommitTuning.OPEN_BYTES_A_LANE * lanes.count();
+    return openBytes > openBytesALane() * lanes.count();
+  }
+
+  /** A lane's task takes on no further batch once it has made this much. */
+  long taskBytes() {
+    return openBytesALane() / CommitTuning.TASKS_IN_MEMORY;
+  }
+
+  private long openBytesALane() {
+    long ofHeap = scope.world().heapBytes() / CommitTuning.HEAP_TO_OPEN_BYTES / lanes.count();
+    return Math.min(CommitTuning.OPEN_BYTES_A_LANE, ofHeap) / scope.world().recordScale();
   }
 
   /**
-   * Keeps a batch's parcels for a recovery, where the job allows that. An unpaced job keeps none:
-   * it has no deadline to recover by, and would keep gigabytes a second.
+   * Whether a batch's parcels may be kept for a recovery. An unpaced job keeps none: it has no
+   * deadline to recover by, and would keep gigabytes a second.
    */
+  boolean keepsParcels(Step step) {
+    return job.mode().paced() && program.readsSource(step.carry()) && program.replaysInPart();
+  }
+
+  /** Keeps a batch's parcels for a recovery, where the job allows that. */
   public void keep(ShuffleBackup.Run run, Step step, BatchParcels made) {
-    if (job.mode().paced()
-        && program.readsSource(step.carry())
-        && program.replaysInPart()
-        && made.canBeKept()) {
-      localState.shuffleBackup().add(run, step.batch(), made.toKeep());
+    if (keepsParcels(step)) {
+      keep(run, step.batch(), made);
     } else {
       localState.shuffleBackup().skip(run, step.batch());
     }
+  }
+
+  void keep(ShuffleBackup.Run run, long batch, BatchParcels made) {
+    if (made.canBeKept()) {
+      localState.shuffleBackup().add(run, batch, made.toKeep());
+    } else {
+      localState.shuffleBackup().skip(run, batch);
+    }
+  }
+
+  Program programAt(long batch) {
+    return localState.revisions().at(batch).job().program();
   }
 
   public byte[] carryAfter(AttemptStart.Point point) {

@@ -45,22 +45,6 @@ public final class BatchParcels {
     inputDigest += result.inputDigest();
   }
 
-  /** What a stage sends to the next. */
-  List<Parcel> parcels(int stage) {
-    return join(own.get(stage).parcels, helped.get(stage).parcels);
-  }
-
-  /** Whether a stage has set any parcel aside. */
-  boolean splits(int stage) {
-    return !own.get(stage).setAside.isEmpty() || !helped.get(stage).setAside.isEmpty();
-  }
-
-  List<Parcel> forSecondRound(int stage) {
-    return join(
-        join(own.get(stage - 1).setAside, helped.get(stage - 1).setAside),
-        own.get(stage).handedOut);
-  }
-
   public Digests digests() {
     return ownDigests().plus(new Digests(0, work(helped)));
   }
@@ -82,14 +66,5 @@ public final class BatchParcels {
 
   private static long[] work(List<Stage> stages) {
     return stages.stream().mapToLong(stage -> stage.work).toArray();
-  }
-
-  private static List<Parcel> join(List<Parcel> first, List<Parcel> second) {
-    if (second.isEmpty()) {
-      return first;
-    }
-    List<Parcel> both = new ArrayList<>(first);
-    both.addAll(second);
-    return both;
   }
 }

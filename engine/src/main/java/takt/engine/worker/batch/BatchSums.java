@@ -5,8 +5,8 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import takt.api.connector.Cut;
 import takt.api.connector.Position;
 import takt.engine.commit.Receipt;
@@ -21,15 +21,33 @@ import takt.store.BlockRef;
 
 /** Adds up what this worker's lanes make of one batch, and owns their buffers. */
 final class BatchSums {
-  /** One lane's part in one stage. */
-  record Part(StageResult result, LaneInput.Cuts cuts, long busyNanos) {
+  /**
+   * One lane's part in one stage.
+   *
+   * @param sizeBytes of its parcels and rows
+   */
+  record Part(long batch, StageResult result, LaneInput.Cuts cuts, long busyNanos, long sizeBytes) {
+    static Part of(long batch, StageResult result, LaneInput.Cuts cuts, long busyNanos) {
+      long sizeBytes = result.rows().readableBytes() + Parcels.sizeBytes(result.allParcels());
+      return new Part(batch, result, cuts, busyNanos, sizeBytes);
+    }
+
+    /** The first later batch in which the lane must run this stage even if it gets no parcel. */
+    long nextBatch() {
+      return Math.max(batch + 1, Math.min(result.nextBatch(), cuts.nextBatch()));
+    }
+
     void release() {
       Parcels.release(result.allParcels());
       result.rows().release();
     }
   }
 
+  final long batch;
   final BatchParcels made;
+  private final long begunAtMs;
+  private final List<CompletableFuture<Void>> pendingCuts = new ArrayList<>();
+  private final long[] stageMs;
 
   private final List<Parcel> parcels = new ArrayList<>();
   private final List<byte[]> partials = new ArrayList<>();
@@ -46,7 +64,10 @@ final class BatchSums {
   private long receivedBytes;
   private Holdup holdup = Holdup.NONE;
 
-  BatchSums(int stages, int lanes) {
+  BatchSums(long batch, int stages, int lanes, long begunAtMs) {
+    this.batch = batch;
+    this.begunAtMs = begunAtMs;
+    stageMs = new long[stages];
     made = new BatchParcels(stages);
     busyNanos = new long[lanes];
   }
@@ -54,14 +75,14 @@ final class BatchSums {
   void add(int stage, boolean secondRound, int lane, Part part) {
     StageResult result = part.result();
     int rowBytes = result.rows().readableBytes();
-    List<Parcel> its = result.allParcels();
-    parcels.addAll(its);
+    parcels.addAll(result.allParcels());
     made.add(stage, secondRound, result);
     rows.add(result.rows());
     if (result.partial().length > 0) {
       partials.add(result.partial());
     }
     cuts.addAll(part.cuts().ends());
+    pendingCuts.addAll(part.cuts().pending());
     totals =
         totals.plus(
             new Totals(
@@ -77,17 +98,47 @@ final class BatchSums {
     nextInput = Math.min(nextInput, part.cuts().nextBatch());
     nextWork = Math.min(nextWork, result.nextBatch());
     busyNanos[lane] += part.busyNanos();
-    sizeBytes += rowBytes + Parcels.sizeBytes(its);
+    sizeBytes += part.sizeBytes();
   }
 
-  void shuffled(Shuffle.Delivery delivery) {
+  void shuffled(Shuffle.Delivery<?> delivery) {
     totals = totals.plus(new Totals(0, 0, 0, 0, 0, delivery.frames()));
-    receivedBytes += Parcels.sizeBytes(delivery.parcels());
     took(delivery.slowest());
+  }
+
+  /**
+   * @param cameEarly whether its frame was an earlier batch's, and so is forgotten before this one
+   */
+  void received(Parcel parcel, boolean cameEarly) {
+    receivedBytes += parcel.bytes().readableBytes();
+    if (cameEarly) {
+      parcel.bytes().retain();
+      parcels.add(parcel);
+    }
   }
 
   void took(Holdup step) {
     holdup = holdup.max(step);
+    if (step.kind() == Holdup.Kind.STAGE) {
+      stageMs[step.stage()] = Math.max(stageMs[step.stage()], step.ms());
+    }
+  }
+
+  int stages() {
+    return stageMs.length;
+  }
+
+  /** The time of its stages so far, each on its slowest lane. */
+  long stagesMs() {
+    long sum = 0;
+    for (long ms : stageMs) {
+      sum += ms;
+    }
+    return sum;
+  }
+
+  List<CompletableFuture<Void>> pendingCuts() {
+    return pendingCuts;
   }
 
   long sizeBytes() {
@@ -98,14 +149,6 @@ final class BatchSums {
     return totals.outputBytes();
   }
 
-  long nextInput() {
-    return nextInput;
-  }
-
-  boolean partitionsEnded() {
-    return nextInput == Cut.ENDED;
-  }
-
   /** The lanes' partials, led by an empty one in case they gave none. */
   List<CarryExchange.Partial> partials(boolean inputEnded) {
     return Stream.concat(Stream.of(new byte[0]), partials.stream())
@@ -113,11 +156,8 @@ final class BatchSums {
         .toList();
   }
 
-  /** Hands over all rows as one buffer, or null if there are none. */
-  @Nullable ByteBuf takeRows(ByteBufAllocator allocator) {
-    if (totals.outputBytes() == 0) {
-      return null;
-    }
+  /** Hands over all rows as one buffer. */
+  ByteBuf takeRows(ByteBufAllocator allocator) {
     ByteBuf all = OutputLimit.allocate(allocator, Math.toIntExact(totals.outputBytes()));
     rows.forEach(all::writeBytes);
     releaseRows();
@@ -129,14 +169,10 @@ final class BatchSums {
     rows.clear();
   }
 
-  Receipt receipt(
-      List<BlockRef> blocks,
-      byte[] fewRows,
-      boolean inputEnded,
-      long cutAtMs,
-      boolean keptHalfFull) {
+  Receipt receipt(List<BlockRef> blocks, byte[] fewRows) {
     long busyMicros = Arrays.stream(busyNanos).max().orElse(0) / 1000;
     return new Receipt(
+        batch,
         totals.withBytes(sizeBytes, receivedBytes),
         errors,
         outputDigest,
@@ -145,11 +181,8 @@ final class BatchSums {
         fewRows,
         cuts,
         splitKeys,
-        Math.min(nextInput, nextWork),
-        inputEnded,
-        cutAtMs,
+        begunAtMs,
         busyMicros,
-        keptHalfFull,
         holdup);
   }
 

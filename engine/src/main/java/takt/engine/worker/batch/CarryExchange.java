@@ -1,14 +1,12 @@
 package takt.engine.worker.batch;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Message;
-import takt.engine.commit.Committer;
 import takt.engine.shuffle.FrameKeys;
 import takt.runtime.Advance;
+import takt.runtime.Program;
 import takt.runtime.Step;
 
 /**
@@ -26,8 +24,12 @@ final class CarryExchange {
    */
   record Partial(byte[] value, boolean inputEnded, long busyBatch) {}
 
-  /** The batch that runs next and what it starts with, unless there is none. */
-  record Carry(byte[] value, boolean last, long batch) {}
+  /**
+   * What follows a batch, unless that is the last.
+   *
+   * @param busyBatch see {@link CarryChain#ended}
+   */
+  record Carry(byte[] value, boolean last, long busyBatch) {}
 
   @Message(tag = 15)
   record Up(Partial partial, long loadsThrough) {}
@@ -41,7 +43,9 @@ final class CarryExchange {
   private record Merged(Up up, @Nullable Advance advance) {}
 
   private final AttemptContext context;
-  private final @Nullable Committer committer;
+  private final CarryChain carries;
+  private final Runnable advanced;
+  private final boolean isRoot;
 
   /**
    * The load is known to last through this batch: none up to it is an iteration, or will be skipped
@@ -49,48 +53,63 @@ final class CarryExchange {
    */
   private long loadsThrough = -1;
 
-  CarryExchange(AttemptContext context, @Nullable Committer committer) {
+  CarryExchange(AttemptContext context, CarryChain carries, Runnable advanced) {
     this.context = context;
-    this.committer = committer;
+    this.carries = carries;
+    this.advanced = advanced;
+    isRoot = context.transport.routes().isRoot();
   }
 
-  /** Hears where this worker's partitions go on after a batch. */
-  void read(Step step, long nextInput) {
-    if (context.program.iterates()
-        && context.program.readsSource(step.carry())
-        && nextInput == step.batch() + 1) {
-      loadsThrough = Math.max(loadsThrough, nextInput);
+  /** Hears where a lane's partitions go on after a batch. */
+  void read(long batch, long nextInput) {
+    if (context.program.iterates() && nextInput == batch + 1) {
+      loadLastsThrough(nextInput);
     }
   }
 
-  /** A batch's carry, if it is known before the batch before has ended. */
-  byte @Nullable [] foreseenCarry(long batch) {
-    return batch <= loadsThrough ? context.program.firstCarry() : null;
+  private void loadLastsThrough(long batch) {
+    loadsThrough = Math.max(loadsThrough, batch);
+    carries.lastsThrough(loadsThrough);
   }
 
-  /** Takes this worker's partials, of which there is at least one. */
-  void exchange(Step step, List<Partial> partials, Consumer<Carry> next) {
-    long key = FrameKeys.carry(step.batch() + 1);
-    Consumer<Down> heard =
-        down -> {
-          loadsThrough = Math.max(loadsThrough, down.loadsThrough());
-          next.accept(down.carry());
-        };
+  private void heard(long batch, Advance advance, Down down) {
+    loadLastsThrough(down.loadsThrough());
+    if (batch >= loadsThrough) {
+      carries.ended(batch, advance, down.carry().busyBatch());
+      carries.agenda().add(carries.knownThrough());
+    }
+    advanced.run();
+  }
+
+  /** Takes this worker's partials of a batch on the agenda, of which there is at least one. */
+  void exchange(Step step, List<Partial> partials) {
+    Program program = context.programAt(step.batch());
     context.tree.collect(
         FrameKeys.partial(step.batch()),
         Up.class,
         partials.stream().map(partial -> new Up(partial, loadsThrough)).toList(),
         (all, link) -> {
-          Consumer<Merged> done = merged -> passOn(step, merged, heard);
+          Consumer<Merged> done = merged -> passOn(step, merged);
           if (runsUserCode(step, all)) {
             context.lanes.run(
-                0, context.scope, List.of(), lane -> mergeAll(step, all), done, merged -> {});
+                0,
+                context.scope,
+                List.of(),
+                lane -> mergeAll(program, step, all),
+                done,
+                merged -> {});
           } else {
-            done.accept(mergeAll(step, all));
+            done.accept(mergeAll(program, step, all));
           }
         });
-    if (!context.transport.routes().isRoot()) {
-      context.tree.await(key, Down.class, heard);
+    if (!isRoot) {
+      context.tree.await(
+          FrameKeys.carry(step.batch() + 1),
+          Down.class,
+          down -> {
+            Carry carry = down.carry();
+            heard(step.batch(), new Advance(carry.value(), new byte[0], 0, carry.last()), down);
+          });
     }
   }
 
@@ -100,21 +119,18 @@ final class CarryExchange {
    */
   private boolean runsUserCode(Step step, List<Up> parts) {
     return !context.program.readsSource(step.carry())
-        && (committer != null
-            || parts.stream().filter(up -> up.partial().value().length > 0).count() > 1);
+        && (isRoot || parts.stream().filter(up -> up.partial().value().length > 0).count() > 1);
   }
 
   /** May run on a lane's thread. */
-  private Merged mergeAll(Step step, List<Up> parts) {
-    Partial whole = merge(step, parts.stream().map(Up::partial).toList());
+  private Merged mergeAll(Program program, Step step, List<Up> parts) {
+    Partial whole = merge(program, step, parts.stream().map(Up::partial).toList());
     return new Merged(
         new Up(whole, parts.stream().mapToLong(Up::loadsThrough).max().orElseThrow()),
-        committer == null
-            ? null
-            : context.program.advance(step, whole.value(), whole.inputEnded()));
+        isRoot ? program.advance(step, whole.value(), whole.inputEnded()) : null);
   }
 
-  private void passOn(Step step, Merged merged, Consumer<Down> heard) {
+  private void passOn(Step step, Merged merged) {
     Advance advance = merged.advance();
     if (advance == null) {
       context.tree.passUp(FrameKeys.partial(step.batch()), merged.up());
@@ -122,19 +138,18 @@ final class CarryExchange {
     }
     Partial whole = merged.up().partial();
     long busyBatch = whole.inputEnded() ? step.batch() + 1 : whole.busyBatch();
-    long following = requireNonNull(committer).advanced(step, advance, busyBatch);
     Down down =
-        new Down(new Carry(advance.carry(), advance.last(), following), merged.up().loadsThrough());
+        new Down(new Carry(advance.carry(), advance.last(), busyBatch), merged.up().loadsThrough());
     context.tree.spread(FrameKeys.carry(step.batch() + 1), down);
-    heard.accept(down);
+    heard(step.batch(), advance, down);
   }
 
-  private Partial merge(Step step, List<Partial> parts) {
+  private static Partial merge(Program program, Step step, List<Partial> parts) {
     return parts.stream()
         .reduce(
             (a, b) ->
                 new Partial(
-                    context.program.merge(step.carry(), a.value(), b.value()),
+                    program.merge(step.carry(), a.value(), b.value()),
                     a.inputEnded() && b.inputEnded(),
                     Math.min(a.busyBatch(), b.busyBatch())))
         .orElseThrow();

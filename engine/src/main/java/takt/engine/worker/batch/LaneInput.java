@@ -83,6 +83,7 @@ public final class LaneInput {
       cuts = new Cuts(List.copyOf(live.values()), nextBatch, late, pending);
       last = cuts;
       lastBatch = batch;
+      endsAt = nextBatch == Cut.ENDED ? Math.min(endsAt, batch) : Long.MAX_VALUE;
     }
 
     @Override
@@ -110,6 +111,10 @@ public final class LaneInput {
   private volatile Cuts last;
 
   private volatile long lastBatch;
+  private volatile long endsAt;
+
+  /** The batch that the reader was last asked for in vain, or -1 if it has been ready since. */
+  private volatile long unreadyBatch = -1;
 
   /**
    * @param scope the attempt's
@@ -121,6 +126,7 @@ public final class LaneInput {
     this.source = source;
     job = start.job();
     this.partitions = partitions;
+    endsAt = partitions.length == 0 ? -1 : Long.MAX_VALUE;
     Set<Integer> own = Arrays.stream(partitions).boxed().collect(Collectors.toSet());
     start.committed().cuts().stream()
         .filter(cut -> own.contains(cut.partition()))
@@ -168,16 +174,22 @@ public final class LaneInput {
     return timeout;
   }
 
-  /** Called on the loop. */
+  /** Called on the lane's thread, or on the loop while the lane does not read. */
   boolean ready(long batch) {
     SourceReader open = reader;
-    return open == null || open.ready(batch);
+    boolean ready = open == null || open.ready(batch);
+    unreadyBatch = ready ? -1 : batch;
+    return ready;
   }
 
   /** Called on the loop. */
-  boolean isAlwaysReady() {
-    SourceReader open = reader;
-    return open == null || open.isAlwaysReady();
+  long unreadyBatch() {
+    return unreadyBatch;
+  }
+
+  /** The batch after which no partition has a record, once it has been read. Called on the loop. */
+  long endsAt() {
+    return endsAt;
   }
 
   /**

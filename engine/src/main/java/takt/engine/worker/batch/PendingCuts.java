@@ -1,7 +1,6 @@
 package takt.engine.worker.batch;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -10,45 +9,41 @@ import takt.engine.meta.Scope;
 import takt.engine.worker.host.Lanes;
 
 /**
- * The cuts of one batch that the source has yet to {@linkplain Cut#confirmed confirm}. The batch's
- * receipt waits for them. If one fails, this attempt commits nothing from that batch on, so
- * whatever was computed from the wrong cut is undone.
+ * Cuts that the source has yet to {@linkplain Cut#confirmed confirm}. Their batch's receipt waits
+ * for them. If one fails, this attempt commits nothing from that batch on, so whatever was computed
+ * from the wrong cut is undone.
  */
 final class PendingCuts {
-  private final AttemptContext context;
-  private final Scope scope;
-  private final List<CompletableFuture<Void>> pending = new ArrayList<>();
+  private PendingCuts() {}
 
-  PendingCuts(AttemptContext context, Scope scope) {
-    this.context = context;
-    this.scope = scope;
-  }
-
-  void add(LaneInput.Cuts cuts) {
+  static void watch(AttemptContext context, LaneInput.Cuts cuts) {
     for (CompletableFuture<Void> cut : cuts.pending()) {
-      pending.add(cut);
-      var unused = cut.exceptionally(this::failAttempt);
+      var unused = cut.exceptionally(cause -> failAttempt(context, cause));
     }
   }
 
   /** Calls back on the loop, perhaps at once, unless a cut fails. */
-  void onceConfirmed(Runnable then) {
-    if (pending.stream().allMatch(cut -> cut.isDone() && !cut.isCompletedExceptionally())) {
+  static void onceConfirmed(Scope scope, List<BatchSums> batches, Runnable then) {
+    CompletableFuture<?>[] pending =
+        batches.stream()
+            .flatMap(batch -> batch.pendingCuts().stream())
+            .filter(cut -> !cut.isDone() || cut.isCompletedExceptionally())
+            .toArray(CompletableFuture<?>[]::new);
+    if (pending.length == 0) {
       then.run();
     } else {
-      var unused =
-          CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
-              .thenRun(() -> scope.execute(then));
+      var unused = CompletableFuture.allOf(pending).thenRun(() -> scope.execute(then));
     }
   }
 
   /** Throws the failure on a lane, so that it is handled like any failed read. */
-  private @Nullable Void failAttempt(Throwable cause) {
+  private static @Nullable Void failAttempt(AttemptContext context, Throwable cause) {
     IOException failure = cause instanceof IOException known ? known : new IOException(cause);
     Lanes.Task<Boolean> read =
         lane -> {
           throw failure;
         };
+    Scope scope = context.scope;
     scope.execute(() -> context.lanes.run(0, scope, List.of(), read, never -> {}, never -> {}));
     return null;
   }

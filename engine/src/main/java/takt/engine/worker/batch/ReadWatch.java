@@ -42,7 +42,11 @@ public final class ReadWatch {
     if (reviewReplay(access)) {
       return;
     }
-    LaneInput unready = schedule.unreadyInput();
+    LaneInput unready =
+        laneInputs.stream()
+            .filter(laneInput -> laneInput.unreadyBatch() >= 0)
+            .min(Comparator.comparingLong(LaneInput::unreadyBatch))
+            .orElse(null);
     if (unready == null) {
       laneInputs.stream()
           .filter(LaneInput::isOpening)
@@ -51,7 +55,7 @@ public final class ReadWatch {
               laneInput -> access.isStuck(nextRead(laneInput), OPENING), () -> allOpen(access));
       return;
     }
-    long batch = schedule.nextBatch();
+    long batch = unready.unreadyBatch();
     String why = unready.waitingFor();
     String what = why.isEmpty() ? "the source to give batch " + batch : why;
     if (unready.isPatient()) {
@@ -115,8 +119,8 @@ public final class ReadWatch {
   }
 
   private void noteProgress(SourceAccess access) {
-    if (slowest().lastBatch() > readThrough) {
-      readThrough = slowest().lastBatch();
+    if (schedule.readThrough() > readThrough) {
+      readThrough = schedule.readThrough();
       access.works();
     }
   }

@@ -258,11 +258,11 @@ final class StretchRun {
       splits = false;
       List<Parcel> aside = new ArrayList<>(bundles(stage - 1, Part::setAside));
       aside.addAll(bundles(stage, Part::handedOut));
-      Shuffle.exchangeAside(
+      Shuffle.exchangeBundles(
           context.transport,
-          lastBatch(),
-          stage,
+          FrameKeys.shuffle(lastBatch(), stage, true),
           aside,
+          false,
           got -> runRound(stage, true, got.parcels()));
       return;
     }
@@ -270,15 +270,13 @@ final class StretchRun {
     if (isComputed()) {
       finish();
     } else {
-      Shuffle.exchange(
+      Shuffle.exchangeBundles(
           context.transport,
-          lastBatch(),
-          stage + 1,
+          FrameKeys.shuffle(lastBatch(), stage + 1, false),
           bundles(stage, Part::bundles),
-          0,
           !bundles(stage, Part::setAside).isEmpty(),
           delivery -> {
-            splits = delivery.splits();
+            splits = delivery.note().any();
             input = delivery.parcels();
             replay.proceed();
           });

@@ -1,0 +1,127 @@
+package takt.engine.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
+import takt.engine.job.Endpoint;
+import takt.engine.job.JobRecord;
+import takt.engine.log.Manifest;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.ClusterClock;
+import takt.runtime.Advance;
+import takt.runtime.Program;
+
+/**
+ * Turns the whole cluster's receipts into entries of the log: one for each batch that any worker
+ * had a part in, and one for each run of empty batches between those.
+ */
+final class ManifestMaker {
+  private static final byte[] NO_BYTES = {};
+
+  private final ClusterClock clock;
+  private final JobRecord job;
+  private final Program program;
+  private final LongToIntFunction revisionAt;
+  private final Consumer<LogWriter.Entry> into;
+  private final ErrorLedger errors;
+  private final Map<Long, Advance> advances = new HashMap<>();
+
+  /** By partition. A receipt has only those that were read in its batch. */
+  private final Map<Integer, Position> cuts = new TreeMap<>();
+
+  private byte[] carry;
+
+  /** An attempt's first batch is always run, so it is there before any run of empty ones. */
+  private @Nullable Manifest latest;
+
+  private long next;
+  private boolean sawLast;
+
+  ManifestMaker(
+      ClusterClock clock,
+      AttemptStart start,
+      Program program,
+      LongToIntFunction revisionAt,
+      Consumer<LogWriter.Entry> into) {
+    this.clock = clock;
+    this.program = program;
+    this.revisionAt = revisionAt;
+    this.into = into;
+    job = start.job();
+    errors = new ErrorLedger(requireNonNull(start.root()).head(), job.restarts(), revisionAt);
+    byte[] stored = start.committed().carry();
+    carry = stored != null ? stored : program.firstCarry();
+    next = start.committed().batch() + 1;
+  }
+
+  /** The first batch that has no entry yet. */
+  long next() {
+    return next;
+  }
+
+  void advanced(long batch, Advance advance) {
+    advances.put(batch, advance);
+  }
+
+  void take(StretchReceipt stretch) {
+    Progress progress = stretch.progress();
+    for (Receipt receipt : stretch.batches()) {
+      passOver(receipt.batch() - 1);
+      if (!sawLast) {
+        add(receipt, receipt.batch() >= progress.inputEndsAt());
+      }
+    }
+    passOver(progress.through());
+  }
+
+  private void passOver(long last) {
+    if (!sawLast && last >= next) {
+      Manifest empty = requireNonNull(latest).empty(next, last);
+      into.accept(new LogWriter.Entry(empty, errors.budgets(), false, false, clock.millis()));
+      next = last + 1;
+    }
+  }
+
+  private void add(Receipt receipt, boolean inputEnded) {
+    boolean iteration = !program.readsSource(carry);
+    Advance advance = advances.remove(next);
+    if (advance == null) {
+      advance =
+          program.feedsBack()
+              ? new Advance(carry, NO_BYTES, 0, false)
+              : new Advance(program.carryWithoutFeedback(carry), NO_BYTES, 0, inputEnded);
+    }
+    receipt.cuts().forEach(cut -> cuts.put(cut.partition(), cut));
+    boolean discards = job.spec().sink().equals(Endpoint.DISCARD);
+    latest =
+        new Manifest(
+            next,
+            next,
+            job.mode().paced() && !iteration ? job.closesAtMs(next) : receipt.cutAtMs(),
+            0,
+            errors.admit(receipt, inputEnded, iteration),
+            receipt.digest() + advance.outputDigest(),
+            receipt.blocks(),
+            discards ? NO_BYTES : Receipt.join(receipt.rows(), advance.rows()),
+            iteration ? List.of() : List.copyOf(cuts.values()),
+            advance.carry(),
+            receipt.replay(),
+            receipt.holdup(),
+            revisionAt.applyAsInt(next),
+            inputEnded,
+            NO_BYTES,
+            receipt.splitKeys(),
+            0);
+    carry = advance.carry();
+    sawLast = advance.last();
+    next++;
+    into.accept(new LogWriter.Entry(latest, errors.budgets(), iteration, sawLast, clock.millis()));
+  }
+}

@@ -1,0 +1,100 @@
+package takt.engine.worker.batch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import takt.base.Message;
+import takt.engine.shuffle.FrameKeys;
+import takt.engine.shuffle.Shuffle;
+import takt.runtime.Parcel;
+
+/**
+ * The shuffles into one {@link Station}, one at a time. Each carries all that has been made since
+ * the last, so batches fuse exactly when they are made faster than they can be shuffled.
+ *
+ * <p>Nobody picks where a stretch ends. Each worker says how far it has come, and the stretch ends
+ * at the least of those. Parcels of later batches wait with their receivers. So all workers agree
+ * on the next stretch's first batch, which names its frames.
+ */
+final class Exchange {
+  /**
+   * @param through all parcels up to this batch have been sent
+   * @param splitsThrough no later batch that has been sent has parcels set aside for a hot key
+   * @param partials see {@link Partials}; only into stage 1, and under a watermark
+   */
+  @Message(tag = 72)
+  record Note(long through, long splitsThrough, List<Partials.Point> partials) {}
+
+  /** Hears of a finished shuffle. */
+  interface Receiver {
+    void arrived(long firstBatch, Shuffle.Delivery<Note> delivery);
+  }
+
+  private final AttemptContext context;
+  private final int stage;
+  private final boolean secondRound;
+  private final Receiver receiver;
+  private final NavigableMap<Long, List<Parcel>> unsent = new TreeMap<>();
+  private long through;
+  private boolean isUnderWay;
+
+  Exchange(
+      AttemptContext context, int stage, boolean secondRound, long afterBatch, Receiver receiver) {
+    this.context = context;
+    this.stage = stage;
+    this.secondRound = secondRound;
+    this.receiver = receiver;
+    through = afterBatch;
+  }
+
+  /** The last batch whose parcels have come from all workers. */
+  long through() {
+    return through;
+  }
+
+  /** The parcels must stay valid until their batch is committed. */
+  void add(long batch, List<Parcel> parcels) {
+    if (!parcels.isEmpty()) {
+      unsent.computeIfAbsent(batch, unused -> new ArrayList<>()).addAll(parcels);
+    }
+  }
+
+  boolean canTake(long ownThrough) {
+    return !isUnderWay && ownThrough > through;
+  }
+
+  /** Goes on without a shuffle, over batches of which all workers know that they need none. */
+  void passOver(long lastBatch) {
+    through = lastBatch;
+  }
+
+  /** Only if it {@link #canTake} the note's batches. */
+  void send(Note own) {
+    long first = through + 1;
+    List<Shuffle.Dated> made = new ArrayList<>();
+    Map<Long, List<Parcel>> due = unsent.headMap(own.through(), true);
+    due.forEach((batch, its) -> its.forEach(parcel -> made.add(new Shuffle.Dated(batch, parcel))));
+    due.clear();
+    isUnderWay = true;
+    Shuffle.exchange(
+        context.transport,
+        FrameKeys.shuffle(first, stage, secondRound),
+        made,
+        new Shuffle.Rider<>(Note.class, own, (a, b) -> merge(first, a, b)),
+        delivery -> {
+          isUnderWay = false;
+          through = delivery.note().through();
+          receiver.arrived(first, delivery);
+        });
+  }
+
+  private Note merge(long first, Note a, Note b) {
+    long least = Math.min(a.through(), b.through());
+    return new Note(
+        least,
+        Math.max(a.splitsThrough(), b.splitsThrough()),
+        Partials.merge(context.programAt(first), a.partials(), b.partials(), least));
+  }
+}

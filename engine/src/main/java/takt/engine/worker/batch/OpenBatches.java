@@ -1,0 +1,54 @@
+package takt.engine.worker.batch;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import takt.engine.policy.CommitTuning;
+
+/**
+ * The batches that this worker has any part of. Each stays until it is committed, since peers may
+ * ask for its frames until then.
+ */
+final class OpenBatches {
+  private final AttemptContext context;
+  private final NavigableMap<Long, BatchSums> batches = new TreeMap<>();
+  private long madeBytes;
+
+  OpenBatches(AttemptContext context) {
+    this.context = context;
+  }
+
+  BatchSums open(long batch, int stages) {
+    return batches.computeIfAbsent(
+        batch,
+        unused ->
+            new BatchSums(batch, stages, context.lanes.count(), context.node.clock().millis()));
+  }
+
+  BatchSums add(int stages, int stage, boolean secondRound, int lane, BatchSums.Part part) {
+    BatchSums sums = open(part.batch(), stages);
+    sums.add(stage, secondRound, lane, part);
+    madeBytes += part.sizeBytes();
+    return sums;
+  }
+
+  List<BatchSums> between(long afterBatch, long lastBatch) {
+    return List.copyOf(batches.subMap(afterBatch, false, lastBatch, true).values());
+  }
+
+  /** Their parcels and rows, and what it takes to keep track of them. */
+  long sizeBytes() {
+    return madeBytes
+        + batches.size() * CommitTuning.BARE_BATCH_BYTES / context.scope.world().recordScale();
+  }
+
+  void releaseThrough(long batch) {
+    Map<Long, BatchSums> over = batches.headMap(batch, true);
+    for (BatchSums sums : over.values()) {
+      madeBytes -= sums.sizeBytes();
+      sums.release();
+    }
+    over.clear();
+  }
+}

@@ -1,0 +1,300 @@
+package takt.engine.worker.batch;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
+import takt.api.connector.Cut;
+import takt.base.EventLoop;
+import takt.engine.log.Holdup;
+import takt.engine.shuffle.Shuffle;
+import takt.engine.worker.host.Lanes;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+import takt.runtime.StageResult;
+import takt.runtime.Step;
+
+/**
+ * The stages of one revision, or of one phase of an iterative job, on this worker: a {@link
+ * Station} for each, and an {@link Exchange} between each two. Batches flow through in order, and
+ * each part takes on at once all that have reached it.
+ */
+final class Pipeline {
+  /** Hears, on the loop, what the lanes have done. */
+  interface Listener {
+    /** Something has happened that may let a station or an exchange go on. */
+    void advanced();
+
+    /** A lane has read a batch, and has no input before {@code nextInput}. */
+    void read(long batch, long nextInput);
+  }
+
+  /** A delivered stretch, and the last of its batches that may have a second round. */
+  private record Delivered(long through, long splitsThrough) {}
+
+  private static final NavigableSet<Long> NO_AGENDA = Collections.emptyNavigableSet();
+
+  final long firstBatch;
+  final CarryChain.Way way;
+  final boolean readsSource;
+
+  private final AttemptContext context;
+  private final CarryChain carries;
+  private final OpenBatches open;
+  private final Listener listener;
+  private final int stages;
+  private final Station first;
+  private final List<LaterStage> later = new ArrayList<>();
+  private final Partials partials = new Partials();
+
+  Pipeline(
+      AttemptContext context,
+      int[] lanes,
+      long firstBatch,
+      CarryChain carries,
+      OpenBatches open,
+      Listener listener) {
+    this.context = context;
+    this.firstBatch = firstBatch;
+    this.carries = carries;
+    this.open = open;
+    this.listener = listener;
+    carries.restartAt(firstBatch);
+    way = carries.wayAt(firstBatch);
+    readsSource = carries.readsSource(firstBatch);
+    stages = carries.stagesAt(firstBatch);
+    first = station(lanes, 0, false);
+    for (int stage = 1; stage < stages; stage++) {
+      later.add(new LaterStage(lanes, stage));
+    }
+  }
+
+  /** The last batch that all lanes have read or passed over. */
+  long readThrough() {
+    return first.through();
+  }
+
+  /** The last batch that has been through all stages here. */
+  long computedThrough() {
+    return later.isEmpty() ? first.through() : later.get(stages - 2).helping.through();
+  }
+
+  /** See {@link Station#ripeThrough}. */
+  long ripeThrough(long taken) {
+    return ripeThrough(stages - 1, taken);
+  }
+
+  /** See {@link Station#reached}. */
+  long reached() {
+    long reached = first.reached();
+    for (LaterStage stage : later) {
+      reached = Math.max(reached, stage.owning.reached());
+    }
+    return reached;
+  }
+
+  /**
+   * Starts all that can start, the oldest batches first. Later stages get more room than the first,
+   * so that what has been read can always go on at full speed.
+   *
+   * @param closed the last batch that may be read or passed over
+   * @param limit the last batch that may be run
+   */
+  void proceed(long closed, long limit, long committed) {
+    long computed = computedThrough();
+    long sizeBytes = open.sizeBytes();
+    boolean laterHaveRoom = !context.isTooMuch(sizeBytes / 2);
+    for (int index = later.size() - 1; index >= 0; index--) {
+      later
+          .get(index)
+          .proceed(
+              input -> new Station.Bounds(input, limit, committed + 1, laterHaveRoom, computed));
+    }
+    boolean waitsForCarry = way == CarryChain.Way.THROUGH_ROOT;
+    long input = waitsForCarry ? Math.min(closed, carries.knownThrough()) : closed;
+    first.proceed(
+        new Station.Bounds(input, limit, committed + 1, !context.isTooMuch(sizeBytes), computed),
+        carries.agenda());
+    later.forEach(LaterStage::maybeShuffle);
+  }
+
+  private long ripeThrough(int stage, long taken) {
+    return stage == 0 ? first.ripeThrough(taken) : later.get(stage - 1).ripeThrough(taken);
+  }
+
+  private Station station(int[] lanes, int stage, boolean secondRound) {
+    return new Station(
+        context, lanes, firstBatch - 1, new Round(stage, secondRound), listener::advanced);
+  }
+
+  private void deliver(long shuffleBatch, Shuffle.Delivery<?> delivery, Station to) {
+    BatchSums sums = open.open(shuffleBatch, stages);
+    sums.shuffled(delivery);
+    for (Shuffle.Dated each : delivery.dated()) {
+      sums = sums.batch == each.batch() ? sums : open.open(each.batch(), stages);
+      sums.received(each.parcel(), each.batch() > shuffleBatch);
+      to.deliver(each.batch(), each.parcel());
+    }
+  }
+
+  /** A stage after the first, with its second round, in which lanes help with hot keys. */
+  private final class LaterStage {
+    final int stage;
+    final Exchange entrance;
+    final Station owning;
+    final Exchange aside;
+    final Station helping;
+
+    /** The unsent batches in which the stage before has set parcels aside here. */
+    final NavigableSet<Long> split = new TreeSet<>();
+
+    private final Deque<Delivered> delivered = new ArrayDeque<>();
+    private long splitsThrough = -1;
+
+    LaterStage(int[] lanes, int stage) {
+      this.stage = stage;
+      owning = station(lanes, stage, false);
+      helping = station(lanes, stage, true);
+      entrance = new Exchange(context, stage, false, firstBatch - 1, this::entered);
+      aside = new Exchange(context, stage, true, firstBatch - 1, this::cameAside);
+    }
+
+    long ripeThrough(long taken) {
+      return Math.min(owning.ripeThrough(taken), helping.ripeThrough(taken));
+    }
+
+    void maybeShuffle() {
+      long own = Pipeline.this.ripeThrough(stage - 1, entrance.through());
+      if (entrance.canTake(own)) {
+        long from = entrance.through() + 1;
+        Long lastSplit = split.floor(own);
+        split.headSet(own, true).clear();
+        List<Partials.Point> points =
+            takesPartials() ? partials.between(context.programAt(from), from, own) : List.of();
+        entrance.send(new Exchange.Note(own, lastSplit == null ? -1 : lastSplit, points));
+      }
+    }
+
+    void proceed(LongFunction<Station.Bounds> boundsOfInput) {
+      long input = Math.min(entrance.through(), carries.knownThrough());
+      owning.proceed(boundsOfInput.apply(input), carries.agenda());
+      while (aside.canTake(owning.through())) {
+        while (delivered.element().through() <= aside.through()) {
+          delivered.remove();
+        }
+        Delivered stretch = delivered.element();
+        long own = Math.min(owning.through(), stretch.through());
+        if (stretch.splitsThrough() <= aside.through()) {
+          aside.passOver(own);
+        } else if (own == stretch.through() || owning.ripeThrough(aside.through()) >= own) {
+          aside.send(new Exchange.Note(own, -1, List.of()));
+        } else {
+          break;
+        }
+      }
+      helping.proceed(boundsOfInput.apply(aside.through()), NO_AGENDA);
+    }
+
+    private boolean takesPartials() {
+      return stage == 1 && way == CarryChain.Way.WITH_SHUFFLE;
+    }
+
+    private void entered(long from, Shuffle.Delivery<Exchange.Note> delivery) {
+      Exchange.Note note = delivery.note();
+      splitsThrough = Math.max(splitsThrough, note.splitsThrough());
+      delivered.add(new Delivered(note.through(), splitsThrough));
+      deliver(from, delivery, owning);
+      if (takesPartials()) {
+        carries.fold(note.partials(), note.through());
+      }
+      listener.advanced();
+    }
+
+    private void cameAside(long from, Shuffle.Delivery<Exchange.Note> delivery) {
+      deliver(from, delivery, helping);
+      listener.advanced();
+    }
+  }
+
+  /** Runs one round of a stage, and sends its results on their ways. */
+  private final class Round implements Station.Work {
+    private final int stage;
+    private final boolean isSecond;
+
+    Round(int stage, boolean isSecond) {
+      this.stage = stage;
+      this.isSecond = isSecond;
+    }
+
+    @Override
+    public boolean isReady(int index, long batch) {
+      return stage > 0 || !readsSource || context.laneInputs[index].ready(batch);
+    }
+
+    @Override
+    public BatchSums.Part run(Lane lane, int index, long batch, List<Parcel> parcels)
+        throws IOException {
+      Lanes.Task<BatchSums.Part> task = its -> compute(its, index, carries.step(batch), parcels);
+      return context.withTrail(batch, stage, task).run(lane);
+    }
+
+    private BatchSums.Part compute(Lane lane, int index, Step step, List<Parcel> parcels)
+        throws IOException {
+      EventLoop loop = context.scope.world().loop();
+      long startedNanos = loop.nanos();
+      LaneInput.Cuts cuts = LaneInput.Cuts.NONE;
+      StageResult result;
+      if (stage > 0) {
+        result = isSecond ? lane.runSplit(step, stage, parcels) : lane.run(step, stage, parcels);
+      } else {
+        LaneInput.Reading input = context.laneInputs[index].new Reading(step.batch());
+        result = lane.runFirst(step, input);
+        cuts = input.cuts;
+      }
+      return BatchSums.Part.of(step.batch(), result, cuts, loop.nanos() - startedNanos);
+    }
+
+    @Override
+    public void ran(int index, BatchSums.Part part, Station.Task task) {
+      long batch = part.batch();
+      StageResult result = part.result();
+      BatchSums sums = open.add(stages, stage, isSecond, index, part);
+      sums.took(context.holdup(Holdup.Kind.STAGE, task.msABatch(), stage));
+      context.delays.computed(sums.stagesMs());
+      if (stage > 0) {
+        later.get(stage - 1).aside.add(batch, result.handedOut());
+      } else if (readsSource) {
+        read(index, part, sums, task);
+      }
+      if (stage + 1 < stages) {
+        LaterStage next = later.get(stage);
+        // The lane may hold records for any later stage.
+        next.owning.require(index, batch);
+        next.entrance.add(batch, result.parcels());
+        next.aside.add(batch, result.setAside());
+        if (!result.setAside().isEmpty()) {
+          next.split.add(batch);
+        }
+      }
+    }
+
+    private void read(int index, BatchSums.Part part, BatchSums sums, Station.Task task) {
+      long nextInput = part.cuts().nextBatch();
+      if (context.job.mode().paced()) {
+        long lateMs = task.givenAtMs() - context.job.closesAtMs(part.batch());
+        sums.took(context.holdup(Holdup.Kind.START, lateMs, 0));
+      }
+      if (way == CarryChain.Way.WITH_SHUFFLE) {
+        boolean ended = context.job.traits().bounded() && nextInput == Cut.ENDED;
+        partials.add(index, new Partials.Point(part.batch(), part.result().partial(), ended));
+      }
+      PendingCuts.watch(context, part.cuts());
+      listener.read(part.batch(), nextInput);
+    }
+  }
+}
