@@ -43,13 +43,6 @@ public interface Program {
    */
   byte[] carryWithoutFeedback(byte[] carry);
 
-  /**
-   * Whether a batch without input may have work: a timer, a window, or an element that expires. It
-   * is the same for all programs that share their state, so any list or map counts, since an
-   * upgrade may give it an expiry.
-   */
-  boolean worksWithoutInput();
-
   /** Whether the job loads its input and then iterates over it. */
   boolean iterates();
 

@@ -65,10 +65,6 @@ public final class ShuffleRoutes {
     return self == layout.committer();
   }
 
-  public boolean isRouted() {
-    return hops() > 1;
-  }
-
   /** Every worker that this one exchanges frames with in each batch. */
   public int[] peers() {
     return peers;

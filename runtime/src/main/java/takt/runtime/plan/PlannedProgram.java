@@ -23,7 +23,6 @@ import takt.runtime.exec.Operator;
 import takt.runtime.exec.Plan;
 import takt.runtime.input.InputSchema;
 import takt.runtime.rows.Output;
-import takt.runtime.state.KeyLookup;
 
 /** A plan, as the engine sees it. */
 final class PlannedProgram implements Program {
@@ -83,12 +82,6 @@ final class PlannedProgram implements Program {
   @Override
   public boolean runsAhead() {
     return plan.runsAhead();
-  }
-
-  @Override
-  public boolean worksWithoutInput() {
-    return feedsBack()
-        || plan.stores().stream().anyMatch(store -> store.name().endsWith(KeyLookup.ELEMENTS));
   }
 
   @Override

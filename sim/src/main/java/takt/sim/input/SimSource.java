@@ -124,11 +124,10 @@ record SimSource(SimLog log, LongFunction<? extends Record> decode, Dealing deal
       return log.isOutOfReach() && log.isPatient();
     }
 
-    /** Some unpaced logs do not say so, so that both ways of starting batches are run. */
+    /** Only a warm-up asks. */
     @Override
     public boolean isAlwaysReady() {
-      return log.isAlwaysReady()
-          || (log.kind() == SimLog.Kind.UNPACED && log.partitions() % 3 != 0);
+      return log.isAlwaysReady();
     }
 
     @Override
