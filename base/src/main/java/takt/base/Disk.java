@@ -24,6 +24,20 @@ public interface Disk {
 
   DiskSpace space() throws IOException;
 
+  /** Does all these reads, as many at once as pays. If it throws, none is under way any more. */
+  default void readAll(List<Read> reads) throws IOException {
+    for (Read read : reads) {
+      read.run();
+    }
+  }
+
+  /** The arguments of a {@link File#read}. */
+  record Read(File file, long position, int length, ByteBuf into) {
+    public void run() throws IOException {
+      file.read(position, length, into);
+    }
+  }
+
   /** One strand may append while others read. */
   interface File extends Closeable {
     long size() throws IOException;

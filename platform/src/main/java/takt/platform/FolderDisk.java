@@ -25,6 +25,7 @@ final class FolderDisk implements Disk {
   private static final long MEASURE_EVERY_BYTES = 1 << 20;
 
   private final Path folder;
+  private final ParallelReads parallelReads = new ParallelReads();
 
   FolderDisk(Path folder) throws IOException {
     this.folder = PrivateFiles.createFolder(folder);
@@ -52,6 +53,11 @@ final class FolderDisk implements Disk {
     long totalBytes = folder.toFile().getTotalSpace();
     long spareBytes = Math.min(MOST_SPARE_BYTES, totalBytes / 20);
     return new DiskSpace(Math.max(0, folder.toFile().getUsableSpace() - spareBytes), totalBytes);
+  }
+
+  @Override
+  public void readAll(List<Read> reads) throws IOException {
+    parallelReads.run(reads);
   }
 
   private Path path(String name) {

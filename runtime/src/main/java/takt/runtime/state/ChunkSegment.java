@@ -45,6 +45,10 @@ final class ChunkSegment {
     return columns.size == MAX_ENTRIES * stride || columns.size + tail.size >= FULL_WORDS;
   }
 
+  int words() {
+    return columns.size + tail.size;
+  }
+
   void add(long batch, Words key, @Nullable Words value) {
     columns.add(2 * batch + (value == null ? 1 : 0));
     addPart(key, keyWords);
@@ -81,19 +85,9 @@ final class ChunkSegment {
     for (int column = 0; column < stride; column++) {
       packer.pack(columns.array, column, stride, count, out);
     }
-    out.putUnsigned(tail.size);
-    for (int i = 0; i < tail.size; i += 2) {
-      long second = i + 1 < tail.size ? tail.array[i + 1] : 0;
-      out.putByte(significantBytes(tail.array[i]) | significantBytes(second) << 4);
-      out.putLow(tail.array[i], significantBytes(tail.array[i]));
-      out.putLow(second, significantBytes(second));
-    }
+    TrimmedWords.write(tail, out);
     columns.clear();
     tail.clearAndTrim();
-  }
-
-  private static int significantBytes(long word) {
-    return Long.BYTES - Long.numberOfLeadingZeros(word) / 8;
   }
 
   /** Reads the rest of a chunk, and turns its values from the stored type into the present one. */
@@ -124,16 +118,7 @@ final class ChunkSegment {
     for (int column = 0; column < stride; column++) {
       packer.unpack(in, columns.array, column, stride, count);
     }
-    int tailWords = in.getCount((int) Math.min(2L * in.remaining(), 1 << 30));
-    tail.clear();
-    while (tail.size < tailWords) {
-      int sizes = in.getByte();
-      if ((sizes & 15) > Long.BYTES || sizes >>> 4 > Long.BYTES) {
-        throw in.damaged("a word has more than eight bytes");
-      }
-      tail.add(in.getLow(sizes & 15));
-      tail.add(in.getLow(sizes >>> 4));
-    }
+    TrimmedWords.read(in, tail);
   }
 
   private void visit(ByteReader in, Visitor visitor) {

@@ -24,6 +24,11 @@ final class Compactor {
     group = store.tables.length;
   }
 
+  /** Says that a key group's entries have other numbers now. */
+  void renumbered(int changed) {
+    scanned = changed == group ? 0 : scanned;
+  }
+
   /**
    * Moves up to twice as many entries as the batch could write, so that it keeps up. Each pass
    * looks at all entries, so one that stays counts for less.

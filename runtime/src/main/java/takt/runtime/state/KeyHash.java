@@ -18,6 +18,26 @@ enum KeyHash {
 
   private static final int GROUP_SHIFT = 48;
 
+  /** A key's entries whose last words differ only in these bits have one tag. */
+  private static final int NEIGHBOUR_BITS = 4;
+
+  /**
+   * The tag under which an entry goes to disk. A key has the same in all stores, so one read brings
+   * its value, its list's head and the list's first pages. A very long list has many tags.
+   */
+  int tagOf(long[] words, int start, int count) {
+    if (this != WITH_TIME) {
+      return tagOf(Hashes.ofKey(words, start, count));
+    }
+    long stretch = Hashes.step(0, words[start + count - 1] >>> NEIGHBOUR_BITS);
+    return tagOf(Hashes.ofKey(words, start, count - 1) + Hashes.finish(stretch));
+  }
+
+  /** The same from an entry's hash, unless its key is {@link #WITH_TIME}. */
+  static int tagOf(long hash) {
+    return (int) (hash << (Long.SIZE - GROUP_SHIFT) >>> (Long.SIZE - BundleIndex.TAG_BITS));
+  }
+
   long of(long[] words, int start, int count) {
     if (this == WITH_TIME) {
       long state = Hashes.unfinishedKey(words, start, count - 1);

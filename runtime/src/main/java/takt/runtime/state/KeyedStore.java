@@ -28,10 +28,10 @@ public final class KeyedStore implements Store {
   private final StoreShape shape;
   private final Type valueType;
   private final UndoLog undo;
-  private final Sweeper sweeper;
   private final Compactor compactor;
   private final ArrayDeque<ChunkSegment> spareSegments = new ArrayDeque<>();
   public final Prefetcher prefetcher = new Prefetcher(this);
+  final Sweeper sweeper;
   final KeyHash keyHash;
   final Arena arena;
   final ColumnPacker packer = new ColumnPacker();
@@ -44,6 +44,10 @@ public final class KeyedStore implements Store {
   /** The savers that have not finished, by key group. */
   final @Nullable TableSaver[] savers;
 
+  /** Its place among the lane's keyed stores. */
+  final int number;
+
+  Due due = Due.NEVER;
   private long batch;
   private long expiredBatch;
 
@@ -64,11 +68,13 @@ public final class KeyedStore implements Store {
 
   KeyedStore(
       LaneState lane,
+      int number,
       Arena arena,
       StoreShape shape,
       int keyWords,
       KeyHash keyHash,
       Type valueType) {
+    this.number = number;
     this.keyHash = keyHash;
     this.lane = lane;
     this.arena = arena;
@@ -100,7 +106,8 @@ public final class KeyedStore implements Store {
    */
   public void begin(long batch, long intervalMs, int records) {
     this.batch = batch;
-    long lifetime = (shape.expiryMs() - 1) / intervalMs + 1;
+    lane.runsBatch(batch, intervalMs);
+    long lifetime = lifetime();
     expiredBatch = batch - lifetime;
     if (!lane.isReplaying()) {
       copies = undo;
@@ -120,6 +127,11 @@ public final class KeyedStore implements Store {
     compactor.compact(records);
   }
 
+  /** The batches after which a write has expired. */
+  long lifetime() {
+    return (shape.expiryMs() - 1) / lane.intervalMs() + 1;
+  }
+
   /**
    * Returns the address of a key's entry, or {@link #ABSENT}. It is valid until the batch ends.
    *
@@ -134,7 +146,84 @@ public final class KeyedStore implements Store {
   private int search(long hash, long[] key, int at, int words) {
     // Like a prefetcher, it widens the bounds for the write that may follow.
     table(Hashes.group(hash, tables.length)).noteStamp(liveStamp);
-    return probe(hash, key, at, words);
+    return locate(hash, key, at, words);
+  }
+
+  private int locate(long hash, long[] key, int at, int words) {
+    int found = probe(hash, key, at, words);
+    if (found != ABSENT || !isPartlyOnDisk()) {
+      return found;
+    }
+    want(hash, key, at, words);
+    return recallWanted() ? probe(hash, key, at, words) : ABSENT;
+  }
+
+  /** Unless this is so, nothing need be recalled. */
+  boolean isPartlyOnDisk() {
+    return !lane.cold().files.isEmpty();
+  }
+
+  ColdState cold() {
+    return lane.cold();
+  }
+
+  /** Has the next {@link #recallWanted} bring a key, if it is on disk. */
+  void want(long hash, long[] key, int at, int words) {
+    cold().want(Hashes.group(hash, tables.length), keyHash.tagOf(key, at, words));
+  }
+
+  boolean recallWanted() {
+    return cold().recallWanted();
+  }
+
+  /** Recalls the keys for which there is no guess, if their hashes say where they are. */
+  boolean recallMissing(long[] hashes, int[] guesses, int count) {
+    for (int i = 0; i < count && keyHash != KeyHash.WITH_TIME; i++) {
+      if (guesses[i] == ABSENT) {
+        cold().want(Hashes.group(hashes[i], tables.length), KeyHash.tagOf(hashes[i]));
+      }
+    }
+    return recallWanted();
+  }
+
+  /** Takes back an entry from the disk. */
+  void admit(long stamp, Words key, @Nullable Words value) {
+    long hash = keyHash.of(key.array, key.at, key.size - key.at);
+    Table table = table(Hashes.group(hash, tables.length));
+    int address = insert(hash, key.array, key.at, key.size - key.at);
+    replace(table, address, batchOf(stamp), value);
+    if (value != null && table.due != null) {
+      table.due.add(due.timeOf(key, value), address);
+    }
+  }
+
+  /** Frees an entry that the disk has taken. */
+  void evicted(int group, int address) {
+    TableSaver saver = savers[group];
+    if (saver != null) {
+      saver.beforeEviction(arena.slab(address), Arena.place(address));
+    }
+    Table table = table(group);
+    table.due = null;
+    remove(table, address);
+  }
+
+  /** An entry that was last written in this batch or later must keep its address. */
+  long firstUndoableBatch() {
+    return undo.firstBatch();
+  }
+
+  void shrink(int group) {
+    Table table = tables[group];
+    TableSaver saver = savers[group];
+    if (table != null) {
+      table.shrink();
+      sweeper.giveUp();
+      compactor.renumbered(group);
+    }
+    if (saver != null) {
+      saver.renumbered();
+    }
   }
 
   private int probe(long hash, long[] key, int at, int words) {
@@ -349,6 +438,7 @@ public final class KeyedStore implements Store {
 
   @Override
   public void restore(int group, StoreShape stored, long upTo, ByteReader chunk) {
+    sweeper.forgetLastSweep();
     Table table = table(group);
     table.forgetOrders();
     // Expired keys are freed at no fixed time, so a longer expiry must bring none of them back.
@@ -364,7 +454,7 @@ public final class KeyedStore implements Store {
           if (Hashes.group(hash, tables.length) != group) {
             throw chunk.damaged("a key is not of group " + group + " of " + tables.length);
           }
-          int found = probe(hash, key.array, key.at, words);
+          int found = locate(hash, key.array, key.at, words);
           int address = found != ABSENT ? found : insert(hash, key.array, key.at, words);
           replace(table, address, written, written <= expired ? null : value);
         });
@@ -372,6 +462,8 @@ public final class KeyedStore implements Store {
 
   @Override
   public void drop(int group) {
+    cold().drop(this, group);
+    sweeper.forgetLastSweep();
     Table table = tables[group];
     if (table == null) {
       return;

@@ -1,5 +1,8 @@
 package takt.runtime.state;
 
+import takt.runtime.disk.StateRoom;
+import java.util.Arrays;
+import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
@@ -24,8 +27,11 @@ public final class LaneState {
   private final DropCounts drops;
   private final Arena arena = new Arena();
   private final Map<String, Store> stores = new LinkedHashMap<>();
+  private final List<KeyedStore> keyedStores = new ArrayList<>();
+  private final BitSet heldGroups = new BitSet();
   private final ArrayDeque<Saving> checkpoint = new ArrayDeque<>();
   private final Chunks checkpointChunks;
+  private Residency residency;
   private List<Store> loadStores = List.of();
   private boolean loadDropped;
   private BitSet groups = new BitSet();
@@ -34,7 +40,8 @@ public final class LaneState {
   private long committedBatch = -1;
   private long countedBatch = -1;
   private long restoredBatch = -1;
-  private long restoredIntervalMs = 1;
+  private long newestBatch = -1;
+  private long intervalMs = 1;
 
   public LaneState(int keyGroups, ByteBufAllocator allocator) {
     this(keyGroups, allocator, DropCounts.NONE);
@@ -45,6 +52,49 @@ public final class LaneState {
     this.keyGroups = keyGroups;
     this.allocator = allocator;
     this.checkpointChunks = new Chunks(allocator, drops);
+    residency = new Residency(this, keyedStores, StateRoom.unlimited(), allocator);
+  }
+
+  public void keepIn(StateRoom room) {
+    residency = new Residency(this, keyedStores, room, allocator);
+  }
+
+  /** Called before each stage. No address of an entry outlasts it. */
+  public void beforeStage() {
+    requireWhole();
+    residency.beforeStage();
+  }
+
+  public void makeRoom() {
+    requireWhole();
+    residency.makeRoom();
+  }
+
+  /** Throws if the disk has lost any state, whoever has caught that before. */
+  public void requireWhole() {
+    cold().files.requireWhole();
+  }
+
+  ColdState cold() {
+    return residency.cold;
+  }
+
+  /** The key groups that may have state here. Do not change them. */
+  BitSet heldGroups() {
+    return heldGroups;
+  }
+
+  void runsBatch(long batch, long itsIntervalMs) {
+    newestBatch = Math.max(newestBatch, batch);
+    intervalMs = itsIntervalMs;
+  }
+
+  long newestBatch() {
+    return newestBatch;
+  }
+
+  long intervalMs() {
+    return intervalMs;
   }
 
   /** Makes and adds a keyed store, unless the code before an upgrade has. */
@@ -60,7 +110,9 @@ public final class LaneState {
         && inherited.shape().equals(shape)) {
       return inherited;
     }
-    return add(new KeyedStore(this, arena, shape, keyWords, keyHash, value));
+    KeyedStore made = new KeyedStore(this, keyedStores.size(), arena, shape, keyWords, keyHash, value);
+    keyedStores.add(made);
+    return add(made);
   }
 
   /** Makes a store part of undo, checkpoints and moves. */
@@ -115,6 +167,7 @@ public final class LaneState {
 
   public void assign(BitSet assigned, boolean replay) {
     groups = (BitSet) assigned.clone();
+    heldGroups.or(assigned);
     replaying = replay;
     loadDropped = false;
   }
@@ -158,6 +211,7 @@ public final class LaneState {
   }
 
   public boolean continueCheckpoint(Lane.ChunkSink into) {
+    requireWhole();
     for (int steps = 0; steps < SAVER_STEPS_PER_CALL && !checkpoint.isEmpty(); steps++) {
       Saving next = checkpoint.getFirst();
       StoreShape shape = next.store().shape();
@@ -169,6 +223,7 @@ public final class LaneState {
   }
 
   public void finishCheckpoint(int group, Lane.ChunkSink into) {
+    requireWhole();
     for (Saving saving : checkpoint.stream().filter(each -> each.group() == group).toList()) {
       // Only the first can have a chunk half written.
       Chunks chunks =
@@ -202,6 +257,7 @@ public final class LaneState {
   }
 
   public void handOver(int group, Lane.ChunkSink into) {
+    requireWhole();
     requireNotSaving(group);
     Chunks chunks = new Chunks(allocator, drops);
     for (Store store : stores.values()) {
@@ -211,13 +267,13 @@ public final class LaneState {
     drop(group);
   }
 
-  public void restoresAfter(long batch, long intervalMs) {
+  public void restoresAfter(long batch, long itsIntervalMs) {
     restoredBatch = batch;
-    restoredIntervalMs = intervalMs;
+    runsBatch(batch, itsIntervalMs);
   }
 
   long expiredInChunk(StoreShape stored) {
-    return stored.expiredAt(restoredBatch, restoredIntervalMs);
+    return stored.expiredAt(restoredBatch, intervalMs);
   }
 
   public void restore(int group, ByteBuf chunk) {
@@ -233,12 +289,27 @@ public final class LaneState {
     } catch (IllegalArgumentException e) {
       throw new JobFailedException("The job cannot load its checkpoint. " + e.getMessage(), e);
     }
+    heldGroups.set(group);
     store.restore(group, opened.shape(), opened.batch(), opened.body());
+    residency.afterChunkOf(group);
   }
 
   public void drop(int group) {
     abandonCheckpoint(saved -> saved == group);
     stores.values().forEach(store -> store.drop(group));
+    heldGroups.clear(group);
+  }
+
+  public void dropAll() {
+    abandonCheckpoint();
+    Arrays.stream(heldGroups.stream().toArray()).forEach(this::drop);
+    cold().files.clear();
+  }
+
+  /** Deletes the lane's files, and gives up its share of the memory. */
+  public void close() {
+    residency.close();
+    keepIn(StateRoom.unlimited());
   }
 
   private void requireNotSaving(int group) {
@@ -248,6 +319,8 @@ public final class LaneState {
   }
 
   public long bytes(int group) {
-    return stores.values().stream().mapToLong(store -> store.bytes(group)).sum();
+    GroupRuns runs = cold().runsOf(group);
+    return stores.values().stream().mapToLong(store -> store.bytes(group)).sum()
+        + (runs == null ? 0 : runs.liveBytes());
   }
 }

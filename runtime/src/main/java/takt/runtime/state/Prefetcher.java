@@ -43,7 +43,7 @@ public final class Prefetcher {
   }
 
   /**
-   * Reads the index for up to {@link #BLOCK} keys.
+   * Reads the index for up to {@link #BLOCK} keys, and recalls those that are on disk.
    *
    * @param guesses gets for each key what to pass to {@link KeyedStore#find}
    */
@@ -60,6 +60,9 @@ public final class Prefetcher {
     }
     tightTouchSlots();
     tightGuess(guesses, count);
+    if (store.isPartlyOnDisk() && store.recallMissing(hashes, guesses, count)) {
+      tightGuess(guesses, count);
+    }
   }
 
   /** Reads the entries of up to {@link #ENTRY_BLOCK} of those keys. */

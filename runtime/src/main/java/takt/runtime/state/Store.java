@@ -37,7 +37,7 @@ public interface Store {
 
   /** Saves one key group, a little at a time. */
   interface Saver {
-    /** Does at most some tens of microseconds of work. Returns whether more is left. */
+    /** Does some tens of microseconds of work, or reads one run. Returns whether more is left. */
     boolean next(ByteWriter out);
 
     /** Gives up before the end. */

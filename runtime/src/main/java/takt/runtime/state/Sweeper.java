@@ -16,6 +16,12 @@ final class Sweeper {
   private @Nullable Table unfinished;
   private int scanned;
 
+  /** With the next two, what the last sweep was given. */
+  private BitSet lastGroups = new BitSet();
+
+  private long lastExpired;
+  private long lastSaved;
+
   Sweeper(KeyedStore store) {
     this.store = store;
   }
@@ -27,6 +33,9 @@ final class Sweeper {
    * @param saved keys cleared up to this batch are gone from every checkpoint that still matters
    */
   void sweep(BitSet groups, long expired, long saved, int records) {
+    lastGroups = groups;
+    lastExpired = expired;
+    lastSaved = saved;
     long budget = MIN_ENTRIES_PER_BATCH + 2L * records;
     for (int visits = GROUPS_PER_BATCH + records / 16; visits > 0 && budget > 0; visits--) {
       Table table = groups.get(group) ? store.tables[group] : null;
@@ -53,8 +62,23 @@ final class Sweeper {
     }
   }
 
-  /** Leaves a table whose key group was taken away in mid-scan, so that it is scanned again. */
-  private void giveUp() {
+  /** Whether the last sweep would have freed an entry with this stamp. */
+  boolean mayFree(int its, long stamp) {
+    return lastGroups.get(its) && isOver(stamp, lastExpired, lastSaved);
+  }
+
+  /** Says that a key group may now stand at an earlier batch than at the last sweep. */
+  void forgetLastSweep() {
+    lastGroups = new BitSet();
+  }
+
+  private static boolean isOver(long stamp, long expired, long saved) {
+    long written = KeyedStore.batchOf(stamp);
+    return written <= expired || (KeyedStore.isCleared(stamp) && written <= saved);
+  }
+
+  /** Leaves a table in mid-scan, so that it is scanned again. */
+  void giveUp() {
     if (unfinished != null) {
       unfinished.oldestTombstone = -1;
       unfinished = null;
@@ -79,8 +103,7 @@ final class Sweeper {
       if (stamp == Table.FREE) {
         continue;
       }
-      long written = KeyedStore.batchOf(stamp);
-      if (written <= expired || (KeyedStore.isCleared(stamp) && written <= saved)) {
+      if (isOver(stamp, expired, saved)) {
         store.remove(table, address);
       } else {
         table.noteStamp(stamp);

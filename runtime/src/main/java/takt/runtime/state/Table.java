@@ -1,5 +1,6 @@
 package takt.runtime.state;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ final class Table {
   static final long FREE = 0;
 
   private static final int PAGE_ENTRIES = 32;
+
+  /** About what each entry takes of the index. */
+  private static final int INDEX_WORDS = 3;
 
   private final Arena arena;
   private final int entryWords;
@@ -89,13 +93,7 @@ final class Table {
   /** Makes an entry that may hold anything. */
   int insert(int hash) {
     if (++size > (long) index.length * fullShare / 256) {
-      long[] old = index;
-      index = new long[2 * old.length];
-      for (long slot : old) {
-        if (slot != 0) {
-          place(slot);
-        }
-      }
+      resizeIndex(2 * index.length);
     }
     int address = firstFree;
     if (address != 0) {
@@ -105,6 +103,16 @@ final class Table {
     }
     place((long) hash << 32 | Integer.toUnsignedLong(address));
     return address;
+  }
+
+  private void resizeIndex(int slots) {
+    long[] old = index;
+    index = new long[slots];
+    for (long slot : old) {
+      if (slot != 0) {
+        place(slot);
+      }
+    }
   }
 
   private int carve() {
@@ -144,11 +152,42 @@ final class Table {
       }
     }
     index[gap] = 0;
+    listAsFree(address);
+    size--;
+  }
+
+  private void listAsFree(int address) {
     long[] slab = arena.slab(address);
     slab[Arena.place(address)] = FREE;
     slab[Arena.place(address) + 1] = firstFree;
     firstFree = address;
-    size--;
+  }
+
+  /** Frees the pages that hold nothing, which gives the entries of the others new numbers. */
+  void shrink() {
+    int kept = 0;
+    firstFree = 0;
+    for (int first = 0; first < carved; first += PAGE_ENTRIES) {
+      int count = Math.min(PAGE_ENTRIES, carved - first);
+      if (IntStream.range(first, first + count).allMatch(this::isFree)) {
+        arena.pages.free(entry(first), PAGE_ENTRIES * entryWords);
+      } else {
+        pages[kept / PAGE_ENTRIES] = entry(first);
+        kept += count;
+      }
+    }
+    carved = kept;
+    for (int number = carved - 1; number >= 0; number--) {
+      if (isFree(number)) {
+        listAsFree(entry(number));
+      }
+    }
+    resizeIndex(Math.min(index.length, Math.max(8, 4 * Integer.highestOneBit(size))));
+    due = null;
+  }
+
+  private boolean isFree(int number) {
+    return arena.slab(entry(number))[Arena.place(entry(number))] == FREE;
   }
 
   void freePages() {
@@ -159,6 +198,11 @@ final class Table {
 
   long bytes() {
     return Long.BYTES * ((long) carved * entryWords + index.length + outsideWords);
+  }
+
+  /** Like {@link #bytes}, without the entries that are free. */
+  long usedBytes() {
+    return Long.BYTES * ((long) size * (entryWords + INDEX_WORDS) + outsideWords);
   }
 
   void forgetOrders() {

@@ -1,8 +1,9 @@
 package takt.runtime.state;
 
+import takt.runtime.codec.Words;
+import java.util.List;
 import static takt.runtime.state.KeyedStore.ABSENT;
 
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteWriter;
 
@@ -10,9 +11,15 @@ import takt.runtime.codec.ByteWriter;
  * Saves one table as it stood after a batch, while later batches change it. It scans the entries in
  * place; one that a later batch is about to overwrite is copied first. An entry that was scanned
  * and then copied is saved twice, which does no harm.
+ *
+ * <p>It reads the key group's runs first, the oldest first. Meanwhile an entry can only move to
+ * where the saver has yet to look: into the table, or into a new run.
  */
 final class TableSaver implements Store.Saver {
   private static final int SCAN_ENTRIES = 4096;
+
+  /** Every table may have a segment open, so in a lane that is short of memory they are small. */
+  private static final int SHORT_SEGMENT_WORDS = 1 << 10;
 
   private final KeyedStore store;
   private final int group;
@@ -21,10 +28,13 @@ final class TableSaver implements Store.Saver {
   private final boolean tombstones;
 
   /** Full segments, packed at once: a table may wait many seconds for its turn. */
-  private final ArrayDeque<byte[]> packed = new ArrayDeque<>(2);
+  private final SegmentQueue packed = new SegmentQueue();
 
   private @Nullable ChunkSegment open;
   private int scanned;
+  private boolean hasTurn;
+  private boolean hasReadRuns;
+  private long lastRun;
 
   TableSaver(KeyedStore store, int group, long since, long batch, boolean tombstones) {
     this.store = store;
@@ -39,6 +49,16 @@ final class TableSaver implements Store.Saver {
     if (writer > batch && isWanted(slab[entry])) {
       keep(slab, entry);
     }
+  }
+
+  void beforeEviction(long[] slab, int entry) {
+    if (hasReadRuns && isWanted(slab[entry])) {
+      keep(slab, entry);
+    }
+  }
+
+  void renumbered() {
+    scanned = 0;
   }
 
   private boolean isWanted(long stamp) {
@@ -67,29 +87,65 @@ final class TableSaver implements Store.Saver {
   private void keep(long[] slab, int entry) {
     long written = KeyedStore.batchOf(slab[entry]);
     boolean cleared = KeyedStore.isCleared(slab[entry]);
+    if (!cleared && store.keys.inline && store.values.inline) {
+      open().addWhole(written, slab, entry);
+    } else {
+      Words value = cleared ? null : store.values.view(slab, entry);
+      open().add(written, store.keys.view(slab, entry), value);
+    }
+    maybePack();
+  }
+
+  private void keep(BundleReader entry) {
+    if (isWanted(entry.stamp)) {
+      open().add(KeyedStore.batchOf(entry.stamp), entry.key, entry.value());
+      maybePack();
+    }
+  }
+
+  private ChunkSegment open() {
     if (open == null) {
       open = store.newSegment();
     }
-    if (!cleared && store.keys.inline && store.values.inline) {
-      open.addWhole(written, slab, entry);
-    } else {
-      open.add(
-          written, store.keys.view(slab, entry), cleared ? null : store.values.view(slab, entry));
-    }
-    if (open.isFull()) {
-      open.flush(store.packer, store.packing);
-      packed.addLast(store.packing.toArray());
+    return open;
+  }
+
+  private void maybePack() {
+    ChunkSegment segment = open();
+    boolean parks = !hasTurn && store.isPartlyOnDisk();
+    if (segment.isFull() || (parks && segment.words() >= SHORT_SEGMENT_WORDS)) {
+      segment.flush(store.packer, store.packing);
+      packed.add(store.packing.toArray(), parks ? store.cold().files : null);
       store.packing.clear();
     }
+  }
+
+  /** Returns false if no run is left that may have anything to save. */
+  private boolean keepNextRun() {
+    GroupRuns runs = store.cold().runsOf(group);
+    for (Run run : runs == null ? List.<Run>of() : runs.after(lastRun)) {
+      lastRun = run.serial;
+      Run.Part part = run.partOf(store);
+      if (part.newestBatch > since && part.oldestBatch <= batch) {
+        store.cold().forEachEntry(run, store, this::keep);
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
   public boolean next(ByteWriter out) {
     Table table = store.tables[group];
+    hasTurn = true;
     if (!packed.isEmpty()) {
-      out.putAll(packed.removeFirst());
+      out.putAll(packed.remove());
       return true;
     }
+    if (!hasReadRuns && keepNextRun()) {
+      return true;
+    }
+    hasReadRuns = true;
     if (table != null && table.newestBatch > since && scanned < table.carved) {
       int end = Math.min(table.carved, scanned + SCAN_ENTRIES);
       while (scanned < end && packed.isEmpty()) {
@@ -111,5 +167,6 @@ final class TableSaver implements Store.Saver {
   public void abandon() {
     store.savers[group] = null;
     scanned = Integer.MAX_VALUE;
+    packed.clear();
   }
 }

@@ -101,6 +101,11 @@ final class UndoLog {
     size = 0;
   }
 
+  /** No copy is of an entry that was last written before this batch. */
+  long firstBatch() {
+    return !pages.isEmpty() ? pages.getFirst().batch() : size > 0 ? batch : Long.MAX_VALUE;
+  }
+
   void forgetUpTo(long last) {
     closePage();
     while (!pages.isEmpty() && pages.getFirst().batch() <= last) {

@@ -1,0 +1,27 @@
+package takt.engine.policy;
+
+/** What state may take of a worker's memory and disk. */
+public final class StateTuning {
+  /**
+   * The part of a heap's room for state that entries may fill before some go to disk. The rest is
+   * for the holes between them, which reach a third, and for their copies.
+   */
+  public static final double MEMORY_SHARE = 0.6;
+
+  /** State leaves this share of a disk to blocks, without which nothing is committed. */
+  public static final double SPARED_DISK_SHARE = 0.1;
+
+  /** That is enough on any disk. */
+  public static final long MOST_SPARED_BYTES = 4L << 30;
+
+  /** The disk's room is looked at after so many bytes. */
+  public static final long UNMEASURED_BYTES = 4 << 20;
+
+  /**
+   * A handover is held in memory at both ends. A worker whose state does not fit there gives at
+   * most this much in one, and has more rebuilt from the checkpoint.
+   */
+  public static final long MOST_HANDED_OVER_BYTES = 64 << 20;
+
+  private StateTuning() {}
+}

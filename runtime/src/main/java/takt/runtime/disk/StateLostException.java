@@ -1,0 +1,13 @@
+package takt.runtime.disk;
+
+/**
+ * The disk has not given back what a lane wrote to it. The lane gives no result any more, until all
+ * its key groups have been dropped.
+ */
+public final class StateLostException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  StateLostException(String why) {
+    super("The state on this worker's disk is damaged: " + why);
+  }
+}

@@ -1,0 +1,96 @@
+package takt.runtime.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one key group has on disk. */
+final class GroupRuns {
+  /** About what a run's objects take of the heap. */
+  private static final int RUN_BYTES = 400;
+
+  final BundleIndex index = new BundleIndex();
+  private final TreeMap<Long, Run> bySerial = new TreeMap<>();
+  private final BitSet numbers = new BitSet();
+  private @Nullable Run[] byNumber = new Run[4];
+
+  /** By store, as {@link #firstDue} last found it. */
+  private final Map<KeyedStore, Optional<Run>> firstDue = new HashMap<>();
+
+  private long liveBytes;
+
+  int freeNumber() {
+    return numbers.nextClearBit(0);
+  }
+
+  void add(Run run) {
+    if (run.number == byNumber.length) {
+      byNumber = Arrays.copyOf(byNumber, 2 * run.number);
+    }
+    byNumber[run.number] = run;
+    numbers.set(run.number);
+    bySerial.put(run.serial, run);
+    liveBytes += run.extent.sizeBytes();
+    boundsChanged();
+  }
+
+  /** Notes that some of a run's bytes are dead. The run goes with the last. */
+  void release(Run run, int bytes) {
+    liveBytes -= bytes;
+    run.extent.release(bytes);
+    if (run.extent.liveBytes() == 0) {
+      byNumber[run.number] = null;
+      numbers.clear(run.number);
+      bySerial.remove(run.serial);
+      boundsChanged();
+    }
+  }
+
+  Run runOf(long slot) {
+    return requireNonNull(byNumber[BundleIndex.runOf(slot)]);
+  }
+
+  /** The oldest first. */
+  Collection<Run> all() {
+    return bySerial.values();
+  }
+
+  Collection<Run> after(long serial) {
+    return bySerial.tailMap(serial, false).values();
+  }
+
+  /** The run that may have the store's entry which is due first. */
+  @Nullable Run firstDue(KeyedStore store) {
+    return firstDue.computeIfAbsent(store, this::findFirstDue).orElse(null);
+  }
+
+  private Optional<Run> findFirstDue(KeyedStore store) {
+    Run first = null;
+    for (Run run : all()) {
+      Run.Part part = run.partOf(store);
+      if (part.hasDue && (first == null || part.firstDueMs < first.partOf(store).firstDueMs)) {
+        first = run;
+      }
+    }
+    return Optional.ofNullable(first);
+  }
+
+  void boundsChanged() {
+    firstDue.clear();
+  }
+
+  long liveBytes() {
+    return liveBytes;
+  }
+
+  long memoryBytes() {
+    return index.sizeBytes() + (long) RUN_BYTES * bySerial.size();
+  }
+}

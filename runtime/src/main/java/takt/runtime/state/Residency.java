@@ -1,0 +1,156 @@
+package takt.runtime.state;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import takt.runtime.disk.LaneFiles;
+import takt.runtime.disk.StateRoom;
+
+/**
+ * Decides what of a lane's state is in memory. It keeps the lane within its share, and has runs
+ * recalled that are mostly dead, which is all the compaction that they get: what is still alive in
+ * them is evicted again with other keys. Results never depend on it.
+ */
+final class Residency {
+  /** An eviction looks at all of a key group, and takes this much. Less would keep more in use. */
+  private static final double EVICTED_SHARE = 1 / 3.0;
+
+  /** About as many key groups are restored side by side. Those before them are complete. */
+  private static final int RESTORED_AT_ONCE = 8;
+
+  /** After an eviction that got nowhere, so many turns are left out. */
+  private static final int RESTING_TURNS = 8;
+
+  final ColdState cold;
+  private final LaneState lane;
+  private final List<KeyedStore> stores;
+  private final StateRoom.Share share;
+  private final Evictor evictor;
+
+  /** The key groups that were restored since the last batch, the latest last. */
+  private final Set<Integer> restored = new LinkedHashSet<>();
+
+  private int resting;
+  private int sweptGroup;
+
+  Residency(LaneState lane, List<KeyedStore> stores, StateRoom room, ByteBufAllocator allocator) {
+    this.lane = lane;
+    this.stores = stores;
+    LaneFiles<Run> files = new LaneFiles<>(room);
+    cold = new ColdState(files, stores, lane.keyGroups(), allocator);
+    evictor = new Evictor(lane, stores, cold, new RunWriter(files, allocator));
+    share = room.newShare();
+  }
+
+  void afterChunkOf(int group) {
+    restored.remove(group);
+    restored.add(group);
+    while (restored.size() > RESTORED_AT_ONCE && resting == 0 && excessBytes() > 0) {
+      int complete = restored.iterator().next();
+      restored.remove(complete);
+      resting = evictAll(complete) ? 0 : RESTING_TURNS;
+    }
+    makeRoom();
+  }
+
+  void beforeStage() {
+    restored.clear();
+    if (!cold.files.isEmpty() && !lane.isReplaying()) {
+      recallStaleRun();
+    }
+    makeRoom();
+  }
+
+  /** Nobody may hold an address. */
+  void makeRoom() {
+    long excessBytes = excessBytes();
+    long freedBytes = 0;
+    if (resting > 0) {
+      resting--;
+      return;
+    }
+    if (excessBytes > 0) {
+      freedBytes = evictFromLargest(excessBytes);
+      resting = freedBytes < excessBytes / 16 ? RESTING_TURNS : 0;
+    }
+    // Cleaning frees at least as much as it recalls, so at this pace it keeps up with evictions.
+    for (long left = 4 * freedBytes; left >= 0 && resting == 0; ) {
+      Run run = cold.files.nextToClean();
+      if (run == null) {
+        return;
+      }
+      left -= run.extent.sizeBytes() + 4L * run.extent.liveBytes();
+      cold.recall(run);
+    }
+  }
+
+  /** The tables always keep a quarter, however much the indexes of the runs take. */
+  private long excessBytes() {
+    long tableBytes = 0;
+    long indexBytes = 0;
+    BitSet held = lane.heldGroups();
+    for (int group = held.nextSetBit(0); group >= 0; group = held.nextSetBit(group + 1)) {
+      GroupRuns runs = cold.runsOf(group);
+      tableBytes += usedBytes(group);
+      indexBytes += runs == null ? 0 : runs.memoryBytes();
+    }
+    long excessBytes = share.excessBytes(tableBytes + indexBytes);
+    return Math.min(excessBytes, tableBytes - (tableBytes + indexBytes - excessBytes) / 4);
+  }
+
+  private long usedBytes(int group) {
+    long sum = 0;
+    for (int i = 0; i < stores.size(); i++) {
+      Table table = stores.get(i).tables[group];
+      sum += table == null ? 0 : table.usedBytes();
+    }
+    return sum;
+  }
+
+  private long evictFromLargest(long wantedBytes) {
+    long[] bySize =
+        lane.heldGroups().stream().mapToLong(group -> usedBytes(group) << 16 | group).toArray();
+    Arrays.sort(bySize);
+    long freedBytes = 0;
+    boolean taken = true;
+    for (int i = bySize.length - 1; i >= 0 && freedBytes < wantedBytes && taken; i--) {
+      int group = (int) bySize[i] & 0xFFFF;
+      long before = usedBytes(group);
+      boolean isSparse = stores.stream().mapToLong(each -> each.bytes(group)).sum() > 2 * before;
+      taken = isSparse ? evictAll(group) : evictor.evict(group, EVICTED_SHARE);
+      freedBytes += before - usedBytes(group);
+    }
+    return freedBytes;
+  }
+
+  /** Entries never move, so only this lets other key groups have the pages of this one's tables. */
+  private boolean evictAll(int group) {
+    boolean taken = evictor.evict(group, 1);
+    stores.forEach(store -> store.shrink(group));
+    return taken;
+  }
+
+  /** Looks at one key group for a run that has mostly expired. */
+  private void recallStaleRun() {
+    int next = lane.groups().nextSetBit(sweptGroup);
+    GroupRuns runs = next < 0 ? null : cold.runsOf(next);
+    sweptGroup = next + 1;
+    if (runs != null) {
+      for (Run run : runs.all()) {
+        if (run.staleBatch <= lane.countedBatch()) {
+          sweptGroup = next;
+          cold.recall(run);
+          return;
+        }
+      }
+    }
+  }
+
+  void close() {
+    cold.files.clear();
+    share.close();
+  }
+}
