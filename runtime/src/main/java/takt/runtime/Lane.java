@@ -1,5 +1,6 @@
 package takt.runtime;
 
+import takt.runtime.disk.StateRoom;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.BitSet;
@@ -29,6 +30,15 @@ public interface Lane extends AutoCloseable {
    *     and their rows are only digested
    */
   void assign(BitSet groups, Routing routing, boolean replaying);
+
+  /**
+   * Has state that exceeds the room's memory go to its disk. Called before all else, if at all. Any
+   * call that reads state may then throw {@link takt.runtime.disk.StateLostException}.
+   */
+  void keepIn(StateRoom room);
+
+  /** Moves state to the disk if memory is short. Each stage does so by itself. */
+  void makeRoom();
 
   /** Lets the coming batches split hot keys. Called after each {@link #assign}, which ends that. */
   void allow(Splitting splitting);
@@ -118,10 +128,13 @@ public interface Lane extends AutoCloseable {
   /** Forgets a key group, and its part in a checkpoint under way. */
   void drop(int group);
 
+  /** Forgets all key groups, and that any state was lost. */
+  void dropAll();
+
   /** Adds to each key group's entry the estimated nanoseconds spent on it since the last call. */
   void takeLoad(long[] nanosByGroup);
 
-  /** The memory that a key group's state takes. */
+  /** What a key group's state takes, in memory and on disk. */
   long stateBytes(int group);
 
   /** The record that the lane is busy with, if any. Unlike the rest, it is for other threads. */

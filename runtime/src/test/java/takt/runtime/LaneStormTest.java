@@ -1,5 +1,7 @@
 package takt.runtime;
 
+import takt.runtime.disk.MemoryDisk;
+import takt.runtime.disk.StateRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -48,6 +50,7 @@ class LaneStormTest {
   private final List<Chunk> counted = new ArrayList<>();
   private final List<Chunk> pending = new ArrayList<>();
   private final BitSet saving = new BitSet();
+  private StateRoom room = StateRoom.unlimited();
   private Random random;
   private TangledJob job;
   private Program program;
@@ -104,8 +107,22 @@ class LaneStormTest {
     everyBatchEqualsTheModelWhateverHappensToTheLanes(seed);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theSameHoldsWithMostStateOnDisk(long seed) throws IOException {
+    MemoryDisk disk = new MemoryDisk();
+    room = StateRoom.of(seed % 20 == 7 ? 50_000 : 200, disk);
+    keepsCheckpoints = seed % 2 == 0;
+    everyBatchEqualsTheModelWhateverHappensToTheLanes(seed);
+    assertThat(disk.reads).isPositive();
+    assertThat(disk.sizeBytes()).as("files left").isZero();
+    assertThat(room.memoryBytes() + room.diskBytes()).isZero();
+  }
+
   private Lane newLane() {
-    return program.newLane(owners.length, new Lines(TangledJob.PARTITIONS), allocator);
+    Lane lane = program.newLane(owners.length, new Lines(TangledJob.PARTITIONS), allocator);
+    lane.keepIn(room);
+    return lane;
   }
 
   private BitSet groupsOf(int lane, int[] placement) {

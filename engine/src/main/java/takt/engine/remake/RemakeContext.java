@@ -1,5 +1,6 @@
 package takt.engine.remake;
 
+import takt.runtime.disk.StateRoom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import takt.base.Messenger;
@@ -13,7 +14,7 @@ import takt.store.Blocks;
 /**
  * The parts of a worker that remakes use.
  *
- * @param liveStateBytes the memory that the worker's running jobs take
+ * @param liveStateBytes the state of the worker's running jobs, in memory and on disk
  */
 public record RemakeContext(
     World world,
@@ -24,6 +25,7 @@ public record RemakeContext(
     Blocks blocks,
     JobLoader loader,
     WaitReasons reasons,
+    StateRoom stateRoom,
     LongSupplier liveStateBytes,
     int wholeFrameBytes) {
   /** This worker's seat, or -1 before it has one. */

@@ -1,5 +1,6 @@
 package takt.engine.remake;
 
+import takt.runtime.disk.StateRoom;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -121,6 +122,7 @@ final class RemakeLanes {
   private final JobRecord job;
   private final AttemptLayout layout;
   private final ByteBufAllocator allocator;
+  private final StateRoom room;
   private final RemakeInput input;
   private final List<Batch> batches = new ArrayList<>();
   private byte @Nullable [] carry;
@@ -132,10 +134,12 @@ final class RemakeLanes {
       AttemptLayout layout,
       int seat,
       ByteBufAllocator allocator,
+      StateRoom room,
       LongSupplier clockMs,
       Scope scope) {
     this.layout = layout;
     this.allocator = allocator;
+    this.room = room;
     job = invite.job();
     carry = invite.base().carry();
     state = new RemakeState(layout, seat, job.spec().settings().intervalMs());
@@ -157,8 +161,14 @@ final class RemakeLanes {
   /** Goes on after a batch with this revision of the code. */
   void use(LoadedJob code, long afterBatch) throws IOException {
     carry = carry != null ? carry : code.program().firstCarry();
-    state.use(() -> code.program().newLane(keyGroups(), code.source(), allocator), afterBatch);
+    state.use(() -> newLane(code), afterBatch);
     input.open(code.source());
+  }
+
+  private Lane newLane(LoadedJob code) {
+    Lane lane = code.program().newLane(keyGroups(), code.source(), allocator);
+    lane.keepIn(room);
+    return lane;
   }
 
   void begin(Round round) {

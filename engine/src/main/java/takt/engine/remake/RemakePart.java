@@ -114,6 +114,7 @@ final class RemakePart {
             layout,
             seat,
             remakeContext.world().allocator(),
+            remakeContext.stateRoom(),
             remakeContext.clock()::millis,
             scope);
     thread =

@@ -135,6 +135,7 @@ public final class RemakeParts {
   private long roomBytes() {
     long heapBytes = remakeContext.world().heapBytes();
     return (long) Math.min(RemakeTuning.HEAP_SHARE * heapBytes, Machine.roomForState(heapBytes))
+        + remakeContext.stateRoom().diskBytes()
         - remakeContext.liveStateBytes().getAsLong();
   }
 

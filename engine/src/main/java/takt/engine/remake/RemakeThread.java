@@ -1,5 +1,6 @@
 package takt.engine.remake;
 
+import takt.runtime.disk.StateLostException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -119,7 +120,7 @@ final class RemakeThread {
     String why =
         "its replay fails: " + (thrown.getMessage() != null ? thrown.getMessage() : thrown);
     Throwable cause = thrown instanceof UncheckedIOException ? thrown.getCause() : thrown;
-    boolean mayBeLocal = cause instanceof IOException && !(cause instanceof InputLostException);
+    boolean mayBeLocal = cause instanceof StateLostException || (cause instanceof IOException && !(cause instanceof InputLostException));
     return new Trouble(mayBeLocal ? Trouble.Kind.OTHER_WORKERS : Trouble.Kind.INPUT, why, -1);
   }
 

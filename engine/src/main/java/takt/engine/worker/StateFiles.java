@@ -1,5 +1,9 @@
 package takt.engine.worker;
 
+import takt.engine.protocol.Machine;
+import takt.base.Strand;
+import takt.base.World;
+import takt.runtime.disk.StateRoom;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -35,8 +39,18 @@ public final class StateFiles implements StateDisk {
     this.disk = disk;
   }
 
+  /** The room for the state of a worker that starts. */
+  static StateRoom roomOn(World world, Machine machine) {
+    StateFiles files = new StateFiles(world.disk());
+    Strand once = world.strand("state-leftovers");
+    once.execute(files::deleteLeftovers);
+    once.close();
+    double limitBytes = StateTuning.MEMORY_SHARE * Machine.roomForState(machine.heapBytes());
+    return StateRoom.of((long) limitBytes, files);
+  }
+
   /** Deletes the files of earlier processes. */
-  synchronized void deleteLeftovers() {
+  private synchronized void deleteLeftovers() {
     try {
       List<String> own = open.keySet().stream().map(number -> PREFIX + number).toList();
       for (String name : disk.list()) {

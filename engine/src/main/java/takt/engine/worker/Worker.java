@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import takt.runtime.disk.StateRoom;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -63,9 +64,10 @@ public final class Worker {
             clock,
             blocks,
             () -> jobs.values().stream().map(JobHost::state).toList());
+    StateRoom stateRoom = StateFiles.roomOn(world, config.machine());
     node =
         new WorkerContext(
-            world, config, messenger, clock, blocks, link.store(), loader, followers, link);
+            world, config, messenger, clock, blocks, link.store(), stateRoom, loader, followers, link);
     followers.join(new LogFollowers.Host(messenger, clock, blocks, node.reasons()));
 
     LongSupplier stateBytes = () -> jobs.values().stream().mapToLong(JobHost::stateBytes).sum();
@@ -80,6 +82,7 @@ public final class Worker {
                 blocks,
                 loader,
                 node.reasons(),
+                stateRoom,
                 stateBytes,
                 config.wholeFrameBytes()));
     new Neighbours(new Scope(world), config.id(), link::roster).start();

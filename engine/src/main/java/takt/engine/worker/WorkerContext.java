@@ -1,5 +1,6 @@
 package takt.engine.worker;
 
+import takt.runtime.disk.StateRoom;
 import takt.base.Messenger;
 import takt.base.World;
 import takt.engine.job.JobLoader;
@@ -17,6 +18,7 @@ public record WorkerContext(
     ClusterClock clock,
     Blocks blocks,
     BlockServer store,
+    StateRoom stateRoom,
     JobLoader loader,
     LogFollowers followers,
     CoordinatorLink coordinators) {

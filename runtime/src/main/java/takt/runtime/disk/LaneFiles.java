@@ -86,7 +86,6 @@ public final class LaneFiles<T> {
     newest = file.equals(newest) ? null : newest;
     files.remove(file);
     allBytes -= file.sizeBytes;
-    room.fileBytes.addAndGet(-file.sizeBytes);
     room.disk().delete(file.number);
   }
 
@@ -138,6 +137,7 @@ public final class LaneFiles<T> {
   /** Deletes all files, and forgets a loss. No extent may be used any more. */
   public void clear() {
     List.copyOf(files).forEach(this::delete);
+    room.liveBytes.addAndGet(-allLiveBytes);
     allLiveBytes = 0;
     loss = null;
   }
@@ -160,7 +160,7 @@ public final class LaneFiles<T> {
       file.liveBytes += sizeBytes;
       allBytes += sizeBytes;
       allLiveBytes += sizeBytes;
-      room.fileBytes.addAndGet(sizeBytes);
+      room.liveBytes.addAndGet(sizeBytes);
     }
 
     public void belongTo(T its) {
@@ -192,6 +192,7 @@ public final class LaneFiles<T> {
       liveBytes -= bytes;
       file.liveBytes -= bytes;
       allLiveBytes -= bytes;
+      room.liveBytes.addAndGet(-bytes);
       if (liveBytes == 0) {
         file.owned.remove(this);
         if (--file.extents == 0) {

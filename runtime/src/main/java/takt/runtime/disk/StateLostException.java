@@ -1,8 +1,8 @@
 package takt.runtime.disk;
 
 /**
- * The disk has not given back what a lane wrote to it. The lane gives no result any more, until all
- * its key groups have been dropped.
+ * The disk has not given back what a lane wrote to it. The lane gives no result any more, until
+ * {@link takt.runtime.Lane#dropAll}.
  */
 public final class StateLostException extends RuntimeException {
   private static final long serialVersionUID = 1;

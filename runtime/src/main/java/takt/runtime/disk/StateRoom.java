@@ -11,7 +11,7 @@ public final class StateRoom {
   private static final int MOST_LOSSES = 3;
 
   private final @Nullable StateDisk disk;
-  final AtomicLong fileBytes = new AtomicLong();
+  final AtomicLong liveBytes = new AtomicLong();
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicInteger lanes = new AtomicInteger();
@@ -41,9 +41,9 @@ public final class StateRoom {
     return usedBytes.get();
   }
 
-  /** The size of all files, with what is dead in them. */
+  /** The state that is on disk. Its files take up to twice as much. */
   public long diskBytes() {
-    return fileBytes.get();
+    return liveBytes.get();
   }
 
   /** Why the disk did not take the last state that it was offered, or empty if it did. */

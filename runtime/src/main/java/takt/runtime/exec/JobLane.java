@@ -1,5 +1,6 @@
 package takt.runtime.exec;
 
+import takt.runtime.disk.StateRoom;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -268,10 +269,12 @@ public final class JobLane implements Lane {
     router.clear();
     routedTo = null;
     try {
+      state.beforeStage();
       running = stage;
       return stage.run(state.drops().read(step), feed, parcels);
     } catch (Throwable failure) {
       releaseHeld(address -> address.batch() == step.batch());
+      state.requireWhole();
       throw failure;
     } finally {
       running = null;
@@ -394,7 +397,7 @@ public final class JobLane implements Lane {
   public void checkpointCounted(long batch) {
     state.checkpointCounted(batch);
     if (batch >= lastEarlierBatch) {
-      alsoEarlier(JobLane::close);
+      alsoEarlier(JobLane::leaveState);
       earlier = null;
     }
     alsoEarlier(lane -> lane.checkpointCounted(batch));
@@ -421,6 +424,21 @@ public final class JobLane implements Lane {
   }
 
   @Override
+  public void dropAll() {
+    state.dropAll();
+  }
+
+  @Override
+  public void keepIn(StateRoom room) {
+    state.keepIn(room);
+  }
+
+  @Override
+  public void makeRoom() {
+    state.makeRoom();
+  }
+
+  @Override
   public void takeLoad(long[] nanosByGroup) {
     alsoEarlier(lane -> lane.takeLoad(nanosByGroup));
     phases.forEach(stages -> stages.forEach(stage -> stage.takeLoad(nanosByGroup)));
@@ -433,7 +451,13 @@ public final class JobLane implements Lane {
 
   @Override
   public void close() {
-    alsoEarlier(JobLane::close);
+    state.close();
+    leaveState();
+  }
+
+  /** Frees all but the state, with which later code may go on. */
+  private void leaveState() {
+    alsoEarlier(JobLane::leaveState);
     releaseHeld(address -> true);
     phases.clear();
     secondRounds.clear();

@@ -492,6 +492,7 @@ public final class Stage {
       ResourceFaults.throwFirst();
     }
     byte[] part = partial(step);
+    lane.state.requireWhole();
     lane.flushRouter();
     busyNanos += lane.nanoTime() - startNanos;
     List<Parcel> made = lane.takeParcels(step.batch(), depth + 1);

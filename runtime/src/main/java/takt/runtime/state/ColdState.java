@@ -1,5 +1,6 @@
 package takt.runtime.state;
 
+import io.netty.buffer.Unpooled;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -104,7 +105,8 @@ final class ColdState {
       List<StateDisk.Read> reads = new ArrayList<>(round.size());
       int at = 0;
       for (Wanted each : round) {
-        ByteBuf into = all.slice(at, each.length()).clear();
+        // Slices would not do, since several threads cannot fill those of one buffer.
+        ByteBuf into = Unpooled.wrappedBuffer(all.nioBuffer(at, each.length())).clear();
         reads.add(each.run().extent.part(each.offset(), each.length(), into));
         at += each.length();
       }

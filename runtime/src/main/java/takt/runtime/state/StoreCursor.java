@@ -23,13 +23,6 @@ import takt.runtime.codec.Words;
 public final class StoreCursor {
   private static final int SPARE_HEAP_ENTRIES = 64;
 
-  /** Where an entry says when it is due. */
-  private enum Due {
-    NEVER,
-    LAST_KEY_WORD,
-    FIRST_VALUE_WORD
-  }
-
   private final KeyedStore store;
   private final Due due;
   private final Words changed = new Words();
@@ -51,6 +44,7 @@ public final class StoreCursor {
     this.store = store;
     this.due = due;
     lookahead = new Lookahead(store);
+    store.due = due;
   }
 
   /** Adds a store whose entries are never due. */
@@ -249,12 +243,11 @@ public final class StoreCursor {
       Words sought, BiFunction<NavigableSet<long[]>, long[], long @Nullable []> near) {
     int last = sought.size - sought.at - 1;
     long itsHash = store.keyHash.of(sought.array, sought.at, last + 1);
-    Table table = store.tables[Hashes.group(itsHash, store.tables.length)];
-    if (table == null) {
-      return false;
-    }
+    int group = Hashes.group(itsHash, store.tables.length);
+    Table table = store.table(group);
     NavigableSet<long[]> ordered = table.ordered;
     if (ordered == null) {
+      store.cold().recallAll(store, group);
       // No key's words are the start of another's, so each key's entries lie together.
       NavigableSet<long[]> made = new TreeSet<>(Arrays::compare);
       scan(table, entry -> made.add(copyOf(keyOf(entry))));
@@ -291,6 +284,14 @@ public final class StoreCursor {
 
   /** Turns to the entry of a key group that is due first. Returns false if it has none. */
   public boolean seekFirstDue(int group) {
+    boolean found = seekFirstDueInMemory(group);
+    while (store.cold().recallDue(store, group, found ? dueMs() - 1 : Long.MAX_VALUE)) {
+      found = seekFirstDueInMemory(group);
+    }
+    return found;
+  }
+
+  private boolean seekFirstDueInMemory(int group) {
     Table table = store.tables[group];
     if (table == null) {
       return false;
@@ -323,6 +324,7 @@ public final class StoreCursor {
 
   /** Turns to each of a key group's entries that has a value. */
   public void forEach(int group, Runnable visitor) {
+    store.cold().recallAll(store, group);
     Table table = store.tables[group];
     if (table != null) {
       scan(

@@ -69,7 +69,7 @@ final class Metrics {
         "stolen_ratio",
         "The share of wanted CPU time that its host kept.",
         Overview.Worker::stolen);
-    each.add("state_bytes", "Keyed state in memory.", Overview.Worker::stateBytes);
+    each.add("state_bytes", "Keyed state, in memory and on disk.", Overview.Worker::stateBytes);
     each.add("stored_bytes", "Blocks on its disk.", w -> w.disk().storedBytes());
     each.add("free_bytes", "Room left on its disk.", w -> w.disk().freeBytes());
     each.add(

@@ -1,5 +1,7 @@
 package takt.sim.scenario;
 
+import java.util.BitSet;
+import takt.engine.protocol.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -38,6 +40,7 @@ public final class Scenario {
     random = sim.newRandom();
     int few = random.nextInt(16) == 0 ? random.nextInt(7, 21) : random.nextInt(1, 7);
     Shape drawn = Shape.random(random, workers == ANY_SIZE ? few : workers);
+    drawn = lacksMemory(sim.seed()) ? drawn.on(smallMachine(sim.seed())) : drawn;
     shape = cutsFrames(sim.seed()) ? drawn.cuttingFramesOver(SMALL_FRAME_BYTES) : drawn;
     stormMs = random.nextLong(3_000, shape.workers() > 6 ? 8_000 : 20_000);
     sluggish = random.nextInt(3) == 0;
@@ -50,6 +53,16 @@ public final class Scenario {
   /** This is not drawn, so that the seeds that tests name keep their storms. */
   static boolean cutsFrames(long seed) {
     return seed > 1000 && seed % 2 == 1;
+  }
+
+  /** Nor is this. */
+  static boolean lacksMemory(long seed) {
+    return seed > 1000 && seed % 3 == 0;
+  }
+
+  /** Its heap holds a few dozen entries, or some hundreds. The others go to its disk. */
+  private static Machine smallMachine(long seed) {
+    return new Machine(new BitSet(), seed % 9 == 0 ? 100_000 : 8_000);
   }
 
   public Trial trial() {

@@ -112,7 +112,7 @@ class StandstillTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void afterAnOutageAJobWaitsForWorkersThatCanHoldItsState(boolean newLeader) {
-    Trial small = new Trial(new Simulation(1), Shape.of(4).on(new Machine(new BitSet(), 100_000)));
+    Trial small = new Trial(new Simulation(1), Shape.of(5).on(new Machine(new BitSet(), 40_000)));
     Settings settings = Runs.settings(10, 1_000, Settings.Shuffling.DIRECT);
     Run job = Runs.paced(small, new Fraud(5_000), Traffic.steady(4, 250, 20), settings).until(100);
     List<SimNode> all = small.cluster().workers();

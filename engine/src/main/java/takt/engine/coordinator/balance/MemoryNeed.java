@@ -1,5 +1,6 @@
 package takt.engine.coordinator.balance;
 
+import takt.engine.job.JobMode;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -18,7 +19,8 @@ import takt.engine.protocol.Machine;
 
 /**
  * Keeps a job from starting on workers that have too little memory for its state. Workers come back
- * one by one after an outage, and a job that was rebuilt on the first few would fail.
+ * one by one after an outage, and a job that was rebuilt on the first few would fail. Keyed
+ * state goes to disk where memory is short, so half of the workers are always enough for that.
  */
 public final class MemoryNeed {
   private final LeaderTerm term;
@@ -65,11 +67,16 @@ public final class MemoryNeed {
     readyBefore = count;
   }
 
-  /** Why the job should not start on these workers, if they are too few. */
-  public Optional<WaitCause> shortfall(Collection<Integer> seats) {
+  /**
+   * Why the job should not start on these workers, if they are too few.
+   *
+   * @param missing how many others may come
+   */
+  public Optional<WaitCause> shortfall(Collection<Integer> seats, long missing, JobMode mode) {
     long neededBytes = measuredBytes >= 0 ? measuredBytes : checkpointBytes;
     double roomBytes = seats.stream().mapToDouble(this::roomOn).sum();
-    if (Math.min((double) neededBytes, provenRoomBytes) <= roomBytes) {
+    boolean disksSuffice = !mode.iterates() && seats.size() >= missing;
+    if (disksSuffice || Math.min((double) neededBytes, provenRoomBytes) <= roomBytes) {
       boolean isWorthWaiting =
           RecoveryTuning.AMPLE_MEMORY * neededBytes > roomBytes
               && term.scope().millis() - grewAtMs < RecoveryTuning.ARRIVING_MS

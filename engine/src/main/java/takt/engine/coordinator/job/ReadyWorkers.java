@@ -300,10 +300,10 @@ public record ReadyWorkers(
    * that is too large for all of them is left to fail, with a message that says so.
    */
   private Optional<WaitCause> lackOfMemory(Set<Integer> ready) {
-    boolean othersMayCome =
+    long missing =
         Arrays.stream(term.roster().seats(standing -> standing != Roster.Standing.GONE))
-            .anyMatch(seat -> !ready.contains(seat) && !spares.has(seat));
-    return othersMayCome && !ready.isEmpty() ? memory.shortfall(ready) : Optional.empty();
+            .filter(seat -> !ready.contains(seat) && !spares.has(seat)).count();
+    return missing > 0 && !ready.isEmpty() ? memory.shortfall(ready, missing, job.get().mode()) : Optional.empty();
   }
 
   private Optional<WaitCause> missing(Collection<BlockId> blocks) {

@@ -128,11 +128,7 @@ public final class CheckpointTaker {
         index,
         scope,
         List.of(),
-        lane -> {
-          List<Parcel> made = new ArrayList<>();
-          lane.finishCheckpoint(group, (its, chunk) -> made.add(new Parcel(its, chunk)));
-          return made;
-        },
+        lane -> ChunkLists.of(into -> lane.finishCheckpoint(group, into)),
         made -> made.forEach(chunk -> put(context, chunk)),
         Parcels::release);
   }
@@ -234,14 +230,17 @@ public final class CheckpointTaker {
   }
 
   private static Slice slice(Lane lane, long steps) {
-    List<Parcel> chunks = new ArrayList<>();
-    boolean last = false;
-    for (int step = 0;
-        step < steps && !last && Parcels.sizeBytes(chunks) < CheckpointTuning.MAX_SLICE_BYTES;
-        step++) {
-      last = lane.continueCheckpoint((group, chunk) -> chunks.add(new Parcel(group, chunk)));
-    }
-    return new Slice(chunks, last);
+    boolean[] last = {false};
+    List<Parcel> chunks =
+        ChunkLists.of(
+            into -> {
+              for (int step = 0;
+                  step < steps && !last[0] && into.sizeBytes() < CheckpointTuning.MAX_SLICE_BYTES;
+                  step++) {
+                last[0] = lane.continueCheckpoint(into);
+              }
+            });
+    return new Slice(chunks, last[0]);
   }
 
   private void store(AttemptContext context, int lane, Slice slice) {

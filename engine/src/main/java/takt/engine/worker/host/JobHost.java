@@ -313,7 +313,7 @@ public final class JobHost {
     }
   }
 
-  /** The memory that the job's state took here a moment ago. */
+  /** What the job's state took here a moment ago, in memory and on disk. */
   public long stateBytes() {
     return localState == null ? 0 : Arrays.stream(localState.load().stateBytes()).sum();
   }
@@ -344,7 +344,8 @@ public final class JobHost {
     String message =
         "%s ran out of memory. %s Its state took %d MB there. Give the cluster more memory or have the job keep less, and resume it."
             .formatted(node.config().id(), why, stateBytes() >> 20);
-    failAtOnce(message);
+    String refusal = node.stateRoom().refusal();
+    failAtOnce(refusal.isEmpty() ? message : message + " Its disk takes no more state: " + refusal + ".");
   }
 
   /**

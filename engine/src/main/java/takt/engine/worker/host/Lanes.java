@@ -1,5 +1,8 @@
 package takt.engine.worker.host;
 
+import takt.engine.worker.WorkerContext;
+import takt.engine.worker.replay.StateDroppedException;
+import takt.runtime.disk.StateLostException;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,8 +57,11 @@ public final class Lanes {
   /** Once set, no task runs, since any lane's state may be half changed. */
   private volatile @Nullable Throwable outOfMemory;
 
-  Lanes(World world, JobSpec spec, LoadedJob code, int count, Consumer<Exception> onFailure) {
-    this.world = world;
+  private volatile boolean hasLostState;
+
+  Lanes(WorkerContext node, JobSpec spec, LoadedJob code, Consumer<Exception> onFailure) {
+    int count = node.config().lanes();
+    world = node.world();
     this.onFailure = onFailure;
     loop = world.loop();
     strands = new Strand[count];
@@ -69,8 +75,14 @@ public final class Lanes {
           new StuckCodeWatchdog(
               strands[i], () -> lanes[index] == null ? null : lanes[index].activity());
       strands[i].execute(
-          () -> attempt(() -> lanes[index] = newLane(spec, code, world.allocator()), loop));
+          () -> attempt(() -> lanes[index] = newLane(spec, code, node), loop));
     }
+  }
+
+  private static Lane newLane(JobSpec spec, LoadedJob code, WorkerContext node) {
+    Lane lane = newLane(spec, code, node.world().allocator());
+    lane.keepIn(node.stateRoom());
+    return lane;
   }
 
   static Lane newLane(JobSpec spec, LoadedJob code, ByteBufAllocator allocator) {
@@ -103,6 +115,13 @@ public final class Lanes {
    */
   @Nullable Throwable outOfMemory() {
     return outOfMemory;
+  }
+
+  /** Whether the disk has lost some of a lane's state since this was last asked. */
+  boolean takeLossOfState() {
+    boolean was = hasLostState;
+    hasLostState = false;
+    return was;
   }
 
   public StuckCodeWatchdog watchdog(int index) {
@@ -174,6 +193,9 @@ public final class Lanes {
   private void report(Throwable thrown, Executor reporter) {
     if (thrown instanceof OutOfMemoryError || thrown.getCause() instanceof OutOfMemoryError) {
       ranOut(thrown);
+    } else if (thrown instanceof StateLostException lost) {
+      hasLostState = true;
+      reporter.execute(() -> onFailure.accept(new StateDroppedException(lost)));
     } else if (thrown instanceof UncheckedIOException
         && thrown.getCause() instanceof BatchHeldException held) {
       reporter.execute(() -> onFailure.accept(held));

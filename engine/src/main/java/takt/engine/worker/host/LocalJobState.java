@@ -1,5 +1,7 @@
 package takt.engine.worker.host;
 
+import takt.runtime.Lane;
+import takt.runtime.disk.StateRoom;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -24,6 +26,7 @@ public final class LocalJobState {
   private final Scope scope;
   private final Revisions revisions;
   private final Lanes lanes;
+  private final StateRoom room;
   private final ShuffleBackup shuffleBackup;
   private final LoadMeter meter;
 
@@ -45,7 +48,8 @@ public final class LocalJobState {
       Consumer<Exception> onFailure) {
     this.scope = scope;
     this.revisions = revisions;
-    lanes = new Lanes(node.world(), spec, code(), node.config().lanes(), onFailure);
+    lanes = new Lanes(node, spec, code(), onFailure);
+    room = node.stateRoom();
     revisions.all().stream().skip(1).forEach(lanes::switchTo);
     shuffleBackup =
         new ShuffleBackup(
@@ -59,6 +63,10 @@ public final class LocalJobState {
   /** Called about once a second. */
   void measure() {
     meter.measure(present);
+    if (room.memoryBytes() > room.limitBytes()) {
+      // A job without input must give way to the others too.
+      lanes.changeAll(Lane::makeRoom);
+    }
   }
 
   public LoadedJob code() {
@@ -176,7 +184,19 @@ public final class LocalJobState {
     doubtful.clear();
     shuffleBackup.returnTo(committed, right);
     batch = committed;
-    lanes.afterAll(scope.guard(done));
+    lanes.afterAll(scope.guard(() -> maybeDropAll(done)));
+  }
+
+  /** Has the next attempt rebuild all that this worker held, if its disk has lost any of it. */
+  private void maybeDropAll(Runnable done) {
+    if (lanes.takeLossOfState()) {
+      room.noteLoss();
+      abandonCheckpoint();
+      Arrays.stream(present).forEach(BitSet::clear);
+      lanes.changeAll(Lane::dropAll);
+      shuffleBackup.returnTo(batch, false);
+    }
+    done.run();
   }
 
   Control.Stopped describe(long job, Fence fence, int seat, long session, Fence layoutOf) {

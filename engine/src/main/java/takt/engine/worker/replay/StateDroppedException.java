@@ -1,13 +1,18 @@
 package takt.engine.worker.replay;
 
+import takt.runtime.disk.StateLostException;
 import java.io.IOException;
 
 /**
- * Key groups have left their worker, and cannot be sent to the next. That ends only the attempt:
+ * Key groups are lost to their worker, or cannot be sent to the next. That ends only the attempt:
  * the next one finds that nobody holds them, and rebuilds them from the checkpoint.
  */
 public final class StateDroppedException extends IOException {
   private static final long serialVersionUID = 1;
+
+  public StateDroppedException(StateLostException lost) {
+    super(lost.getMessage() + ". It is rebuilt from the checkpoint");
+  }
 
   StateDroppedException(long sizeBytes) {
     super(

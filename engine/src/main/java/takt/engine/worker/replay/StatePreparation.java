@@ -1,5 +1,9 @@
 package takt.engine.worker.replay;
 
+import takt.engine.worker.checkpoint.ChunkLists;
+import java.util.stream.IntStream;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.policy.StateTuning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -52,20 +56,41 @@ public final class StatePreparation {
     context.start.moves().stream()
         .filter(move -> move.toSeat() == context.seat)
         .forEach(move -> arriving.set(move.group()));
+    BitSet leaving = new BitSet();
+    context.start.moves().stream()
+        .filter(move -> move.fromSeat() == context.seat)
+        .forEach(move -> leaving.set(move.group()));
+    long leavingBytes = sizeBytes(leaving);
+    boolean fits =
+        leavingBytes <= StateTuning.MOST_HANDED_OVER_BYTES
+            || context.node.stateRoom().diskBytes() == 0;
     if (checkpoint != null) {
       checkpoint.forget(context.layout.rebuilt());
-      context.start.moves().stream()
-          .filter(move -> move.fromSeat() == context.seat)
-          .forEach(
-              move ->
-                  checkpoint.finish(
-                      context, context.localState.laneOf(move.group()), move.group()));
+      if (fits) {
+        leaving.stream()
+            .forEach(group -> checkpoint.finish(context, context.localState.laneOf(group), group));
+      } else {
+        checkpoint.forget(leaving);
+      }
     }
-    give();
+    if (fits) {
+      give();
+    } else {
+      context.scope.execute(() -> onFailure.accept(new StateDroppedException(leavingBytes)));
+    }
     context.localState.begin(context.job.fence(), context.groups, arriving);
     take(part);
     load(part);
     part.run();
+  }
+
+  /** As last measured. */
+  private long sizeBytes(BitSet groups) {
+    Heartbeat.Load load = context.localState.load();
+    return IntStream.range(0, load.groups().length)
+        .filter(i -> groups.get(load.groups()[i]))
+        .mapToLong(i -> load.stateBytes()[i])
+        .sum();
   }
 
   public void release() {
@@ -93,7 +118,7 @@ public final class StatePreparation {
                 context.localState.laneOf(move.group()),
                 context.scope,
                 List.of(),
-                lane -> handOver(lane, move.group()),
+                lane -> ChunkLists.of(into -> lane.handOver(move.group(), into)),
                 made -> {
                   given.addAll(made);
                   chunks.addAll(made);
@@ -112,12 +137,6 @@ public final class StatePreparation {
       context.transport.send(
           context.transport.routes().rankOfSeat(taker), handoverKey(), chunks, new byte[0]);
     }
-  }
-
-  private static List<Parcel> handOver(Lane lane, int group) {
-    List<Parcel> chunks = new ArrayList<>();
-    lane.handOver(group, (its, chunk) -> chunks.add(new Parcel(its, chunk)));
-    return chunks;
   }
 
   private void take(Runnable done) {

@@ -1,0 +1,78 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.engine.job.Settings;
+import takt.engine.protocol.Machine;
+import takt.engine.worker.StateFiles;
+import takt.sim.cluster.SimNode;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.simworld.SimDisk;
+import takt.simworld.Simulation;
+
+/** A job whose state is many times its workers' memory. The judges check each of its batches. */
+class StateOnDiskTest {
+  private static final long HEAP_BYTES = 10_000;
+  private static final Settings SETTINGS = Runs.settings(10, 1_000, Settings.Shuffling.DIRECT);
+
+  private final Trial trial =
+      new Trial(new Simulation(1), Shape.of(4).on(new Machine(new BitSet(), HEAP_BYTES)));
+  private final SimNode struck = trial.cluster().workers().get(1);
+  private final SimDisk disk = struck.machine().disk();
+  private final Run run =
+      Runs.paced(trial, new Fraud(5_000), Traffic.steady(4, 200, 20), SETTINGS).until(80);
+
+  @Test
+  void theOthersTakeOverFromAKilledWorkerWhoseFilesGoWhenItReturns() {
+    assertThat(files().stream().mapToLong(disk::sizeBytes).sum()).isGreaterThan(2 * HEAP_BYTES);
+    long killedAtMs = trial.sim().unixMs();
+    struck.machine().kill();
+    assertThat(run.finish().catchUpMs(killedAtMs)).isLessThan(10_000);
+    struck.start();
+    trial.sim().runFor(1_000);
+    assertThat(files()).isEmpty();
+    trial.cleanUp();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedStateIsRebuilt(boolean cutShort) {
+    for (String file : files()) {
+      for (int at = 0; at < disk.sizeBytes(file); at += 200) {
+        disk.flipBit(file, at);
+      }
+      disk.truncate(file, cutShort ? 0 : Integer.MAX_VALUE);
+    }
+    run.finish();
+    assertThat(Runs.clusterView(trial).events().toString()).contains("disk is damaged");
+    trial.cleanUp();
+  }
+
+  @Test
+  void aDiskThatIsFullForAWhileCostsOnlyTime() {
+    disk.setCapacity(disk.usedBytes() + 100);
+    trial.sim().runFor(1_500);
+    disk.setCapacity(1L << 40);
+    run.finish();
+    trial.cleanUp();
+  }
+
+  @Test
+  void stateOnDiskMovesToANewWorker() {
+    SimDisk its = trial.addWorker().machine().disk();
+    run.until(190);
+    assertThat(its.names()).anyMatch(name -> name.startsWith(StateFiles.PREFIX));
+    run.finish();
+  }
+
+  private List<String> files() {
+    return disk.names().stream().filter(name -> name.startsWith(StateFiles.PREFIX)).toList();
+  }
+}
