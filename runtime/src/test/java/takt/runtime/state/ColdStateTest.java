@@ -56,7 +56,7 @@ class ColdStateTest {
       Arrays.stream(keys).forEach(this::assertIntact);
       Arrays.stream(keys).forEach(key -> set(store, key));
       assertThat(disk.rounds).as("rounds after the prefetch").isEqualTo(rounds);
-      assertThat(store.arena.sizeBytes()).isLessThan(3 * LIMIT_BYTES);
+      assertWithinMemory();
       assertThat(disk.sizeBytes()).isLessThan(3 * STATE_BYTES);
     }
     assertThat(disk.reads).isLessThan(records);
@@ -126,7 +126,7 @@ class ColdStateTest {
           lane.restore(group, chunk);
           chunk.release();
         })) {
-      assertThat(store.arena.sizeBytes()).isLessThan(3 * LIMIT_BYTES);
+      assertWithinMemory();
     }
     begin();
     LongStream.range(0, KEYS).forEach(this::assertIntact);
@@ -234,6 +234,12 @@ class ColdStateTest {
     long[] words = new SplittableRandom(key).longs(WORDS).toArray();
     words[0] = WORDS - 1;
     return new Words(words, 0, WORDS);
+  }
+
+  /** Small slabs are each four times the one before, so most of the last may be unused. */
+  private void assertWithinMemory() {
+    assertThat(room.memoryBytes()).isLessThan(2 * LIMIT_BYTES);
+    assertThat(store.arena.sizeBytes()).isLessThan(4 * LIMIT_BYTES);
   }
 
   private void assertIntact(long key) {

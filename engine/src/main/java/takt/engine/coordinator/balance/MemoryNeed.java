@@ -25,6 +25,7 @@ import takt.engine.protocol.Machine;
 public final class MemoryNeed {
   private final LeaderTerm term;
   private final long job;
+  private final JobMode mode;
 
   /** As last measured, or -1 if this leader has not seen the job run. */
   private long measuredBytes = -1;
@@ -36,7 +37,8 @@ public final class MemoryNeed {
   private int readyBefore;
   private long grewAtMs;
 
-  public MemoryNeed(LeaderTerm term, Scope scope, long job) {
+  public MemoryNeed(LeaderTerm term, Scope scope, long job, JobMode mode) {
+    this.mode = mode;
     this.term = term;
     this.job = job;
     new MetastoreCalls(scope)
@@ -72,7 +74,7 @@ public final class MemoryNeed {
    *
    * @param missing how many others may come
    */
-  public Optional<WaitCause> shortfall(Collection<Integer> seats, long missing, JobMode mode) {
+  public Optional<WaitCause> shortfall(Collection<Integer> seats, long missing) {
     long neededBytes = measuredBytes >= 0 ? measuredBytes : checkpointBytes;
     double roomBytes = seats.stream().mapToDouble(this::roomOn).sum();
     boolean disksSuffice = !mode.iterates() && seats.size() >= missing;

@@ -56,7 +56,7 @@ public record ReadyWorkers(
         spread,
         spares,
         new TwinHalves(term, job, spread, lag),
-        new MemoryNeed(term, scope, job.get().id()),
+        new MemoryNeed(term, scope, job.get().id(), job.get().mode()),
         lag);
   }
 
@@ -303,7 +303,7 @@ public record ReadyWorkers(
     long missing =
         Arrays.stream(term.roster().seats(standing -> standing != Roster.Standing.GONE))
             .filter(seat -> !ready.contains(seat) && !spares.has(seat)).count();
-    return missing > 0 && !ready.isEmpty() ? memory.shortfall(ready, missing, job.get().mode()) : Optional.empty();
+    return missing > 0 && !ready.isEmpty() ? memory.shortfall(ready, missing) : Optional.empty();
   }
 
   private Optional<WaitCause> missing(Collection<BlockId> blocks) {

@@ -59,8 +59,7 @@ public final class Lanes {
 
   private volatile boolean hasLostState;
 
-  Lanes(WorkerContext node, JobSpec spec, LoadedJob code, Consumer<Exception> onFailure) {
-    int count = node.config().lanes();
+  Lanes(WorkerContext node, JobSpec spec, LoadedJob code, int count, Consumer<Exception> onFailure) {
     world = node.world();
     this.onFailure = onFailure;
     loop = world.loop();

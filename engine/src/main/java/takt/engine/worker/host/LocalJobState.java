@@ -48,7 +48,7 @@ public final class LocalJobState {
       Consumer<Exception> onFailure) {
     this.scope = scope;
     this.revisions = revisions;
-    lanes = new Lanes(node, spec, code(), onFailure);
+    lanes = new Lanes(node, spec, code(), node.config().lanes(), onFailure);
     room = node.stateRoom();
     revisions.all().stream().skip(1).forEach(lanes::switchTo);
     shuffleBackup =

@@ -71,7 +71,7 @@ public final class NextCode {
 
   private void warm(LoadedJob job) {
     loaded = job;
-    Lanes own = new Lanes(node.world(), order.spec(), job, 1, cause -> {});
+    Lanes own = new Lanes(node, order.spec(), job, 1, cause -> {});
     lanes = own;
     Control.Load load = new Control.Load(order.epoch(), order.spec(), order.originMs(), true);
     warmUp =
