@@ -33,6 +33,7 @@ final class Residency {
   /** The key groups that were restored since the last batch, the latest last. */
   private final Set<Integer> restored = new LinkedHashSet<>();
 
+  private long lastFreedBytes;
   private int resting;
   private int sweptGroup;
 
@@ -66,23 +67,27 @@ final class Residency {
 
   /** Nobody may hold an address. */
   void makeRoom() {
+    if (resting == 0) {
+      clean();
+    }
     long excessBytes = excessBytes();
-    long freedBytes = 0;
+    lastFreedBytes = 0;
     if (resting > 0) {
       resting--;
-      return;
+    } else if (excessBytes > 0) {
+      lastFreedBytes = evictFromLargest(excessBytes);
+      resting = excessBytes() > excessBytes - excessBytes / 16 ? RESTING_TURNS : 0;
     }
-    if (excessBytes > 0) {
-      freedBytes = evictFromLargest(excessBytes);
-      resting = freedBytes < excessBytes / 16 ? RESTING_TURNS : 0;
-    }
-    // Cleaning frees at least as much as it recalls, so at this pace it keeps up with evictions.
-    for (long left = 4 * freedBytes; left >= 0 && resting == 0; ) {
+  }
+
+  /** Recalls runs of the emptiest file, a little faster than the evictions write new ones. */
+  private void clean() {
+    for (long leftBytes = lastFreedBytes + lastFreedBytes / 4; leftBytes >= 0; ) {
       Run run = cold.files.nextToClean();
       if (run == null) {
         return;
       }
-      left -= run.extent.sizeBytes() + 4L * run.extent.liveBytes();
+      leftBytes -= run.extent.sizeBytes();
       cold.recall(run);
     }
   }
