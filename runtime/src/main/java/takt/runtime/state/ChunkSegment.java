@@ -1,5 +1,6 @@
 package takt.runtime.state;
 
+import takt.runtime.codec.TrimmedWords;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;

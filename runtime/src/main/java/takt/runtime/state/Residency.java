@@ -18,6 +18,11 @@ final class Residency {
   /** An eviction looks at all of a key group, and takes this much. Less would keep more in use. */
   private static final double EVICTED_SHARE = 1 / 3.0;
 
+  /** Of a small key group it takes up to this much, since each run costs memory too. */
+  private static final double MOST_EVICTED_SHARE = 0.9;
+
+  private static final double WANTED_RUN_BYTES = 192 << 10;
+
   /** About as many key groups are restored side by side. Those before them are complete. */
   private static final int RESTORED_AT_ONCE = 8;
 
@@ -125,7 +130,8 @@ final class Residency {
       int group = (int) bySize[i] & 0xFFFF;
       long before = usedBytes(group);
       boolean isSparse = stores.stream().mapToLong(each -> each.bytes(group)).sum() > 2 * before;
-      taken = isSparse ? evictAll(group) : evictor.evict(group, EVICTED_SHARE);
+      double part = Math.max(EVICTED_SHARE, Math.min(MOST_EVICTED_SHARE, WANTED_RUN_BYTES / before));
+      taken = isSparse ? evictAll(group) : evictor.evict(group, part);
       freedBytes += before - usedBytes(group);
     }
     return freedBytes;

@@ -1,5 +1,6 @@
 package takt.runtime.state;
 
+import takt.runtime.codec.TrimmedWords;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Arrays;

@@ -1,24 +1,27 @@
-package takt.runtime.state;
-
-import takt.runtime.codec.ByteReader;
-import takt.runtime.codec.ByteWriter;
-import takt.runtime.codec.Words;
+package takt.runtime.codec;
 
 /** Words without their leading zero bytes: for every two, a byte with their lengths, then them. */
-final class TrimmedWords {
+public final class TrimmedWords {
   private TrimmedWords() {}
 
   /** Writes their number, and then the words from {@link Words#at} on. */
-  static void write(Words words, ByteWriter out) {
+  public static void write(Words words, ByteWriter out) {
     long[] array = words.array;
     int end = words.size;
     out.putUnsigned(end - words.at);
+    out.ensure(Math.toIntExact(9L * (end - words.at + 2)));
+    byte[] bytes = out.bytes;
+    int size = out.size;
     for (int i = words.at; i < end; i += 2) {
       long second = i + 1 < end ? array[i + 1] : 0;
-      out.putByte(significantBytes(array[i]) | significantBytes(second) << 4);
-      out.putLow(array[i], significantBytes(array[i]));
-      out.putLow(second, significantBytes(second));
+      int firstBytes = significantBytes(array[i]);
+      int secondBytes = significantBytes(second);
+      bytes[size] = (byte) (firstBytes | secondBytes << 4);
+      ByteWriter.LONGS.set(bytes, size + 1, array[i]);
+      ByteWriter.LONGS.set(bytes, size + 1 + firstBytes, second);
+      size += 1 + firstBytes + secondBytes;
     }
+    out.size = size;
   }
 
   private static int significantBytes(long word) {
@@ -26,7 +29,7 @@ final class TrimmedWords {
   }
 
   /** Replaces the words in {@code into}. */
-  static void read(ByteReader in, Words into) {
+  public static void read(ByteReader in, Words into) {
     int count = in.getCount((int) Math.min(2L * in.remaining(), 1 << 30));
     into.clear();
     into.extend(count + 1);
