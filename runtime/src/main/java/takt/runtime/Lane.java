@@ -1,6 +1,5 @@
 package takt.runtime;
 
-import takt.runtime.disk.StateRoom;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.RecordSink;
+import takt.runtime.disk.StateRoom;
 import takt.runtime.shuffle.Envelope;
 
 /**

@@ -1,7 +1,5 @@
 package takt.runtime;
 
-import takt.runtime.disk.MemoryDisk;
-import takt.runtime.disk.StateRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -19,6 +17,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.runtime.disk.MemoryDisk;
+import takt.runtime.disk.StateRoom;
 
 /**
  * Drives lanes as the engine does, in a seeded random order: overlapping batches, checkpoints in

@@ -4,9 +4,9 @@ package takt.engine.policy;
 public final class StateTuning {
   /**
    * The part of a heap's room for state that entries may fill before some go to disk. The rest is
-   * for the holes between them, which reach a third, and for their copies.
+   * for the places that evicted entries leave, and for the copies that an undo needs.
    */
-  public static final double MEMORY_SHARE = 0.6;
+  public static final double MEMORY_SHARE = 0.8;
 
   /** State leaves this share of a disk to blocks, without which nothing is committed. */
   public static final double SPARED_DISK_SHARE = 0.1;

@@ -1,6 +1,5 @@
 package takt.engine.remake;
 
-import takt.runtime.disk.StateRoom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import takt.base.Messenger;
@@ -9,6 +8,7 @@ import takt.base.World;
 import takt.engine.job.JobLoader;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.WaitReasons;
+import takt.runtime.disk.StateRoom;
 import takt.store.Blocks;
 
 /**

@@ -1,6 +1,5 @@
 package takt.engine.remake;
 
-import takt.runtime.disk.StateRoom;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -39,6 +38,7 @@ import takt.runtime.Routing;
 import takt.runtime.Splitting;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
+import takt.runtime.disk.StateRoom;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 

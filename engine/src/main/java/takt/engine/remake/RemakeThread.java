@@ -1,6 +1,5 @@
 package takt.engine.remake;
 
-import takt.runtime.disk.StateLostException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -16,6 +15,7 @@ import takt.engine.meta.Scope;
 import takt.engine.remake.RemakeMessages.Trouble;
 import takt.engine.shuffle.Parcels;
 import takt.runtime.Parcel;
+import takt.runtime.disk.StateLostException;
 
 /** The thread on which one worker runs its lanes of a remake, and what a failure there means. */
 final class RemakeThread {
@@ -120,7 +120,9 @@ final class RemakeThread {
     String why =
         "its replay fails: " + (thrown.getMessage() != null ? thrown.getMessage() : thrown);
     Throwable cause = thrown instanceof UncheckedIOException ? thrown.getCause() : thrown;
-    boolean mayBeLocal = cause instanceof StateLostException || (cause instanceof IOException && !(cause instanceof InputLostException));
+    boolean mayBeLocal =
+        cause instanceof StateLostException
+            || (cause instanceof IOException && !(cause instanceof InputLostException));
     return new Trouble(mayBeLocal ? Trouble.Kind.OTHER_WORKERS : Trouble.Kind.INPUT, why, -1);
   }
 

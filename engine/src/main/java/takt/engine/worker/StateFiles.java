@@ -1,9 +1,5 @@
 package takt.engine.worker;
 
-import takt.engine.protocol.Machine;
-import takt.base.Strand;
-import takt.base.World;
-import takt.runtime.disk.StateRoom;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -17,8 +13,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Disk;
 import takt.base.DiskSpace;
+import takt.base.Strand;
+import takt.base.World;
 import takt.engine.policy.StateTuning;
+import takt.engine.protocol.Machine;
 import takt.runtime.disk.StateDisk;
+import takt.runtime.disk.StateRoom;
 
 /** The files in a worker's folder that hold state. They are never synced. Thread-safe. */
 public final class StateFiles implements StateDisk {

@@ -1,6 +1,5 @@
 package takt.engine.worker;
 
-import takt.runtime.disk.StateRoom;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,6 +32,7 @@ import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.host.JobHost;
 import takt.engine.worker.host.LogFollowers;
 import takt.engine.worker.host.NextCode;
+import takt.runtime.disk.StateRoom;
 import takt.store.Blocks;
 import takt.store.client.BlockClient;
 
@@ -67,7 +67,16 @@ public final class Worker {
     StateRoom stateRoom = StateFiles.roomOn(world, config.machine());
     node =
         new WorkerContext(
-            world, config, messenger, clock, blocks, link.store(), stateRoom, loader, followers, link);
+            world,
+            config,
+            messenger,
+            clock,
+            blocks,
+            link.store(),
+            stateRoom,
+            loader,
+            followers,
+            link);
     followers.join(new LogFollowers.Host(messenger, clock, blocks, node.reasons()));
 
     LongSupplier stateBytes = () -> jobs.values().stream().mapToLong(JobHost::stateBytes).sum();

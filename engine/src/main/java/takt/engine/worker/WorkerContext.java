@@ -1,12 +1,12 @@
 package takt.engine.worker;
 
-import takt.runtime.disk.StateRoom;
 import takt.base.Messenger;
 import takt.base.World;
 import takt.engine.job.JobLoader;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.WaitReasons;
 import takt.engine.worker.host.LogFollowers;
+import takt.runtime.disk.StateRoom;
 import takt.store.BlockServer;
 import takt.store.Blocks;
 

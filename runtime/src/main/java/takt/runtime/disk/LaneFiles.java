@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what an extent may belong to, which can be asked to give it up
  */
 public final class LaneFiles<T> {
-  /** A file is closed at this share of all that is alive, so few are open and each is soon clean. */
+  /**
+   * A file is closed at this share of all that is alive, so few are open and each is soon clean.
+   */
   private static final int FILES = 32;
 
   private static final long LEAST_FILE_BYTES = 8 << 20;

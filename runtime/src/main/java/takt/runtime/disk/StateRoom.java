@@ -1,9 +1,9 @@
 package takt.runtime.disk;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The memory that all lanes of a worker share for state, and the disk behind it. Thread-safe. */
 public final class StateRoom {

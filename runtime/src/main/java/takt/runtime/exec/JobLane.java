@@ -1,6 +1,5 @@
 package takt.runtime.exec;
 
-import takt.runtime.disk.StateRoom;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -27,6 +26,7 @@ import takt.runtime.Step;
 import takt.runtime.broadcast.LaneAddresses;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.disk.StateRoom;
 import takt.runtime.scan.Handouts;
 import takt.runtime.shuffle.Inbox;
 import takt.runtime.shuffle.Router;

@@ -52,7 +52,7 @@ final class BundleIndex {
   }
 
   private int home(int tag) {
-    return (int) ((long) tag * slots.length >>> TAG_BITS);
+    return (int) (((long) tag * slots.length) >>> TAG_BITS);
   }
 
   private int next(int i) {

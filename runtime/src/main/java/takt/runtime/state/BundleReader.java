@@ -1,10 +1,10 @@
 package takt.runtime.state;
 
-import takt.runtime.codec.TrimmedWords;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.Hashes;
+import takt.runtime.codec.TrimmedWords;
 import takt.runtime.codec.Words;
 import takt.runtime.disk.LaneFiles;
 

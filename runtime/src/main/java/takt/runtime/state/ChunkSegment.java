@@ -1,12 +1,12 @@
 package takt.runtime.state;
 
-import takt.runtime.codec.TrimmedWords;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.ColumnPacker;
 import takt.runtime.codec.Shapes;
 import takt.runtime.codec.Trees;
+import takt.runtime.codec.TrimmedWords;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.WordLoops;
 import takt.runtime.codec.Words;

@@ -1,11 +1,10 @@
 package takt.runtime.state;
 
-import takt.runtime.disk.StateRoom;
-import java.util.Arrays;
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import takt.runtime.Drops;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.codec.Type;
+import takt.runtime.disk.StateRoom;
 
 /** All the stores of one lane. Methods without a comment are those of {@link Lane}. */
 public final class LaneState {
@@ -110,7 +110,8 @@ public final class LaneState {
         && inherited.shape().equals(shape)) {
       return inherited;
     }
-    KeyedStore made = new KeyedStore(this, keyedStores.size(), arena, shape, keyWords, keyHash, value);
+    KeyedStore made =
+        new KeyedStore(this, keyedStores.size(), arena, shape, keyWords, keyHash, value);
     keyedStores.add(made);
     return add(made);
   }

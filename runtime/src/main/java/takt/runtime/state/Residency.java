@@ -130,7 +130,8 @@ final class Residency {
       int group = (int) bySize[i] & 0xFFFF;
       long before = usedBytes(group);
       boolean isSparse = stores.stream().mapToLong(each -> each.bytes(group)).sum() > 2 * before;
-      double part = Math.max(EVICTED_SHARE, Math.min(MOST_EVICTED_SHARE, WANTED_RUN_BYTES / before));
+      double part =
+          Math.max(EVICTED_SHARE, Math.min(MOST_EVICTED_SHARE, WANTED_RUN_BYTES / before));
       taken = isSparse ? evictAll(group) : evictor.evict(group, part);
       freedBytes += before - usedBytes(group);
     }

@@ -1,11 +1,11 @@
 package takt.runtime.state;
 
-import takt.runtime.codec.TrimmedWords;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteWriter;
+import takt.runtime.codec.TrimmedWords;
 import takt.runtime.codec.Words;
 import takt.runtime.disk.LaneFiles;
 

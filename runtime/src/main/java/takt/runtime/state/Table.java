@@ -1,8 +1,8 @@
 package takt.runtime.state;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.NavigableSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Hashes;
 
@@ -200,9 +200,9 @@ final class Table {
     return Long.BYTES * ((long) carved * entryWords + index.length + outsideWords);
   }
 
-  /** Like {@link #bytes}, without the entries that are free. */
+  /** Like {@link #bytes}, without the free entries, and with the usual holes between pieces. */
   long usedBytes() {
-    return Long.BYTES * ((long) size * (entryWords + INDEX_WORDS) + outsideWords);
+    return Long.BYTES * ((long) size * (entryWords + INDEX_WORDS) + outsideWords * 4 / 3);
   }
 
   void forgetOrders() {

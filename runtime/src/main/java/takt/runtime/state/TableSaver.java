@@ -1,11 +1,11 @@
 package takt.runtime.state;
 
-import takt.runtime.codec.Words;
-import java.util.List;
 import static takt.runtime.state.KeyedStore.ABSENT;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteWriter;
+import takt.runtime.codec.Words;
 
 /**
  * Saves one table as it stood after a batch, while later batches change it. It scans the entries in

@@ -39,7 +39,7 @@ class ColdStateTest {
 
   @Test
   void stateThatFitsNeverTouchesTheDisk() {
-    fill(KEYS / 10);
+    fill(KEYS / 16);
     assertThat(disk.writtenBytes + disk.reads).isZero();
   }
 

@@ -1,12 +1,12 @@
 package takt.sim.scenario;
 
-import java.util.BitSet;
-import takt.engine.protocol.Machine;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import takt.base.Roster;
 import takt.engine.log.Head;
+import takt.engine.protocol.Machine;
 import takt.sim.check.Fallbacks;
 import takt.sim.cluster.SimNode;
 import takt.simworld.Simulation;

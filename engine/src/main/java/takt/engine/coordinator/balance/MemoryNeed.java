@@ -1,6 +1,5 @@
 package takt.engine.coordinator.balance;
 
-import takt.engine.job.JobMode;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.WaitCause;
+import takt.engine.job.JobMode;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastoreCalls;
@@ -19,8 +19,8 @@ import takt.engine.protocol.Machine;
 
 /**
  * Keeps a job from starting on workers that have too little memory for its state. Workers come back
- * one by one after an outage, and a job that was rebuilt on the first few would fail. Keyed
- * state goes to disk where memory is short, so half of the workers are always enough for that.
+ * one by one after an outage, and a job that was rebuilt on the first few would fail. Keyed state
+ * goes to disk where memory is short, so half of the workers are always enough for that.
  */
 public final class MemoryNeed {
   private final LeaderTerm term;

@@ -302,7 +302,8 @@ public record ReadyWorkers(
   private Optional<WaitCause> lackOfMemory(Set<Integer> ready) {
     long missing =
         Arrays.stream(term.roster().seats(standing -> standing != Roster.Standing.GONE))
-            .filter(seat -> !ready.contains(seat) && !spares.has(seat)).count();
+            .filter(seat -> !ready.contains(seat) && !spares.has(seat))
+            .count();
     return missing > 0 && !ready.isEmpty() ? memory.shortfall(ready, missing) : Optional.empty();
   }
 

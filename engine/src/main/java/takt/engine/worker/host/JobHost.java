@@ -345,7 +345,8 @@ public final class JobHost {
         "%s ran out of memory. %s Its state took %d MB there. Give the cluster more memory or have the job keep less, and resume it."
             .formatted(node.config().id(), why, stateBytes() >> 20);
     String refusal = node.stateRoom().refusal();
-    failAtOnce(refusal.isEmpty() ? message : message + " Its disk takes no more state: " + refusal + ".");
+    failAtOnce(
+        refusal.isEmpty() ? message : message + " Its disk takes no more state: " + refusal + ".");
   }
 
   /**

@@ -1,8 +1,5 @@
 package takt.engine.worker.host;
 
-import takt.engine.worker.WorkerContext;
-import takt.engine.worker.replay.StateDroppedException;
-import takt.runtime.disk.StateLostException;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,10 +23,13 @@ import takt.engine.job.LoadedJob;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.shuffle.Parcels;
+import takt.engine.worker.WorkerContext;
+import takt.engine.worker.replay.StateDroppedException;
 import takt.runtime.BatchHeldException;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
+import takt.runtime.disk.StateLostException;
 
 /**
  * A job's lanes on this worker, each with the thread that owns it. A lane runs its tasks in the
@@ -59,7 +59,8 @@ public final class Lanes {
 
   private volatile boolean hasLostState;
 
-  Lanes(WorkerContext node, JobSpec spec, LoadedJob code, int count, Consumer<Exception> onFailure) {
+  Lanes(
+      WorkerContext node, JobSpec spec, LoadedJob code, int count, Consumer<Exception> onFailure) {
     world = node.world();
     this.onFailure = onFailure;
     loop = world.loop();
@@ -73,8 +74,7 @@ public final class Lanes {
       watchdogs[i] =
           new StuckCodeWatchdog(
               strands[i], () -> lanes[index] == null ? null : lanes[index].activity());
-      strands[i].execute(
-          () -> attempt(() -> lanes[index] = newLane(spec, code, node), loop));
+      strands[i].execute(() -> attempt(() -> lanes[index] = newLane(spec, code, node), loop));
     }
   }
 

@@ -1,7 +1,5 @@
 package takt.engine.worker.host;
 
-import takt.runtime.Lane;
-import takt.runtime.disk.StateRoom;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -17,6 +15,8 @@ import takt.engine.protocol.Heartbeat;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.checkpoint.CheckpointTaker;
 import takt.engine.worker.replay.ShuffleBackup;
+import takt.runtime.Lane;
+import takt.runtime.disk.StateRoom;
 
 /**
  * What a worker keeps of a job from one attempt to the next: its lanes, the list of key groups

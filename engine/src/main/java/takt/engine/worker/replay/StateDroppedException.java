@@ -1,7 +1,7 @@
 package takt.engine.worker.replay;
 
-import takt.runtime.disk.StateLostException;
 import java.io.IOException;
+import takt.runtime.disk.StateLostException;
 
 /**
  * Key groups are lost to their worker, or cannot be sent to the next. That ends only the attempt:
