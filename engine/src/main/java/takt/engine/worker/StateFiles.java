@@ -13,16 +13,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Disk;
 import takt.base.DiskSpace;
-import takt.base.Strand;
-import takt.base.World;
 import takt.engine.policy.StateTuning;
 import takt.engine.protocol.Machine;
+import takt.engine.publish.Publishing;
 import takt.runtime.disk.StateDisk;
 import takt.runtime.disk.StateRoom;
 
 /** The files in a worker's folder that hold state. They are never synced. Thread-safe. */
 public final class StateFiles implements StateDisk {
-  public static final String PREFIX = "state-";
+  /** By this name, a worker that starts deletes them with its files for sorting. */
+  public static final String PREFIX = Publishing.SORTING_PREFIX + "state-";
 
   private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
 
@@ -39,28 +39,9 @@ public final class StateFiles implements StateDisk {
     this.disk = disk;
   }
 
-  /** The room for the state of a worker that starts. */
-  static StateRoom roomOn(World world, Machine machine) {
-    StateFiles files = new StateFiles(world.disk());
-    Strand once = world.strand("state-leftovers");
-    once.execute(files::deleteLeftovers);
-    once.close();
+  StateRoom roomOn(Machine machine) {
     double limitBytes = StateTuning.MEMORY_SHARE * Machine.roomForState(machine.heapBytes());
-    return StateRoom.of((long) limitBytes, files);
-  }
-
-  /** Deletes the files of earlier processes. */
-  private synchronized void deleteLeftovers() {
-    try {
-      List<String> own = open.keySet().stream().map(number -> PREFIX + number).toList();
-      for (String name : disk.list()) {
-        if (name.startsWith(PREFIX) && !own.contains(name)) {
-          disk.delete(name);
-        }
-      }
-    } catch (IOException e) {
-      LOG.warn("Old files of state are left until the next start: {}", e.toString());
-    }
+    return StateRoom.of((long) limitBytes, this);
   }
 
   @Override

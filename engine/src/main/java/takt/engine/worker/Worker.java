@@ -64,7 +64,7 @@ public final class Worker {
             clock,
             blocks,
             () -> jobs.values().stream().map(JobHost::state).toList());
-    StateRoom stateRoom = StateFiles.roomOn(world, config.machine());
+    StateRoom stateRoom = new StateFiles(world.disk()).roomOn(config.machine());
     node =
         new WorkerContext(
             world,
