@@ -154,8 +154,8 @@ public final class KeyedStore implements Store {
     if (found != ABSENT || !isPartlyOnDisk()) {
       return found;
     }
-    want(hash, key, at, words);
-    return recallWanted() ? probe(hash, key, at, words) : ABSENT;
+    cold().want(Hashes.group(hash, tables.length), keyHash.tagOf(key, at, words));
+    return cold().recallWanted() ? probe(hash, key, at, words) : ABSENT;
   }
 
   /** Unless this is so, nothing need be recalled. */
@@ -167,15 +167,6 @@ public final class KeyedStore implements Store {
     return lane.cold();
   }
 
-  /** Has the next {@link #recallWanted} bring a key, if it is on disk. */
-  void want(long hash, long[] key, int at, int words) {
-    cold().want(Hashes.group(hash, tables.length), keyHash.tagOf(key, at, words));
-  }
-
-  boolean recallWanted() {
-    return cold().recallWanted();
-  }
-
   /** Recalls the keys for which there is no guess, if their hashes say where they are. */
   boolean recallMissing(long[] hashes, int[] guesses, int count) {
     for (int i = 0; i < count && keyHash != KeyHash.WITH_TIME; i++) {
@@ -183,7 +174,7 @@ public final class KeyedStore implements Store {
         cold().want(Hashes.group(hashes[i], tables.length), KeyHash.tagOf(hashes[i]));
       }
     }
-    return recallWanted();
+    return cold().recallWanted();
   }
 
   /** Takes back an entry from the disk. */

@@ -1,5 +1,6 @@
 package takt.runtime.state;
 
+import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
 
 /** Gathers the keys that will soon be looked up, so that their cache misses overlap. */
@@ -13,6 +14,12 @@ public final class Lookahead {
 
   private final KeyedStore store;
   private final Words hashes = new Words();
+
+  /**
+   * The key group and the tag of each key that may be on disk, and whose hash does not say where.
+   */
+  private final Words tags = new Words();
+
   private final long[] blockHashes = new long[Prefetcher.ENTRY_BLOCK];
   private final int[] blockGuesses = new int[Prefetcher.ENTRY_BLOCK];
   private int[] guesses = {};
@@ -35,7 +42,21 @@ public final class Lookahead {
     hashes.add(hash);
   }
 
+  void add(Words key) {
+    long hash = store.keyHash.of(key.array, key.at, key.size - key.at);
+    add(hash);
+    if (store.keyHash == KeyHash.WITH_TIME && store.isPartlyOnDisk()) {
+      long group = Hashes.group(hash, store.tables.length);
+      tags.add(group << Integer.SIZE | store.keyHash.tagOf(key.array, key.at, key.size - key.at));
+    }
+  }
+
   public void fetch() {
+    while (tags.at < tags.size) {
+      long wanted = tags.next();
+      store.cold().want((int) (wanted >>> Integer.SIZE), (int) wanted);
+    }
+    store.cold().recallWanted();
     if (guesses.length < hashes.size) {
       guesses = new int[hashes.array.length];
     }
@@ -75,6 +96,7 @@ public final class Lookahead {
   /** A guess holds only in its batch. */
   public void clear() {
     hashes.clear();
+    tags.clear();
     fetched = 0;
   }
 

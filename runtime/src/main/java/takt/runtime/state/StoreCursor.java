@@ -94,7 +94,7 @@ public final class StoreCursor {
 
   /** Says that a {@link #seek} of this key of the lane's will soon follow. */
   public void expect(Words sought) {
-    lookahead.add(store.keyHash.of(sought.array, sought.at, sought.size - sought.at));
+    lookahead.add(sought);
   }
 
   /** As above, for a key that a time or a number follows. */
