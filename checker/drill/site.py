@@ -53,9 +53,7 @@ class Site:
         self.init(self.keys)
         self.jar = folder / "account.jar"
         jars.build(takt, self.jar, HERE / "AccountJob.java", {})
-        self.classes = ":".join([str(folder), *(str(jars.library(takt, name))
-                                                for name in ("kafka-clients", "slf4j-api", "lz4-java"))])
-        subprocess.run(["javac", "-cp", self.classes, "-d", folder, HERE / "KafkaUser.java"], check=True)
+        self.kafka_command = jars.kafka_user(takt, folder)
         for index, node in enumerate(self.brokers):
             if self.stock:
                 stock.prepare(self.stock, folder / f"{node}.properties", self.disk(node), index,
@@ -187,8 +185,7 @@ class Site:
         """The command of KafkaUser.java."""
         settings, login = self.folder / f"user{time.monotonic_ns()}.properties", self.keys / "kafka.properties"
         settings.write_text(f"bootstrap.servers={self.cluster.brokers}\n" + ("" if self.stock else login.read_text()))
-        return ["java", "-Xmx200m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", self.classes, "KafkaUser",
-                str(settings), *map(str, args)]
+        return [*self.kafka_command, str(settings), *map(str, args)]
 
     def kafka(self, *args: object) -> str:
         result = subprocess.run(self.kafka_user(*args), capture_output=True, text=True, timeout=180)

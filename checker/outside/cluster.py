@@ -4,11 +4,13 @@ import http.client
 import json
 import ssl
 import subprocess
+import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+from . import jars
 from .record import Entry
 
 WITHOUT_TWINS = ("paced=false", "files:", "end=", "cuts=none")
@@ -66,6 +68,18 @@ class Cluster:
                          "ssl.key.location": str(self.folder / "node.pem"),
                          "ssl.certificate.location": str(self.folder / "node.pem")}
         return settings
+
+    def create_sink_topics(self, partitions: dict[str, int]) -> None:
+        """Their brokers stamp each record as they append it, which shows the order without a word from the workers."""
+        copies = min(3, len(self.brokers.split(",")))
+        login = (self.folder / "kafka.properties").read_text() if self.brokers_need_tls() else ""
+        with tempfile.TemporaryDirectory() as folder:
+            command, settings = jars.kafka_user(self.takt, Path(folder)), Path(folder, "user.properties")
+            settings.write_text(f"{login}\nbootstrap.servers={self.brokers}\n")
+            for topic, count in partitions.items():
+                subprocess.run([*command, str(settings), "create", topic, str(count), str(copies),
+                                f"min.insync.replicas={min(2, copies)}", "flush.messages=1", "retention.ms=-1",
+                                "message.timestamp.type=LogAppendTime"], check=True, timeout=300)
 
     def consumer(self, topic: str, *flags: str) -> list[str]:
         """A consumer that prints partition, offset, timestamp and value."""

@@ -32,6 +32,14 @@ def library(takt: str, name: str) -> Path:
     return next(found for lib in (".build/current/lib", "../lib") for found in (home / lib).glob(f"{name}-*.jar"))
 
 
+def kafka_user(takt: str, folder: Path) -> list[str]:
+    """Compiles KafkaUser.java into the folder, and returns its command."""
+    needed = [library(takt, name) for name in ("kafka-clients", "slf4j-api", "lz4-java")]
+    classes = ":".join(map(str, [folder, *needed]))
+    subprocess.run(["javac", "-cp", classes, "-d", folder, HERE / "KafkaUser.java"], check=True)
+    return ["java", "-Xmx200m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classes, "KafkaUser"]
+
+
 def build(takt: str, jar: Path, job: Path, fillings: dict[str, str]) -> None:
     api, name, text = library(takt, "takt-api"), job.stem, job.read_text()
     for gap, filling in fillings.items():

@@ -52,7 +52,7 @@ def _judge_run(folder: Path, timing_binds: bool) -> Verdict:
     if not summary.get("has_transactions") and not any(fault.get("skew_ms") for fault in faults):
         spread_ms = int((folder / "clocks").read_text()) if (folder / "clocks").exists() else 0
         for sink, topics in (("sink", SINK_TOPICS), ("shards", SHARDED_TOPICS)):
-            outputs.judge_order_of_sending(verdict, [folder / f"{sink}.{view}.final" for view in topics], spread_ms)
+            outputs.judge_order_of_arrival(verdict, [folder / f"{sink}.{view}.final" for view in topics], spread_ms)
     verdict.note(2, f"{len(faults)} rounds of faults in {(summary['ended_ms'] - summary['started_ms']) // 1000} s")
     judge_timing(verdict, "Kafka to Kafka", _kafka_samples(folder), summary, faults, timing_binds)
     judge_timing(verdict, "synthetic log to store, each batch's oldest record", _store_samples(folder), summary,

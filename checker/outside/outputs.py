@@ -156,9 +156,9 @@ def judge_markers(verdict: Verdict, path: Path, last_batch: int, expected: Expec
         verdict.breach(2, f"{path.name} ends before batch {next_batch}, the job after {last_batch}")
 
 
-def judge_order_of_sending(verdict: Verdict, topics: list[Path], spread_ms: int) -> None:
-    """A record's timestamp is when it was sent. No row may precede one of an earlier batch, in any partition
-    or topic, and no marker may precede a row of its batches. The senders' clocks differ by `spread_ms`."""
+def judge_order_of_arrival(verdict: Verdict, topics: list[Path], spread_ms: int) -> None:
+    """A record's timestamp is when its broker appended it. No row may precede one of an earlier batch, in any
+    partition or topic, and no marker may precede a row of its batches. The brokers' clocks differ by `spread_ms`."""
     spans: dict[tuple[int, bool], tuple[int, int]] = {}
     for _, _, stamp, text in (line.split(b" ", 3) for path in topics for line in lines(path)):
         value, ms = json.loads(text), int(stamp)
@@ -168,7 +168,7 @@ def judge_order_of_sending(verdict: Verdict, topics: list[Path], spread_ms: int)
     rows_ms = 0
     for (batch, is_marker), (first_ms, last_ms) in sorted(spans.items()):
         if first_ms + spread_ms < rows_ms:
-            verdict.breach(2, f"{topics[0].name}: {'the marker' if is_marker else 'a row'} of batch {batch} was sent"
+            verdict.breach(2, f"{topics[0].name}: {'the marker' if is_marker else 'a row'} of batch {batch} arrived"
                               f" {rows_ms - first_ms} ms before a row that it should follow")
         if not is_marker:
             rows_ms = max(rows_ms, last_ms)

@@ -13,8 +13,8 @@ from typing import Callable
 
 from .cluster import Cluster
 from .producer import Producer
-from .record import (INPUT_TOPIC, JOBS, KAFKA_JOB, PARTITIONS, SINK_TOPICS, STORE_JOB, VIEWS, Entry, Ledger,
-                     log_of, now_ms, times_of)
+from .record import (INPUT_TOPIC, JOBS, KAFKA_JOB, PARTITIONS, SHARDED_TOPICS, SHARDS, SINK_TOPICS, STORE_JOB, VIEWS,
+                     Entry, Ledger, log_of, now_ms, times_of)
 from .retention import Retention
 from .side_jobs import SideJobs
 from .traffic import Traffic, profile
@@ -51,6 +51,7 @@ class Recorder:
     def __init__(self, cluster: Cluster, folder: Path, seed: int, kafka_rate: int, store_rate: int) -> None:
         folder.mkdir(parents=True)
         self.cluster, self.folder, self.seed, self.kafka_rate = cluster, folder, seed, kafka_rate
+        self.source = ""
         self.stopping = threading.Event()
         self.senders: list[threading.Thread] = []
         self.readers: list[Tap] = []
@@ -65,10 +66,12 @@ class Recorder:
 
     def start(self, backlog_s: int, timestamps: str | None) -> None:
         cluster = self.cluster
+        cluster.create_sink_topics(dict.fromkeys([*SINK_TOPICS.values(), *SHARDED_TOPICS.values()], 1)
+                                   | {SHARDED_TOPICS["bursts"]: SHARDS})
         stamped_by = {"timestamps": timestamps} if timestamps else {}
-        source = cluster.address(INPUT_TOPIC, partitions=PARTITIONS, backlog=backlog_s * self.kafka_rate,
-                                 accept="requests_without_key", **stamped_by)
-        cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", source,
+        self.source = cluster.address(INPUT_TOPIC, partitions=PARTITIONS, backlog=backlog_s * self.kafka_rate,
+                                      accept="requests_without_key", **stamped_by)
+        cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", self.source,
                     "--sink", cluster.address(SINK_TOPICS["decisions"]))
         cluster.run("submit", "--name", STORE_JOB, "fraud", "--source", log_of(self.folder, "profile"))
         self._start_readers()
@@ -87,13 +90,17 @@ class Recorder:
         self.retention.start()
 
     def change_build(self, cluster: Cluster) -> None:
-        """The readers start again, since they may not understand another build's nodes."""
+        """The readers start again, since they may not understand another build's nodes.
+
+        An earlier release did not keep `accept=requests_without_key`, so the job is told again, as the changelog says.
+        """
         for tap in self.readers:
             tap.end(0)
             tap.path.rename(tap.path.with_suffix(".before"))
         self.cluster = self.side_jobs.cluster = cluster
         self._start_readers()
         self.retention.change_build(cluster)
+        cluster.run("reconnect", "--name", KAFKA_JOB, "--source", self.source)
         if cluster.has_transactions:
             self._start_keyed_clients()
 

@@ -11,7 +11,7 @@ from typing import Callable
 from outside.fraud import DEFAULT_WEIGHTS, Scorer, Transaction
 from outside.inputs import Logged, cut_into_batches, judge_acknowledgements, stamped_by_a_wrong_clock
 from outside.judge import judge
-from outside.outputs import Input, plain_loop
+from outside.outputs import Input, judge_order_of_arrival, plain_loop
 from outside.tally import tallies, versions
 from outside.verdict import Verdict
 
@@ -154,6 +154,21 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_a_shard_out_of_order_is_found(self) -> None:
         self.expect(2, ["shards.bursts.final", "shards.batches.final"], swap)
+
+    def test_a_row_that_arrives_a_millisecond_after_a_later_batch_or_its_marker_is_found(self) -> None:
+        def broken(*records: tuple[int, int, dict[str, int]]) -> bool:
+            with tempfile.NamedTemporaryFile("w") as topic:
+                topic.writelines(f"{partition} 0 {ms} {json.dumps(value)}\n" for partition, ms, value in records)
+                topic.flush()
+                verdict = Verdict()
+                judge_order_of_arrival(verdict, [Path(topic.name)], 0)
+                return 2 in verdict.breaches
+
+        for follower in ({"batch": 8}, {"batch": 7, "last_batch": 7}):
+            self.assertFalse(broken((0, 100, {"batch": 7}), (1, 105, {"batch": 7}), (2, 105, follower)))
+            self.assertTrue(broken((0, 100, {"batch": 7}), (1, 106, {"batch": 7}), (2, 105, follower)))
+        self.expect(2, ["shards.bursts.final", "sink.decisions.final"],
+                    replace(rb"^(\d+ \d+) \d+", rb"\1 9999999999999"))
 
     def test_a_batch_unlike_that_of_a_run_without_faults_is_found(self) -> None:
         self.expect(1, ["check-timed.calm"], replace(b"00000014,", b"00000015,"))
