@@ -14,6 +14,6 @@ But V4 [hashes a row's place](K2-rows-in-the-order-of-their-content.md#rows-with
 | Keep the hash of V3 | A lane cannot then place a row without spelling all its columns. A batch that is half published would still differ in its order. |
 | Vouch again once the stored progress is past the upgrade | It needs the revision of a batch that retention may have taken, and gains only a restore during which the brokers are away. If they answer, a sink that is ahead fails the job anyway. |
 
-**Left (N291).** A restore also forgets a user's upgrade. If that numbered the steps otherwise and gave the very same rows, those of timers and windows lie in other logs. That follows from reading, and was not run.
+**Left then, and [closed since](N291-rows-placed-by-what-no-digest-covers.md).** A restore also forgets a user's upgrade. If that numbered the steps otherwise and gave the very same rows, those of timers and windows lie in other logs. That follows from reading, and was not run.
 
 **Tests.** `SinkAheadOfBackupTest` has both kinds of job. On real processes the job now fails with no row repeated.

@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ColumnPacker;
+import takt.runtime.rows.Output;
 import takt.runtime.rows.Places;
 import takt.runtime.rows.RowFormat;
 
@@ -25,8 +26,12 @@ import takt.runtime.rows.RowFormat;
  * }</pre>
  */
 public final class RowReader {
+  private static final int ORIGIN_COLUMNS = 3;
+
   private final OutputSchema schema;
   private final byte[] name;
+  private final long nameHash;
+  private final int digestedColumns;
   private final RowColumn[] columns;
   private final ByteReader block = new ByteReader("output rows");
   private final ColumnPacker packer = new ColumnPacker();
@@ -42,6 +47,8 @@ public final class RowReader {
   public RowReader(OutputSchema schema) {
     this.schema = schema;
     name = schema.name().getBytes(UTF_8);
+    nameHash = RowFormat.hash(name);
+    digestedColumns = schema.name().equals(Output.REJECTS) ? ORIGIN_COLUMNS : Integer.MAX_VALUE;
     columns = new RowColumn[schema.columns().size()];
     Arrays.setAll(columns, i -> new RowColumn());
   }
@@ -138,6 +145,17 @@ public final class RowReader {
       case BOOLEAN -> Boolean.valueOf(getBoolean(column));
       case TEXT, JSON -> getText(column);
     };
+  }
+
+  /** The row's share of its batch's digest. That of a reject covers only its origin. */
+  public long digest() {
+    long digest = nameHash;
+    for (int i = 0; i < Math.min(written, digestedColumns); i++) {
+      long value =
+          isNull(i) ? RowFormat.NULL : columns[i].isText ? RowFormat.hash(getUtf8(i)) : getLong(i);
+      digest = RowFormat.fold(digest, value);
+    }
+    return digest;
   }
 
   /** The whole row, as {@link #get} gives it. */

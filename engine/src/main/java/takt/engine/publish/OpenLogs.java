@@ -110,7 +110,7 @@ final class OpenLogs {
       Places places = row.row.places();
       long hash =
           places != null
-              ? RowOrder.hash(places, row.row.index())
+              ? RowOrder.hash(showsOrigin.get(output), places, row.row)
               : RowOrder.byContent(0, shapes.get(output), row).hash();
       return logs.logOf(output, row, spread, hash);
     }
@@ -150,6 +150,7 @@ final class OpenLogs {
   private final JobRecord job;
   private final PublisherContext publisherContext;
   private final List<SinkContext.Output> shapes;
+  private final List<Boolean> showsOrigin;
   private final List<Bench> benches = new ArrayList<>();
   private int turn;
 
@@ -184,6 +185,7 @@ final class OpenLogs {
     route = publisherContext.route();
     logs = opened.logs();
     shapes = publisherContext.route().outputs().stream().map(OutputSchema::forSink).toList();
+    showsOrigin = shapes.stream().map(SinkContext.Output::hasOrigin).toList();
     this.logCount = logCount;
     memoryBytes = publisherContext.memoryBytes();
     sender = new Bench(world.strand("send-" + job.spec().name()));

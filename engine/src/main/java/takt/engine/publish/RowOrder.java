@@ -7,6 +7,7 @@ import java.util.List;
 import takt.api.connector.Rows;
 import takt.api.connector.SinkContext.Column;
 import takt.api.connector.SinkContext.Output;
+import takt.runtime.RowReader;
 import takt.runtime.rows.Places;
 
 /**
@@ -41,12 +42,14 @@ record RowOrder(int log, long part, long partition, long offset, byte[] rest, in
   }
 
   /**
-   * Needs only what the lane that makes the row knows. The rows of one input record stay together.
-   * Those of timers and windows do not, since all of one time have the same offset.
+   * Needs only what the lane that makes the row knows, and what the batch's digest covers. A hidden
+   * place is not, and {@link ListingCheck} takes equal digests for rows that lie in equal logs. The
+   * origins of timers and windows would spread nothing, since all of one time show the same.
    */
-  static long hash(Places places, int row) {
-    byte[] path = places.isOfFiring(row) ? path(places, row) : NO_BYTES;
-    return hash(places.partition(row), places.offset(row), path);
+  static long hash(boolean showsOrigin, Places places, RowReader row) {
+    return showsOrigin && !places.isOfFiring(row.index())
+        ? hash(row.getLong(1), row.getLong(2), NO_BYTES)
+        : row.digest() >>> 32;
   }
 
   /** Neighbouring offsets stay together, since they compress better. */
