@@ -22,5 +22,20 @@ The first guess, that rows are stamped when they are encoded ahead of their comm
 
 That explains the breaches, and leaves the order across partitions unjudged in both runs.
 
-**No fix, and the check is unchanged.** To settle it, give the sink's topics `LogAppendTime` in a run, so that one machine's clock stamps each arrival. If that shows no breach,
-the check should judge by those times, which is stricter than allowing for a difference.
+## The brokers' clock settles it
+
+The check now creates its sinks' topics with `LogAppendTime`, and judges by those times, with no allowance on one machine. A test doctors a record by 1 ms.
+Like the old judge, it cannot see a batch that is written while the one before is appended and not yet on all copies.
+
+`check --short --twin on` ran with the first seed at 42256899, before the fix below, on four saturated cores that builds also used. Part of the way the nodes had a lower priority than those.
+**No row or marker arrived out of order** in 13 rounds of faults, neither among 2,351,701 rows in three partitions nor in the fraud job's sink.
+The partitions took turns: of the first 4,017 batches with rows, none lay in several. The run failed for other reasons: see [N451](N451-records-before-their-turn.md).
+
+## Timestamps that fall
+
+A consumer that takes a key's highest timestamp for its latest row, as a versioned store does, would keep a stale one. So a write now has at least the timestamp of the job's last in that partition (`BrokerTime`).
+A new publisher learns that from the record batch which it reads anyway to find the tip. A timestamp that is over a minute ahead is not kept to, or one wrong clock would freeze them.
+
+`LogAppendTime` on all sinks was weighed. It turns off `message.timestamp.before.max.ms`, by which brokers refuse a write from before they forgot its producer.
+
+**Test.** `SinkLimitsTest.timestampsFallWithinAPartitionOnlyAfterAClockThatWasFarAhead`.

@@ -54,7 +54,7 @@ final class SinkTopic implements AutoCloseable {
   }
 
   CompletableFuture<Tip> find(int log, Tip known) {
-    return TipSearch.find(partition(log), writers, gaps, known);
+    return TipSearch.find(partition(log), writers, gaps, time, known);
   }
 
   CompletableFuture<Listed> listedAfter(Tip known) {
@@ -80,7 +80,11 @@ final class SinkTopic implements AutoCloseable {
             : packer.packFirst(entriesOf(append));
     long producerId = writers.producerIds().get(at.era());
     MemoryRecords records =
-        packer.stamp(packed, producerId, Sequences.of(at.entries()), time.of(timeMs));
+        packer.stamp(
+            packed,
+            producerId,
+            Sequences.of(at.entries()),
+            time.next(append.log() - firstLog, timeMs));
     SinkPartition partition = partition(append.log());
     var call =
         new TopicLink.Call(

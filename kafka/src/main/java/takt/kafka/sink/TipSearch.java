@@ -22,6 +22,7 @@ final class TipSearch {
 
   private final SinkPartition partition;
   private final Writers writers;
+  private final BrokerTime time;
   private final Tip known;
   private final SinkPartition.Extent extent;
   private final long start;
@@ -34,9 +35,14 @@ final class TipSearch {
   private boolean endsAsKnown;
 
   private TipSearch(
-      SinkPartition partition, Writers writers, Tip known, SinkPartition.Extent extent) {
+      SinkPartition partition,
+      Writers writers,
+      BrokerTime time,
+      Tip known,
+      SinkPartition.Extent extent) {
     this.partition = partition;
     this.writers = writers;
+    this.time = time;
     this.known = known;
     this.extent = extent;
     start = extent.start();
@@ -44,10 +50,11 @@ final class TipSearch {
   }
 
   static CompletableFuture<Tip> find(
-      SinkPartition partition, Writers writers, GapWatch gaps, Tip known) {
+      SinkPartition partition, Writers writers, GapWatch gaps, BrokerTime time, Tip known) {
     return partition
         .extentWithEarlierWrites()
-        .thenCompose(extent -> new TipSearch(partition, writers, known, extent).runAndTell(gaps));
+        .thenCompose(
+            extent -> new TipSearch(partition, writers, time, known, extent).runAndTell(gaps));
   }
 
   /**
@@ -131,6 +138,7 @@ final class TipSearch {
     endsAsKnown |= batch.nextOffset() == known.offset();
     int era = writers.eraOf(batch.producerId());
     if (era >= known.era()) {
+      time.found(partition.index(), batch.maxTimestamp());
       // A topic that was made anew started at whatever sequence came first.
       long span = isSameTopic() ? batch.nextOffset() - known.offset() : Sequences.TURN / 2;
       long entries = entriesAt(batch.lastSequence(), span);

@@ -117,6 +117,23 @@ class SinkLimitsTest {
   }
 
   @Test
+  void timestampsFallWithinAPartitionOnlyAfterAClockThatWasFarAhead() throws Exception {
+    long nowMs = now(0);
+    try (OpenSink first = OpenSink.begin(topic, "")) {
+      Tip tip = first.append(0, first.start(0), List.of("a"), nowMs).join();
+      tip = first.append(0, tip, List.of("b"), nowMs - 15).join();
+      try (OpenSink next = first.reconnect("")) {
+        tip = next.append(0, next.find(0, tip), List.of("c"), nowMs - 93).join();
+        tip = next.append(0, tip, List.of("d"), nowMs + 600_000).join();
+        next.append(0, tip, List.of("e"), nowMs + 1).join();
+      }
+    }
+    assertThat(SharedBroker.consume(topic))
+        .map(row -> row.timestamp() - nowMs)
+        .containsExactly(0L, 0L, 0L, 600_000L, 1L);
+  }
+
+  @Test
   void aTopicThatIsMadeAnewWithFewerPartitionsGetsTheOthers() throws Exception {
     try (OpenSink sink = OpenSink.begin(topic, "partitions=3")) {
       ADMIN.deleteTopics(List.of(topic)).all().get();
