@@ -101,3 +101,17 @@ choice (`SourceReader.isPatient`), and that time does not count against its work
 **Test.** `PartitionEndsTest`, `FormerLeadersTest`, `PausedLeaderTest`, `BrokerPausesTest`, `ProducerPatienceTest`, `StandstillTest` and `AddedPartitionsTest`. What is left is marked in `FormerLeadersTest` and `AgreementTest`.
 
 **Since then.** [K6](K6-the-brokers-clock.md) has the brokers stamp the topics that a submit creates. All of this applies only to other topics now, and no test is marked for it.
+
+## On starved cores
+
+The first freeze above once moved 5,059 rows again, at a load average over 100, and its logs were lost. It was provoked with busy loops beside ten nodes on four cores, while a consumer noted when each record showed. One run each:
+
+| busy loops | late, of 60,010 | what the record shows |
+| --- | --- | --- |
+| 40 | 3,140 | The producer took so long to start that it began 3 s after the broker had woken. Its records showed 1 to 4 s after their timestamps throughout, against a grace of 0.5 s. No fault had a part in it. |
+| 16 | 419 | The wait ran out about 2 s after the broker woke. The producer's backlog was then coming in, 5 s behind, and was gone 4 s later. Batches closed in between. |
+
+The first is the assumption: with producers' timestamps, a producer delivers within the grace unless a broker holds it up. Which of the two the lost run was cannot be known.
+
+The second was the documented limit, but one that the reader can see. Now each 250 ms that the producers gain during a wait give them 2 s more, up to 35 s after the stall. Renewing it for any late record would have held a job
+for 35 s after each hiccup, if a producer's clock is behind. `ProducerPatienceTest.theWaitLastsWhileTheBacklogShrinks` has both. The starved run was not repeated with this.

@@ -6,7 +6,7 @@ import java.util.List;
  * Gives a partition's producers time to catch up after its brokers have held them up. They then
  * still have records whose batches the clock would close at once, which would make those records
  * late. The wait ends with the first record that was stamped after the stall, and comes promptly.
- * No I/O.
+ * It does not run out while their backlog comes in and shrinks. No I/O.
  */
 final class ProducerPatience {
   /** A broker that keeps the reader waiting this long has probably held up producers too. */
@@ -48,6 +48,9 @@ final class ProducerPatience {
   private long untilMs;
   private long leftAtMs;
   private boolean left;
+
+  /** How far the producers were behind when they last gained, in this wait. */
+  private long behindMs = NEVER;
 
   /**
    * Hears whether a batch waits for word of the partition. It may have done so since the last call,
@@ -102,6 +105,9 @@ final class ProducerPatience {
 
   /** Hears that the partition has given records, or is known to have no more. */
   void heard(List<TopicRecord> messages, long nowMs) {
+    if (!waits(nowMs)) {
+      behindMs = NEVER;
+    }
     if ((leaderChanged || nowMs - awaitedSinceMs >= STALL_MS) && newestMs >= heardMs - ACTIVE_MS) {
       // Producers notice a fault later than the reader does, and then have a backlog to send.
       stallEndMs = nowMs;
@@ -123,7 +129,21 @@ final class ProducerPatience {
         untilMs = 0;
         left = false;
         promptMs = nowMs;
+        behindMs = NEVER;
+      } else if (waits(nowMs)) {
+        awaitIfGaining(nowMs);
       }
+    }
+  }
+
+  /** Producers that are always late do not gain, and history is too far behind. */
+  private void awaitIfGaining(long nowMs) {
+    long lagMs = nowMs - newestMs;
+    if (behindMs == NEVER) {
+      behindMs = lagMs;
+    } else if (lagMs <= Math.min(behindMs - STALL_MS, STEADY_WAIT_MS)) {
+      behindMs = lagMs;
+      untilMs = Math.max(untilMs, Math.min(nowMs + RETRY_MS, stallEndMs + STEADY_WAIT_MS));
     }
   }
 

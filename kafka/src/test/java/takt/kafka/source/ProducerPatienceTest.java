@@ -35,6 +35,22 @@ class ProducerPatienceTest {
     assertThat(patience.waits(106_000)).isFalse();
   }
 
+  /** Each 100 ms brings so much of the backlog. The wait would run out at 106 s. */
+  @ParameterizedTest
+  @CsvSource({"125, 109000", "100, 106000", "50, 106000"})
+  void theWaitLastsWhileTheBacklogShrinks(long sentMs, long endMs) {
+    recordsEvery(1_000);
+    patience.leaderChanged();
+    long nowMs = 102_000;
+    patience.heard(List.of(), nowMs);
+    for (long stampMs = 100_000; patience.waits(nowMs); ) {
+      nowMs += 100;
+      stampMs += sentMs;
+      hear(stampMs, nowMs);
+    }
+    assertThat(nowMs).isEqualTo(endMs);
+  }
+
   @Test
   void noWaitFollowsAQuickAnswerOrAnIdlePartitionsNewEpoch() {
     recordsEvery(100);
