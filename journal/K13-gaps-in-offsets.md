@@ -23,7 +23,7 @@ Any other flaw keeps its message, so nobody is told to accept damage. The option
 
 Where gaps were accepted, a last batch with a flipped offset was passed on, and the cursor jumped beyond the log. It must now begin before the log's end.
 
-**Cost.** With the option, a segment that one copy has lost is passed over if that copy is read. A replay from another copy then fails on its digest. Asking every copy at each gap would prevent that, at two more fetches for each of Redpanda's transactions. It was not built.
+**Cost.** With the option, a segment that one copy has lost is passed over if that copy is read. A replay from another copy then fails on its digest. Asking every copy at each gap would prevent that, at two more fetches for each of Redpanda's transactions. It was [built later](N311-one-copys-gap-is-passed-over.md).
 
 **Result.** On that log the job failed with the new message, and had its 9 rows after `reconnect` and `resume`. Jobs with `start=latest`, a start time and `end=latest` ran with the option too.
 

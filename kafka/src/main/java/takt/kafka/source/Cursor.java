@@ -60,8 +60,15 @@ final class Cursor {
   /** Offsets that a log passes over. */
   record Gap(long first, long last) {}
 
+  /** Decides about the gaps in one copy's answer, where the user has accepted gaps. */
+  interface GapRule {
+    /** The first that must not be passed over yet, since another copy may have its records. */
+    Optional<Gap> firstInDoubt(List<Gap> gaps);
+  }
+
   final int partition;
   final FetchSize size;
+  final GapsByCopy gapsByCopy = new GapsByCopy();
   private final boolean gaps;
 
   /** Records before this are not handed out. */
@@ -197,7 +204,8 @@ final class Cursor {
    *
    * @param leaderEpoch the highest that a sound batch can have
    */
-  List<TopicRecord> advance(PartitionData answer, int leaderEpoch, Unpacker unpacker) throws Flaw {
+  List<TopicRecord> advance(PartitionData answer, int leaderEpoch, Unpacker unpacker, GapRule rule)
+      throws Flaw {
     logStart = answer.logStartOffset();
     highWatermark = answer.highWatermark();
     if (doubting && lookBack == null) {
@@ -212,7 +220,9 @@ final class Cursor {
       return List.of();
     }
     try {
-      return sift(unpack(proven(answer), answer, leaderEpoch, unpacker));
+      List<RecordBatch> batches = proven(answer);
+      return sift(
+          unpack(gaps ? beforeGapInDoubt(batches, rule) : batches, answer, leaderEpoch, unpacker));
     } catch (Flaw flaw) {
       if (!doubting || !(witness == ANY_RECORD || (gaps && !flaw.certain))) {
         throw flaw;
@@ -382,6 +392,25 @@ final class Cursor {
       throw jump(first.nextOffset(), batches.subList(1, batches.size()), answer);
     }
     return batches.subList(0, count);
+  }
+
+  private List<RecordBatch> beforeGapInDoubt(List<RecordBatch> batches, GapRule rule) throws Flaw {
+    List<Gap> found = new ArrayList<>();
+    long expected = offset();
+    for (RecordBatch batch : batches) {
+      if (batch.baseOffset() > expected) {
+        found.add(new Gap(expected, batch.baseOffset() - 1));
+      }
+      expected = Math.max(expected, batch.nextOffset());
+    }
+    Gap gap = found.isEmpty() ? null : rule.firstInDoubt(found).orElse(null);
+    if (gap == null) {
+      return batches;
+    }
+    if (batches.get(0).baseOffset() > gap.last()) {
+      throw new Flaw("lacks offsets %d to %d".formatted(gap.first(), gap.last()), false, gap);
+    }
+    return batches.stream().takeWhile(batch -> batch.baseOffset() < gap.first()).toList();
   }
 
   /** Whether the answer has, after its only whole batch, the start of one that follows it. */

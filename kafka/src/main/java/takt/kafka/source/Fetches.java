@@ -401,7 +401,14 @@ final class Fetches implements AutoCloseable {
     long reached = cursor.offset();
     servedBy.put(cursor.partition, request.broker());
     List<TopicRecord> messages =
-        cursor.advance(part, wire.leaderEpoch(cursor.partition).orElse(-1), unpacker);
+        cursor.advance(
+            part,
+            wire.leaderEpoch(cursor.partition).orElse(-1),
+            unpacker,
+            gaps -> {
+              cursor.gapsByCopy.note(request.broker().id(), gaps);
+              return gaps.stream().filter(gap -> !copiesToAsk(cursor, gap).isEmpty()).findFirst();
+            });
     if (pauses != null) {
       pauses.gave(request.broker(), messages, clockMs.getAsLong());
     }
@@ -421,13 +428,52 @@ final class Fetches implements AutoCloseable {
   }
 
   /**
+   * The copies that may have the records of an accepted gap. It is empty once most copies, and all
+   * that are in sync, have shown that they cannot give them. So a broker that is down stops no job.
+   */
+  private List<Node> copiesToAsk(Cursor cursor, Cursor.Gap gap) {
+    Search search = searches.get(cursor);
+    List<Node> copies = wire.copies(cursor.partition);
+    List<Node> unheard =
+        copies.stream()
+            .filter(copy -> !cursor.gapsByCopy.lacks(copy.id(), gap))
+            .filter(copy -> search == null || !search.flaws.containsKey(copy.id()))
+            .toList();
+    List<Node> outOfSync = wire.copiesOutOfSync(cursor.partition);
+    List<Node> inSync = unheard.stream().filter(copy -> !outOfSync.contains(copy)).toList();
+    return inSync.isEmpty() && 2 * unheard.size() >= copies.size() ? unheard : inSync;
+  }
+
+  /** Turns to a copy that may have what this one lacks. That is routine, so it needs no pause. */
+  private void askAbout(Cursor cursor, Node broker, Cursor.Gap gap, String said) {
+    Search search = searches.computeIfAbsent(cursor, unused -> new Search());
+    search.reason =
+        "the other copies of partition %d of %s, since %s".formatted(cursor.partition, wire, said);
+    search.turnSinceNanos = System.nanoTime();
+    List<Node> copies = wire.copies(cursor.partition);
+    int last = copies.indexOf(broker);
+    // In a circle, so that a copy that is silent does not hide one that has the records.
+    search.turn =
+        copiesToAsk(cursor, gap).stream()
+            .mapToInt(copies::indexOf)
+            .map(index -> index > last ? index : index + copies.size())
+            .min()
+            .orElse(0);
+    delays.postpone(cursor.partition, search.reason);
+  }
+
+  /**
    * Notes a flaw and turns to another copy. Only a flaw in all copies is final, since a broker that
    * is cut off answers from what it last knew.
    */
   private void flawed(Cursor cursor, Node broker, Cursor.Flaw flaw) throws IOException {
+    String said = describe(broker.id(), flaw);
+    if (flaw.gap != null && !flaw.certain) {
+      askAbout(cursor, broker, flaw.gap, said);
+      return;
+    }
     cursor.doubt();
     Search search = searches.computeIfAbsent(cursor, unused -> new Search());
-    String said = describe(broker.id(), flaw);
     if (flaw.certain) {
       search.flaws.put(broker.id(), flaw);
     }

@@ -11,7 +11,7 @@ import takt.kafka.KafkaAddress;
 final class OffsetGaps {
   /**
    * Lets a job read Redpanda's transactions, or a topic that was once compacted. It is off because
-   * lost records are then passed over too. Turn it on for such a topic. See
+   * records that every copy has lost are then passed over too. Turn it on for such a topic. See
    * journal/K13-gaps-in-offsets.md.
    */
   static final String RISK = "offset_gaps";

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** Reads from a model of a broker's log, which finds a batch by its offsets as Kafka does. */
 class CursorTest {
+  static final Cursor.GapRule ONLY_COPY = gaps -> Optional.empty();
+
   private static final int BATCHES_A_SEGMENT = 5;
 
   /** Each record's value is its true offset. */
@@ -120,7 +123,8 @@ class CursorTest {
     Cursor cursor = new Cursor(0, 0, gaps, 1 << 10);
     try {
       while (cursor.offset() < copy.end) {
-        cursor.advance(copy.fetch(cursor.fetchOffset(), cursor.limitBytes()), 0, new Unpacker());
+        cursor.advance(
+            copy.fetch(cursor.fetchOffset(), cursor.limitBytes()), 0, new Unpacker(), ONLY_COPY);
       }
     } catch (Cursor.Flaw flaw) {
       return flaw;
@@ -138,7 +142,7 @@ class CursorTest {
       long before = cursor.fetchOffset();
       try {
         PartitionData answer = copy.fetch(before, cursor.limitBytes());
-        for (TopicRecord message : cursor.advance(answer, 0, new Unpacker())) {
+        for (TopicRecord message : cursor.advance(answer, 0, new Unpacker(), ONLY_COPY)) {
           assertThat(ByteBuffer.wrap(message.bytes()).getLong(message.start()))
               .isEqualTo(message.offset());
           read.add(message.offset());

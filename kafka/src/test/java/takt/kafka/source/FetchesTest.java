@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -21,7 +23,6 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.InputLostException;
 import takt.kafka.BrokerRequests;
-import takt.knownbugs.KnownBug;
 
 /** Reads a partition of which three fake brokers each have a copy. Broker 0 leads it. */
 class FetchesTest {
@@ -84,12 +85,70 @@ class FetchesTest {
   }
 
   @Test
-  @KnownBug(id = "N311", failsWith = "the offsets that two copies have")
   void norIsOneCopysGapPassedOverWhereGapsAreAccepted() throws Exception {
     try (Brokers brokers = new Brokers(SKIPS, Errors.NONE, Errors.NONE)) {
       assertThat(brokers.read(true))
           .as("the offsets that two copies have")
           .containsExactly(OFFSET, OFFSET + 1);
+    }
+  }
+
+  @Test
+  void anAcceptedGapIsPassedOverOnlyIfNoCopyHasItsRecords() throws Exception {
+    for (Errors last : List.of(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER)) {
+      try (Brokers brokers = new Brokers(SKIPS, SKIPS, last)) {
+        assertThat(brokers.read(true)).containsExactly(OFFSET, OFFSET + 1);
+      }
+    }
+    for (Errors second : List.of(SKIPS, LACKS)) {
+      try (Brokers brokers = new Brokers(SKIPS, second, SKIPS)) {
+        assertThat(brokers.read(true)).containsExactly(OFFSET + 2, OFFSET + 3);
+      }
+    }
+  }
+
+  @Test
+  void aBrokerThatIsDownHoldsUpNoAcceptedGap() throws Exception {
+    try (Brokers brokers = new Brokers(SKIPS, SKIPS, SKIPS)) {
+      brokers.fenced = 2;
+      brokers.servers.get(2).close();
+      assertThat(brokers.read(true)).containsExactly(OFFSET + 2, OFFSET + 3);
+    }
+  }
+
+  /** All copies lack the odd offsets, and each has lost another even one. */
+  @Test
+  void lossesAreFoundAmongManyGapsWithFewFetches() throws Exception {
+    AtomicInteger fetchCount = new AtomicInteger();
+    List<Long> evens = LongStream.range(0, 500).map(half -> 2 * half).boxed().toList();
+    FakeBrokers copies =
+        new FakeBrokers() {
+          @Override
+          PartitionData fetch(int id, FetchPartition asked) {
+            fetchCount.incrementAndGet();
+            ByteBuffer log = ByteBuffer.allocate(1 << 16);
+            SimpleRecord record = new SimpleRecord(0, new byte[1]);
+            for (long offset : evens) {
+              if (offset >= asked.fetchOffset() && offset != 200 * (id + 1L)) {
+                log.put(MemoryRecords.withRecords(offset, Compression.NONE, record).buffer());
+              }
+            }
+            return new PartitionData()
+                .setLogStartOffset(0)
+                .setLastStableOffset(999)
+                .setRecords(MemoryRecords.readableRecords(log.flip()));
+          }
+        };
+    try (copies;
+        BrokerRequests wire = new BrokerRequests(copies.start(0), FakeBrokers.TOPIC)) {
+      Cursor cursor = new Cursor(0, 0, true, Fetches.limitBytes(1));
+      Fetches fetches = new Fetches(wire, new Input(), System::currentTimeMillis);
+      List<Long> offsets = new ArrayList<>();
+      while (cursor.offset() < 999) {
+        fetches.awaitMore(cursor).forEach(message -> offsets.add(message.offset()));
+      }
+      assertThat(offsets).isEqualTo(evens);
+      assertThat(fetchCount).hasValueLessThan(20);
     }
   }
 
@@ -163,9 +222,16 @@ class FetchesTest {
     /** A fetch for more is answered only after the reader's timeout. */
     volatile int timelyBytes = Integer.MAX_VALUE;
 
+    volatile int fenced = -1;
+
     /** Takes each broker's answer. One that lacks the offset always does; other errors pass. */
     Brokers(Errors... errors) throws IOException {
       this.errors = Arrays.asList(errors);
+    }
+
+    @Override
+    boolean isFenced(int id) {
+      return id == fenced;
     }
 
     List<Long> read() throws IOException {

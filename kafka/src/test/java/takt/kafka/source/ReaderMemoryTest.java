@@ -34,7 +34,9 @@ class ReaderMemoryTest implements ReaderPartitions.Listener {
     try (Unpacker unpacker = new Unpacker()) {
       while (cursor.offset() < 400) {
         List<TopicRecord> part =
-            cursor.isInBatch() ? cursor.advanceInBatch() : cursor.advance(answer, 0, unpacker);
+            cursor.isInBatch()
+                ? cursor.advanceInBatch()
+                : cursor.advance(answer, 0, unpacker, CursorTest.ONLY_COPY);
         assertThat(heldBytes(part)).isLessThanOrEqualTo(1_000_000);
         part.forEach(message -> offsets.add(message.offset()));
       }
@@ -45,7 +47,14 @@ class ReaderMemoryTest implements ReaderPartitions.Listener {
   @Test
   void soDoesABatchOfVeryManyTinyRecords() throws Exception {
     Cursor cursor = new Cursor(0, 0, false, FETCH_BYTES);
-    assertThat(cursor.advance(answer(20_000, new byte[0], new Header[0]), 0, new Unpacker()).size())
+    assertThat(
+            cursor
+                .advance(
+                    answer(20_000, new byte[0], new Header[0]),
+                    0,
+                    new Unpacker(),
+                    CursorTest.ONLY_COPY)
+                .size())
         .isEqualTo(4_096);
   }
 
@@ -53,7 +62,9 @@ class ReaderMemoryTest implements ReaderPartitions.Listener {
   void headersAreNotKept() throws Exception {
     Header[] large = {new RecordHeader("token", new byte[8_000])};
     Cursor cursor = new Cursor(0, 0, false, FETCH_BYTES);
-    List<TopicRecord> all = cursor.advance(answer(1_000, new byte[100], large), 0, new Unpacker());
+    List<TopicRecord> all =
+        cursor.advance(
+            answer(1_000, new byte[100], large), 0, new Unpacker(), CursorTest.ONLY_COPY);
     assertThat(all).hasSize(1_000);
     assertThat(heldBytes(all)).isEqualTo(100_000);
   }

@@ -46,7 +46,8 @@ class SourceFuzzTest {
                   .setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)));
           Cursor cursor = new Cursor(0, 0, false, 1 << 20);
           List<String> found = new ArrayList<>();
-          for (TopicRecord message : cursor.advance(answer, 0, new Unpacker())) {
+          for (TopicRecord message :
+              cursor.advance(answer, 0, new Unpacker(), CursorTest.ONLY_COPY)) {
             assertThat(message.offset()).isEqualTo(found.size());
             found.add(new String(message.bytes(), message.start(), message.length(), UTF_8));
           }
@@ -83,7 +84,9 @@ class SourceFuzzTest {
                   .setLastStableOffset(VALUES.size())
                   .setLogStartOffset(0)
                   .setRecords(MemoryRecords.readableRecords(batch));
-          assertThat(new Cursor(0, 0, false, 1 << 20).advance(answer, 0, unpacker))
+          assertThat(
+                  new Cursor(0, 0, false, 1 << 20)
+                      .advance(answer, 0, unpacker, CursorTest.ONLY_COPY))
               .extracting(TopicRecord::offset)
               .containsExactly(0L, 1L, 2L, 3L);
         };
