@@ -285,18 +285,20 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K2 | a keyed sink scrambled one key's rows | [rows in the order of their content](K2-rows-in-the-order-of-their-content.md) | `SinkOrderTest`, `PlacesTest`, `OwnSinkTest` | fixed; a `Sink` of several shards keeps the order within each |
 | K12 | a keyed sink's keys moved after `submit --from` | [keys moved](K12-keys-moved-after-an-export.md) | `KeyedPartitionsTest` | fixed; open for exports that say nothing of their sinks |
 | N310 | an export had a digest of a decoder's unmarked password | [password digest in an export](N310-password-digest-in-an-export.md) | `TopicReadingTest` | fixed before any release |
-| N311 | with accepted gaps, records that only one copy lacks are passed over | [one copy's gap](N311-one-copys-gap-is-passed-over.md) | `FetchesTest` | open |
+| N311 | with accepted gaps, records that only one copy lacks are passed over | [one copy's gap](N311-one-copys-gap-is-passed-over.md) | `FetchesTest` | fixed |
 | N330 | a gatherer's memory grew with logs times columns | [splitter of wide rows](N330-splitter-of-wide-rows.md) | `RowSplitterTest` | fixed before any release |
 | N331 | a sink that was wider than it had logs lost its gatherers | [sink wider than its logs](N331-sink-wider-than-its-logs.md) | `PublishingStageTest` | fixed before any release |
 | N270 | a block that lost both its copies held up every later checkpoint | [lost block held up checkpoints](N270-lost-block-held-up-checkpoints.md) | `LaggingHolderTest`, `PutAndGetTest` | fixed |
 | N271 | a block that is lost everywhere holds up retirements | [lost block holds up retirements](N271-lost-block-holds-up-retirements.md) | `RetireTest` | open |
 | N290 | a restore across the upgrade to V4 repeated rows of a sink without a key | [restore across the new order](N290-restore-across-the-new-order.md) | `SinkAheadOfBackupTest` | fixed before any release |
-| N291 | so may a restore that forgets a user's upgrade with the same rows | [restore across the new order](N290-restore-across-the-new-order.md) | none | open, from reading |
+| N291 | so may a restore that forgets a user's upgrade with the same rows | [rows placed by what no digest covers](N291-rows-placed-by-what-no-digest-covers.md) | `RowOrderTest` | fixed |
 | N350 | a worker with long pauses was never left out of a job that was behind | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed |
 | N351 | an outage of the source cost the twin for 10 minutes | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed before any release |
 | N352 | a large cluster's leader took old news of the lag for an overload | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed before any release |
 | N353 | a worker that could not send to its peers kept coming back | [faults in a backlog](N350-faults-in-a-backlog.md) | `BacklogTest` | fixed |
 | N354 | in a backlog, a frozen or cut-off worker costs over 10 s | [busy or dead](N354-busy-or-dead.md) | `BacklogTest` | fixed |
 | N355 | a worker that keeps pausing for over a second costs over 10 s | [busy or dead](N354-busy-or-dead.md) | `BacklogTest` | fixed |
-| N370 | a sink's timestamps put batches up to 16 ms out of order across partitions | [timestamps out of order](N370-sink-timestamps-out-of-order.md) | none; `checker/check` showed it once | open |
+| N370 | a sink's timestamps put batches up to 16 ms out of order across partitions | [timestamps out of order](N370-sink-timestamps-out-of-order.md) | `SinkLimitsTest`, `checker/test` | the check was wrong, and is replaced; timestamps no longer fall within a partition |
+| N450 | the wait for producers ran out while their backlog was coming in | [on starved cores](W16-faults-move-records.md#on-starved-cores) | `ProducerPatienceTest` | fixed |
+| N451 | on starved cores, records were in batches before those of their timestamps | [records before their turn](N451-records-before-their-turn.md) | none; `checker/check` showed it once | open |
 | N380 | producers that were slowed for 2.5 s stayed slow for over 40 s | [muted producers](N380-slowed-producers-stayed-muted.md) | `ProducerQuotaTest` | fixed |
