@@ -63,6 +63,8 @@ public final class FrameTransport {
    */
   public record Arrived(Collection<ShuffleFrame> frames, Holdup slowest) {}
 
+  final Cargo cargo;
+
   private final Scope scope;
   private final Messenger messenger;
   private final ClusterClock clock;
@@ -97,6 +99,7 @@ public final class FrameTransport {
     this.job = job;
     this.routes = routes;
     this.doubts = doubts;
+    cargo = new Cargo(scope.world().allocator(), routes.self(), routes::nextToLane);
     detours = new Detours(routes, roster, scope.world().random());
     peers = new PeerPaths[routes.size()];
     Arrays.setAll(peers, rank -> new PeerPaths(roster.get().member(routes.seat(rank)).address()));
@@ -267,12 +270,14 @@ public final class FrameTransport {
     }
     if (key >= first) {
       outbox.forget(first, key);
+      cargo.forget(first, key);
       drop(waits.subMap(first, true, key, true));
     }
   }
 
   public void close() {
     outbox.forget(FrameKeys.NEWS, Long.MAX_VALUE);
+    cargo.forget(0, Long.MAX_VALUE);
     drop(waits);
   }
 

@@ -2,9 +2,7 @@ package takt.engine.shuffle;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import takt.base.Message;
@@ -44,14 +42,6 @@ public final class Shuffle<N extends Record> {
   @Message(tag = 71)
   public record Splits(boolean any) {}
 
-  /**
-   * @param ahead for each parcel, its batch less the shuffle's; empty if that is 0 for all
-   */
-  @Message(tag = 70)
-  record Body(byte[] note, long[] ahead) {}
-
-  private static final long[] NONE_AHEAD = {};
-
   private final FrameTransport transport;
   private final ShuffleRoutes routes;
   private final long batch;
@@ -83,7 +73,7 @@ public final class Shuffle<N extends Record> {
       List<Dated> made,
       Rider<N> rider,
       Consumer<Delivery<N>> done) {
-    new Shuffle<>(transport, key, rider, done).hop(0, made);
+    new Shuffle<>(transport, key, rider, done).start(made);
   }
 
   /** Exchanges {@link Bundles}, which name their batches themselves. */
@@ -101,54 +91,46 @@ public final class Shuffle<N extends Record> {
         done);
   }
 
-  private void hop(int hop, List<Dated> parcels) {
-    if (hop == routes.hops()) {
-      done.accept(new Delivery<>(parcels, routes.framesAShuffle(), slowest, note));
-      return;
+  private void start(List<Dated> made) {
+    transport.cargo.begin(firstKey, 0);
+    for (Dated each : made) {
+      transport.cargo.add(each.parcel(), each.batch() - batch);
     }
+    send(0);
+  }
+
+  private void send(int hop) {
     long key = firstKey + hop;
-    Map<Integer, List<Dated>> byRank = new HashMap<>();
-    for (Dated each : parcels) {
-      byRank
-          .computeIfAbsent(routes.nextToLane(hop, each.parcel().lane()), r -> new ArrayList<>())
-          .add(each);
-    }
     byte[] sent = MessageCodec.encode(note);
     for (int target : routes.targets(hop)) {
-      send(target, key, byRank.getOrDefault(target, List.of()), sent);
+      transport.send(target, key, transport.cargo.take(target), sent);
     }
-    List<Dated> here = byRank.getOrDefault(routes.self(), new ArrayList<>());
+    List<Parcel> loads = new ArrayList<>(transport.cargo.take(routes.self()));
     transport.expect(
         key,
         routes.sources(hop),
         arrived -> {
-          arrived.frames().forEach(frame -> take(frame, sent, here));
+          for (ShuffleFrame frame : arrived.frames()) {
+            loads.addAll(frame.parcels());
+            if (!Arrays.equals(frame.body(), sent)) {
+              note = rider.merge().apply(note, MessageCodec.decode(rider.type(), frame.body()));
+            }
+          }
           slowest = slowest.max(arrived.slowest());
-          hop(hop + 1, here);
+          passOn(hop, loads);
         });
   }
 
-  private void send(int target, long key, List<Dated> dated, byte[] ownNote) {
-    List<Parcel> parcels = new ArrayList<>(dated.size());
-    long[] ahead = NONE_AHEAD;
-    for (Dated each : dated) {
-      if (each.batch() != batch) {
-        ahead = ahead.length > 0 ? ahead : new long[dated.size()];
-        ahead[parcels.size()] = each.batch() - batch;
-      }
-      parcels.add(each.parcel());
+  private void passOn(int hop, List<Parcel> loads) {
+    if (hop + 1 < routes.hops()) {
+      transport.cargo.begin(firstKey + hop + 1, hop + 1);
+      transport.cargo.forward(loads);
+      send(hop + 1);
+      return;
     }
-    transport.send(target, key, parcels, MessageCodec.encode(new Body(ownNote, ahead)));
-  }
-
-  private void take(ShuffleFrame frame, byte[] ownNote, List<Dated> into) {
-    Body body = MessageCodec.decode(Body.class, frame.body());
-    for (int i = 0; i < frame.parcels().size(); i++) {
-      long ahead = body.ahead().length > 0 ? body.ahead()[i] : 0;
-      into.add(new Dated(batch + ahead, frame.parcels().get(i)));
-    }
-    if (!Arrays.equals(body.note(), ownNote)) {
-      note = rider.merge().apply(note, MessageCodec.decode(rider.type(), body.note()));
-    }
+    List<Dated> dated = new ArrayList<>();
+    transport.cargo.unpack(
+        firstKey + hop, loads, (parcel, ahead) -> dated.add(new Dated(batch + ahead, parcel)));
+    done.accept(new Delivery<>(dated, routes.framesAShuffle(), slowest, note));
   }
 }

@@ -4,24 +4,30 @@ import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Collections;
 import java.util.List;
 
 /**
  * The bytes of a parcel of {@linkplain Envelope records}. Parcels cross sockets and are kept until
  * the next checkpoint, so they leave out what is the same in all their records.
  *
- * <p>A parcel is one or more <em>sheets</em>, each led by its size in bytes as an int32. A sheet
+ * <p>A parcel is one or more <em>sheets</em>, each followed by its size in bytes. What differs from
+ * lane to lane comes last, so that a frame can leave out the first bytes of all but one. A sheet
  * is:
  *
  * <pre>
- * int32    the number of words, above the flags IN_ORDER and IN_COLUMNS
- * plain:   the words
- * columns: int8 words in a record;
+ * plain:   int32 the number of words, above the flags; the words
+ * columns: the same int32; int8 words in a record;
  *          for each of them int8 width (0 to 8 bytes, or AS_KEY), int8 shift, int64 first word;
  *          for each of them and each record, width bytes of (word ^ first word) >>> shift
+ * bits:    int8 flags; int8 words in a record;
+ *          for each of them int4 fields, int4 bytes in the base (or 15, as the key),
+ *            for each field int8 shift and int8 width in bits, and the base;
+ *          for each field and each record, its bits; int16 the number of records
  * </pre>
  *
- * All is little-endian. Parcels are never stored.
+ * A size is an int16 with its top bit set, or else an int32. All is little-endian. Parcels are
+ * never stored.
  */
 final class ParcelFormat {
   static final VarHandle LONGS =
@@ -32,7 +38,8 @@ final class ParcelFormat {
   /** No record's partition and offset are below those of the one before it. */
   static final int IN_ORDER = 2;
 
-  static final int FLAG_BITS = 2;
+  static final int IN_BITS = 4;
+  static final int FLAG_BITS = 3;
   static final int MAX_COLUMNS = 127;
 
   /** Equal words take no bytes, so only this bounds the memory that a sheet can ask for. */
@@ -54,17 +61,34 @@ final class ParcelFormat {
     return widthBytes == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * widthBytes);
   }
 
+  /** Writes a sheet's size after it, and returns where that ends. It may write a word past that. */
+  static int putSize(byte[] out, int start, int end) {
+    int size = end - start;
+    boolean isShort = size <= Short.MAX_VALUE;
+    LONGS.set(out, end, (long) (isShort ? size | Short.MIN_VALUE : size));
+    return end + (isShort ? Short.BYTES : Integer.BYTES);
+  }
+
   /** Adds views of a parcel's sheets to a list. */
   static void addSheets(ByteBuf parcel, List<ByteBuf> into) {
-    int at = parcel.readerIndex();
+    int first = into.size();
+    int start = parcel.readerIndex();
+    int end = parcel.writerIndex();
     do {
-      int room = parcel.writerIndex() - at - Integer.BYTES;
-      int size = room < 0 ? -1 : parcel.getIntLE(at);
-      if (size < 0 || size > room) {
+      int size = -1;
+      if (end - start >= Integer.BYTES) {
+        int last = parcel.getIntLE(end - Integer.BYTES);
+        size = last < 0 ? (last >> Short.SIZE) & Short.MAX_VALUE : last;
+        end -= last < 0 ? Short.BYTES : Integer.BYTES;
+      }
+      if (size < 0 || size > end - start) {
         throw Envelope.damaged("a sheet's size is impossible");
       }
-      into.add(parcel.slice(at + Integer.BYTES, size));
-      at += Integer.BYTES + size;
-    } while (at < parcel.writerIndex());
+      end -= size;
+      into.add(parcel.slice(end, size));
+    } while (end > start);
+    if (into.size() > first + 1) {
+      Collections.reverse(into.subList(first, into.size()));
+    }
   }
 }

@@ -20,6 +20,12 @@ import takt.runtime.codec.Words;
 public final class Router {
   private static final int JOINED_WORDS = 1 << 15;
 
+  /**
+   * With fewer, a sheet's own header costs over a byte a record, and the lanes lie on many
+   * machines.
+   */
+  private static final int FEW_A_LANE = 64;
+
   /** Sends some records to other lanes than their keys'. */
   public interface Diversion {
     Diversion NONE = (words, starts, keyHashes, count, to) -> false;
@@ -126,6 +132,13 @@ public final class Router {
     int limit = routing.lanes() + 1;
     boolean diverted =
         diversion.divert(words, starts, hashes, count, (i, lane) -> lanes[i] = limit + lane);
+    if (commonLength > 0
+        && commonLength <= ParcelFormat.MAX_COLUMNS
+        && count < FEW_A_LANE * routing.lanes()
+        && records.size <= Pile.FULL_WORDS) {
+      outbox.addFewEach(records, commonLength, lanes, inOrder);
+      return digest;
+    }
     byLane.sort(lanes, starts, count, diverted ? 2 * limit : limit);
     outbox.writer.begin(records.size, byLane.size(), commonLength, inOrder);
     for (int i = 1 - Math.min(1, byLane.key(0)); i < byLane.size(); i++) {

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import takt.runtime.Parcel;
 import takt.runtime.codec.Buckets;
+import takt.runtime.codec.Words;
 
 /**
  * Collects sheets, and joins those for one lane into a parcel. Sheets are small so that they are
@@ -18,9 +20,13 @@ final class SheetOutbox {
   private final ByteBufAllocator allocator;
   private final Buckets byLane = new Buckets();
 
-  // For each sheet.
+  /** For records of different lengths, such as a scan's and its sums. */
+  private final Pile[] piles = {new Pile(), new Pile(), new Pile()};
+
+  // For each sheet. It ends where the next starts.
   private int[] lanes = {};
-  private int[] starts = {};
+  private int[] indexes = {};
+  private int[] starts = {0};
 
   private int count;
   private int laneLimit;
@@ -31,14 +37,51 @@ final class SheetOutbox {
 
   /** Writes a sheet, as {@link SheetWriter#write} does. */
   void add(int lane, long[] words, int[] records, int from, int to) {
+    writer.write(words, records, from, to);
+    noteSheet(lane);
+  }
+
+  /** Adds records to a {@link Pile}, which they must fit. */
+  void addFewEach(Words records, int length, int[] raisedLanes, boolean inOrder) {
+    Pile pile = pileFor(length);
+    if (pile.length != length || pile.words.size + records.size > Pile.FULL_WORDS) {
+      write(pile);
+    }
+    pile.tightAdd(records, length, raisedLanes, inOrder);
+  }
+
+  private Pile pileFor(int length) {
+    Pile smallest = piles[0];
+    for (Pile pile : piles) {
+      if (pile.length == length && pile.words.size > 0) {
+        return pile;
+      }
+      smallest = pile.words.size < smallest.words.size ? pile : smallest;
+    }
+    return smallest;
+  }
+
+  private void write(Pile pile) {
+    if (pile.count > 0) {
+      byLane.sort(pile.lanes, pile.starts, pile.count, pile.laneLimit);
+      writer.beginBits(pile, byLane.size());
+      for (int i = 0; i < byLane.size(); i++) {
+        writer.writeBits(pile.words.array, byLane.numbers(), byLane.start(i), byLane.end(i));
+        noteSheet(byLane.key(i));
+      }
+    }
+    pile.clear();
+  }
+
+  private void noteSheet(int lane) {
     if (count == lanes.length) {
       lanes = Arrays.copyOf(lanes, 2 * count + 16);
-      starts = Arrays.copyOf(starts, lanes.length);
+      indexes = IntStream.range(0, lanes.length).toArray();
+      starts = Arrays.copyOf(starts, lanes.length + 1);
     }
     laneLimit = Math.max(laneLimit, lane + 1);
     lanes[count] = lane;
-    starts[count++] = writer.size();
-    writer.write(words, records, from, to);
+    starts[++count] = writer.size();
   }
 
   boolean isFull() {
@@ -47,15 +90,19 @@ final class SheetOutbox {
 
   /** Adds parcels to the list, which are slices of one buffer, and starts anew. */
   void flush(List<Parcel> into) {
+    for (Pile pile : piles) {
+      write(pile);
+    }
     if (count == 0) {
       return;
     }
-    byLane.sort(lanes, starts, count, laneLimit);
+    byLane.sort(lanes, indexes, count, laneLimit);
     ByteBuf all = allocator.buffer(writer.size(), writer.size());
     for (int bucket = 0; bucket < byLane.size(); bucket++) {
       int start = all.writerIndex();
       for (int i = byLane.start(bucket); i < byLane.end(bucket); i++) {
-        writer.copySheet(byLane.numbers()[i], all);
+        int sheet = byLane.numbers()[i];
+        writer.copy(starts[sheet], starts[sheet + 1], all);
       }
       into.add(new Parcel(byLane.key(bucket), all.slice(start, all.writerIndex() - start)));
     }
@@ -64,6 +111,9 @@ final class SheetOutbox {
   }
 
   void clear() {
+    for (Pile pile : piles) {
+      pile.clear();
+    }
     count = 0;
     writer.clear();
   }

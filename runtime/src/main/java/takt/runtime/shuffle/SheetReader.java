@@ -5,6 +5,7 @@ import static takt.runtime.shuffle.ParcelFormat.LONGS;
 import static takt.runtime.shuffle.ParcelFormat.columnHeader;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Words;
 
 /**
@@ -19,15 +20,27 @@ final class SheetReader {
   /** The words in each record, or zero if the sheet is plain. */
   private int length;
 
-  /** These two count records if the sheet has columns, and else words. */
+  /** These two count records unless the sheet is plain, and then words. */
   private int next;
 
   private int end;
+
+  /** Zero unless the sheet is in bits. */
+  private int fieldsAt;
+
+  private @Nullable BitLayout layout;
+  private final long[] origin = new long[Envelope.HEADER_WORDS];
 
   /** The number of words that a sheet holds. */
   static int words(ByteBuf sheet) {
     if (sheet.readableBytes() < Integer.BYTES) {
       throw Envelope.damaged("it has no header");
+    }
+    if (has(sheet, ParcelFormat.IN_BITS)) {
+      int records = sheet.getUnsignedShortLE(sheet.writerIndex() - Short.BYTES);
+      int words = records * sheet.getByte(sheet.readerIndex() + 1);
+      require(words > KEY && words <= Pile.FULL_WORDS);
+      return words;
     }
     int words = header(sheet) >>> ParcelFormat.FLAG_BITS;
     require(
@@ -43,7 +56,12 @@ final class SheetReader {
     return has(sheet, ParcelFormat.IN_ORDER);
   }
 
-  static Origin firstOrigin(ByteBuf sheet) {
+  /** It may open the sheet. */
+  Origin firstOrigin(ByteBuf sheet) {
+    if (has(sheet, ParcelFormat.IN_BITS)) {
+      open(sheet);
+      return nextOrigin();
+    }
     return Origin.of(firstWord(sheet, 0), firstWord(sheet, 1));
   }
 
@@ -73,7 +91,13 @@ final class SheetReader {
     next = 0;
     end = words;
     length = 0;
-    if ((bytes[0] & ParcelFormat.IN_COLUMNS) != 0) {
+    fieldsAt = 0;
+    if ((bytes[0] & ParcelFormat.IN_BITS) != 0) {
+      fieldsAt = layout().read(bytes, 1, size);
+      length = layout().length();
+      end = words / length;
+      require(size == fieldsAt + layout().bytesOf(end) + Short.BYTES);
+    } else if ((bytes[0] & ParcelFormat.IN_COLUMNS) != 0) {
       length = bytes[Integer.BYTES];
       require(length > KEY && words % length == 0 && columnHeader(length) <= size);
       end = words / length;
@@ -86,6 +110,13 @@ final class SheetReader {
       }
       require(size == columnHeader(length) + recordBytes * end);
     }
+  }
+
+  private BitLayout layout() {
+    if (layout == null) {
+      layout = new BitLayout();
+    }
+    return layout;
   }
 
   boolean hasMore() {
@@ -139,6 +170,10 @@ final class SheetReader {
     if (length == 0) {
       return (long) LONGS.get(bytes, Integer.BYTES + Long.BYTES * (place + column));
     }
+    if (fieldsAt > 0) {
+      layout().tightUnpack(bytes, fieldsAt, end, place, 1, column + 1, origin, 0);
+      return origin[column];
+    }
     int head = columnHeader(column);
     int at = columnHeader(length) + column * end * bytes[columnHeader(0)] + place * bytes[head];
     long change = (long) LONGS.get(bytes, at) & ParcelFormat.mask(bytes[head]);
@@ -150,7 +185,15 @@ final class SheetReader {
     int start = into.extend(count * Math.max(1, length));
     if (length == 0) {
       readPlain(into.array, start, count);
+    } else if (fieldsAt > 0) {
+      layout().tightUnpack(bytes, fieldsAt, end, next, count, length, into.array, start);
+    } else {
+      readColumns(into, start, count);
     }
+    next = stop;
+  }
+
+  private void readColumns(Words into, int start, int count) {
     for (int column = 0, at = columnHeader(length); column < length; column++) {
       int width = bytes[columnHeader(column)];
       if (width == ParcelFormat.AS_KEY) {
@@ -160,7 +203,6 @@ final class SheetReader {
         at += end * width;
       }
     }
-    next = stop;
   }
 
   private void readPlain(long[] words, int start, int count) {

@@ -25,6 +25,12 @@ final class SheetWriter {
    */
   private final long[] varied = new long[ParcelFormat.MAX_COLUMNS];
 
+  // What all sheets of the present pile start with.
+  private final BitLayout layout = new BitLayout();
+  private final byte[] head =
+      new byte[BitLayout.MOST_BYTES_A_WORD * (ParcelFormat.MAX_COLUMNS + 1)];
+  private int headSize;
+
   private byte[] bytes = {};
   private int size;
   private int length;
@@ -41,7 +47,27 @@ final class SheetWriter {
     this.inOrder = inOrder;
     Arrays.fill(varied, 0, this.length, 0);
     // Columns add under a third to what they pack, and a write may reach a word past its end.
-    long needed = size + 11L * words + 16L * (sheets + 1);
+    reserve(11L * words + 16L * (sheets + 1));
+  }
+
+  /** Like {@link #begin}, for sheets of a pile's records that {@link #writeBits} writes. */
+  void beginBits(Pile pile, int sheets) {
+    layout.fit(pile.words.array, pile.words.size, pile.length);
+    head[0] = (byte) (ParcelFormat.IN_BITS | (pile.inOrder ? ParcelFormat.IN_ORDER : 0));
+    headSize = layout.write(head, 1);
+    reserve(layout.bytesOf(pile.count) + (headSize + 8L) * sheets + Long.BYTES);
+  }
+
+  void writeBits(long[] words, int[] starts, int from, int to) {
+    System.arraycopy(head, 0, bytes, size, headSize);
+    layout.tightPack(words, starts, from, to, bytes, size + headSize);
+    int end = size + headSize + (int) layout.bytesOf(to - from);
+    INTS.set(bytes, end, to - from);
+    size = ParcelFormat.putSize(bytes, size, end + Short.BYTES);
+  }
+
+  private void reserve(long more) {
+    long needed = size + more;
     if (bytes.length < needed) {
       bytes = Arrays.copyOf(bytes, Math.toIntExact(needed + needed / 4));
     }
@@ -51,8 +77,7 @@ final class SheetWriter {
    * Appends a sheet of the records that start at {@code starts[from]} to {@code starts[to - 1]}.
    */
   void write(long[] words, int[] starts, int from, int to) {
-    size += Integer.BYTES;
-    int head = size;
+    int start = size;
     int count = length * (to - from);
     int flags = inOrder ? ParcelFormat.IN_ORDER : 0;
     if (count == 0 || count > ParcelFormat.MAX_COLUMN_WORDS || to - from < MIN_COLUMN_RECORDS) {
@@ -60,14 +85,14 @@ final class SheetWriter {
       count = writePlain(words, starts, from, to);
     } else {
       flags |= ParcelFormat.IN_COLUMNS;
-      bytes[head + Integer.BYTES] = (byte) length;
+      bytes[start + Integer.BYTES] = (byte) length;
       size += ParcelFormat.columnHeader(length);
       for (int column = 0; column < length; column++) {
-        writeColumn(words, starts, from, to, column, head + ParcelFormat.columnHeader(column));
+        writeColumn(words, starts, from, to, column, start + ParcelFormat.columnHeader(column));
       }
     }
-    INTS.set(bytes, head - Integer.BYTES, size - head);
-    INTS.set(bytes, head, count << ParcelFormat.FLAG_BITS | flags);
+    INTS.set(bytes, start, count << ParcelFormat.FLAG_BITS | flags);
+    size = ParcelFormat.putSize(bytes, start, size);
   }
 
   private int writePlain(long[] words, int[] starts, int from, int to) {
@@ -154,9 +179,9 @@ final class SheetWriter {
     return size;
   }
 
-  /** Copies the sheet that was written at this {@link #size}, led by its own. */
-  void copySheet(int start, ByteBuf target) {
-    target.writeBytes(bytes, start, Integer.BYTES + (int) INTS.get(bytes, start));
+  /** Copies what was written between two of its {@linkplain #size sizes}. */
+  void copy(int start, int end, ByteBuf target) {
+    target.writeBytes(bytes, start, end - start);
   }
 
   /** Forgets all sheets, and lets go of a large array that they left mostly idle. */

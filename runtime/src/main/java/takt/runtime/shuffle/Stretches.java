@@ -25,6 +25,7 @@ final class Stretches {
   private final List<Unopened> sheets = new ArrayList<>();
   private final PriorityQueue<Begun> begun = new PriorityQueue<>(Comparator.comparing(Begun::next));
   private final ArrayDeque<SheetReader> spare = new ArrayDeque<>();
+  private final SheetReader peeker = new SheetReader();
   private int opened;
 
   /** Forgets what is left of earlier sheets. These must stay valid until they are read. */
@@ -33,7 +34,7 @@ final class Stretches {
     begun.clear();
     opened = 0;
     for (ByteBuf sheet : given) {
-      sheets.add(new Unopened(SheetReader.firstOrigin(sheet), sheet));
+      sheets.add(new Unopened(peeker.firstOrigin(sheet), sheet));
     }
     sheets.sort(Comparator.comparing(Unopened::first));
   }

@@ -4,16 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import takt.runtime.DamagedDataException;
+import takt.runtime.Parcel;
+import takt.runtime.Routing;
 import takt.runtime.codec.Words;
 
 class ParcelFormatTest {
+  private static final ByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final SheetWriter writer = new SheetWriter();
   private final SheetReader reader = new SheetReader();
@@ -23,10 +30,45 @@ class ParcelFormatTest {
     for (int round = 0; round < 3000; round++) {
       int length = random.nextInt(3, round % 50 == 0 ? 200 : 12);
       long[] words = records(random.nextInt(1, 40), length);
-      Words read = new Words();
-      open(write(words, length));
-      reader.read(read);
-      assertThat(Arrays.copyOf(read.array, read.size)).isEqualTo(words);
+      assertThat(read(write(words, length))).isEqualTo(words);
+      if (length <= ParcelFormat.MAX_COLUMNS) {
+        assertThat(read(writeBits(words, length))).isEqualTo(words);
+      }
+    }
+  }
+
+  private long[] read(ByteBuf parcel) {
+    Words read = new Words();
+    open(parcel);
+    reader.read(read);
+    return Arrays.copyOf(read.array, read.size);
+  }
+
+  @Test
+  void aLanesFewRecordsOfManyTapesAreOneSheetOfTheBitsThatVary() {
+    Router router = new Router(new Edge[] {new Edge(0, 1, 0, 1)}, HEAP);
+    Routing routing = new Routing(IntStream.range(0, 4096).map(g -> g % 600).toArray(), 600);
+    Words tape = new Words();
+    for (int i = 0; i < 6000; i++) {
+      long key = random.nextLong(1 << 27);
+      long twoSmallInts = random.nextLong() & 0xF_0000_000FL;
+      tape.add(
+          new long[] {(1L << 40) + i, Envelope.header(7, 0, 0, 5), key, key, twoSmallInts}, 0, 5);
+      if (i % 2000 == 1999) {
+        router.add(tape, routing, Router.Diversion.NONE);
+        tape.clear();
+      }
+    }
+    List<Parcel> parcels = new ArrayList<>();
+    router.flush(parcels);
+
+    // A record has 13 + 27 + 4 + 4 bits that vary.
+    int headBytes = 27;
+    assertThat(parcels).hasSize(600);
+    for (Parcel parcel : parcels) {
+      ByteBuf bytes = parcel.bytes();
+      assertThat(bytes.readableBytes()).isEqualTo(headBytes + 6 * read(bytes).length / 5 + 4);
+      assertThat(bytes.slice(0, headBytes)).isEqualTo(parcels.get(0).bytes().slice(0, headBytes));
     }
   }
 
@@ -43,11 +85,11 @@ class ParcelFormatTest {
 
   @Test
   void aParcelThatIsCutShortIsReported() {
-    for (int count : new int[] {2, 20}) {
-      ByteBuf whole = write(records(count, 5), 5);
+    for (ByteBuf whole :
+        List.of(write(records(2, 5), 5), write(records(20, 5), 5), writeBits(records(20, 5), 5))) {
       for (int size = 0; size < whole.readableBytes(); size++) {
         ByteBuf cut = whole.slice(0, size);
-        ByteBuf cutSheet = whole.slice(Integer.BYTES, Math.max(0, size - Integer.BYTES));
+        ByteBuf cutSheet = whole.slice(0, Math.max(0, size - Short.BYTES));
         assertThatThrownBy(() -> reader.open(cutSheet)).isInstanceOf(DamagedDataException.class);
         assertThatThrownBy(() -> open(cut)).isInstanceOf(DamagedDataException.class);
       }
@@ -66,6 +108,9 @@ class ParcelFormatTest {
     for (int column = 0; column < length; column++) {
       long common = random.nextLong();
       long varying = -1L >>> random.nextInt(64) << random.nextInt(64);
+      for (int holes = random.nextInt(5); holes > 0; holes--) {
+        varying &= ~(0xFFL >> random.nextInt(4) << random.nextInt(64));
+      }
       int kind = random.nextInt(5);
       for (int start = 0; start < words.length; start += length) {
         boolean asKey = column > 2 && (kind == 0 || (kind == 1 && random.nextInt(20) > 0));
@@ -79,6 +124,16 @@ class ParcelFormatTest {
     return words;
   }
 
+  private static ByteBuf writeBits(long[] words, int length) {
+    int[] raisedLanes = new int[words.length / length];
+    Arrays.fill(raisedLanes, 1);
+    SheetOutbox outbox = new SheetOutbox(HEAP);
+    outbox.addFewEach(new Words(words, 0, words.length), length, raisedLanes, false);
+    List<Parcel> parcels = new ArrayList<>();
+    outbox.flush(parcels);
+    return parcels.get(0).bytes();
+  }
+
   private ByteBuf write(long[] words, int length) {
     int[] starts = new int[words.length / length];
     Arrays.setAll(starts, i -> i * length);
@@ -86,7 +141,7 @@ class ParcelFormatTest {
     writer.begin(words.length, 1, length, false);
     writer.write(words, starts, 0, starts.length);
     ByteBuf parcel = Unpooled.buffer();
-    writer.copySheet(0, parcel);
+    writer.copy(0, writer.size(), parcel);
     return parcel;
   }
 }
