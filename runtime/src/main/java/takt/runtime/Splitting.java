@@ -10,7 +10,8 @@ import takt.runtime.input.PartitionSet;
  *
  * @param helpers the lanes that take shares of a hot key's records
  * @param partitions those that the job reads; not needed for {@link #EAGER}
- * @param hotRecordsPerMs the rate from which a key may be split, or {@link #EAGER}
+ * @param hotRecordsPerMs the rate from which a key may be split, or {@link #EAGER}; a replay splits
+ *     from an eighth of it
  * @param given {@linkplain StageResult#splitKeys keys} that are split whatever their rate
  */
 public record Splitting(int[] helpers, PartitionSet partitions, int hotRecordsPerMs, long[] given) {

@@ -2,6 +2,7 @@ package takt.runtime.scan;
 
 import java.util.Arrays;
 import takt.runtime.Splitting;
+import takt.runtime.Step;
 import takt.runtime.codec.Words;
 
 /**
@@ -16,6 +17,9 @@ final class HotKeys {
   private static final double EVEN_SHARES = 2.5;
 
   private static final double MOST = 0.6;
+
+  /** A replay runs flat out, so a key's owner gets its records about this many times as fast. */
+  private static final int PACE_OF_A_REPLAY = 8;
 
   private final long[] hashes = new long[SLOTS];
   private final int[] counts = new int[SLOTS];
@@ -37,12 +41,13 @@ final class HotKeys {
    *
    * @param part the part of all senders' records that this one is likely to have
    */
-  boolean find(long[] keyHashes, int count, Splitting splitting, double part, long intervalMs) {
+  boolean find(long[] keyHashes, int count, Splitting splitting, double part, Step step) {
     sent += count;
     found.clear();
     filter = 0;
     int sample = Math.min(count, SAMPLE);
-    double hotRecords = part * splitting.hotRecordsPerMs() * intervalMs;
+    int pace = step.purpose() == Step.Purpose.REPLAY ? PACE_OF_A_REPLAY : 1;
+    double hotRecords = part * splitting.hotRecordsPerMs() * step.intervalMs() / pace;
     double share =
         Math.max(
             Math.min(MOST, EVEN_SHARES / splitting.helpers().length),

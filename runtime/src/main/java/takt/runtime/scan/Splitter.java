@@ -49,8 +49,7 @@ public final class Splitter implements Router.Diversion {
   @Override
   public boolean divert(long[] words, int[] starts, long[] keyHashes, int count, Router.Aside to) {
     sums.clear();
-    if (!splitting.seeksHotKeys()
-        || !hot.find(keyHashes, count, splitting, part, frame.step().intervalMs())) {
+    if (!splitting.seeksHotKeys() || !hot.find(keyHashes, count, splitting, part, frame.step())) {
       return false;
     }
     try (var unused = new ContextLoader(classes)) {
