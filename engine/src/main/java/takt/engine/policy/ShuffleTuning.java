@@ -83,17 +83,6 @@ public final class ShuffleTuning {
   /** A larger frame is not sent twice unasked, since the copy would itself load the links. */
   public static final long BOTH_WAYS_BYTES = 256 << 10;
 
-  /**
-   * In a backlog, frames up to this size wait to share a packet. Larger ones gain nothing by it.
-   */
-  public static final long HELD_BYTES = 32 << 10;
-
-  /**
-   * Held frames wait no longer than this, which is less than it takes a receiver to {@linkplain
-   * #SLOW_ASK_MS ask}.
-   */
-  public static final long LONGEST_HOLD_MS = 150;
-
   /** Links are opened ahead of their use at this pace, so that handshakes delay no batch. */
   public static final long LINK_PAUSE_MS = 250;
 

@@ -1,24 +1,16 @@
 package takt.engine.shuffle;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import takt.base.EventLoop;
 import takt.base.Messenger;
 import takt.engine.meta.Scope;
 import takt.engine.policy.ShuffleTuning;
 
-/**
- * The frames that a worker has made. It may hold small ones back so that several share a packet,
- * and keeps those that it has sent in case they are asked for again.
- */
+/** The frames that a worker has sent, which it keeps in case they are asked for again. */
 final class FrameOutbox {
-  private record Held(int rank, ShuffleFrame frame) {}
-
   private final class Sent {
     final ShuffleFrame frame;
 
@@ -65,33 +57,12 @@ final class FrameOutbox {
   private final PeerPaths[] peers;
   private final int wholeBytes;
   private final NavigableMap<Long, Map<Integer, Sent>> sent = new TreeMap<>();
-  private final List<Held> held = new ArrayList<>();
-  private boolean holding;
-  private EventLoop.Timer holdLimit = EventLoop.Timer.NONE;
 
   FrameOutbox(Scope scope, Messenger messenger, PeerPaths[] peers, int wholeBytes) {
     this.wholeBytes = wholeBytes;
     this.scope = scope;
     this.messenger = messenger;
     this.peers = peers;
-  }
-
-  void send(int rank, ShuffleFrame frame) {
-    if (!holding || frame.key() == FrameKeys.NEWS || bytesOf(frame) > ShuffleTuning.HELD_BYTES) {
-      dispatch(rank, frame);
-      return;
-    }
-    if (held.isEmpty()) {
-      holdLimit = scope.after(ShuffleTuning.LONGEST_HOLD_MS, this::sendHeld);
-    }
-    held.add(new Held(rank, frame));
-  }
-
-  void hold(boolean on) {
-    holding = on;
-    if (!on) {
-      sendHeld();
-    }
   }
 
   /**
@@ -142,20 +113,13 @@ final class FrameOutbox {
 
   void forget(long firstKey, long lastKey) {
     sent.subMap(firstKey, true, lastKey, true).clear();
-    held.removeIf(each -> firstKey <= each.frame().key() && each.frame().key() <= lastKey);
   }
 
   private long bytesOf(ShuffleFrame frame) {
     return frame.body().length + Parcels.sizeBytes(frame.parcels()) * scope.world().recordScale();
   }
 
-  private void sendHeld() {
-    holdLimit.cancel();
-    held.forEach(each -> dispatch(each.rank(), each.frame()));
-    held.clear();
-  }
-
-  private void dispatch(int rank, ShuffleFrame frame) {
+  void send(int rank, ShuffleFrame frame) {
     long nowMs = scope.millis();
     Sent first = new Sent(frame, nowMs);
     sent.computeIfAbsent(frame.key(), key -> new HashMap<>()).put(rank, first);

@@ -137,14 +137,6 @@ public final class FrameTransport {
     }
   }
 
-  /**
-   * While this is on, small frames stay here for a while. They then leave in one turn of the loop,
-   * so that all for one peer share a packet.
-   */
-  public void hold(boolean on) {
-    outbox.hold(on);
-  }
-
   /** Calls back, perhaps at once, when each of the senders' frames for the key has come. */
   public void expect(long key, int[] senders, Consumer<Arrived> done) {
     AwaitedFrames wait = waits.computeIfAbsent(key, AwaitedFrames::new);
