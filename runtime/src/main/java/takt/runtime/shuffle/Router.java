@@ -21,10 +21,12 @@ public final class Router {
   private static final int JOINED_WORDS = 1 << 15;
 
   /**
-   * With fewer, a sheet's own header costs over a byte a record, and the lanes lie on many
-   * machines.
+   * With fewer, a sheet's own header costs over a byte a record.
    */
   private static final int FEW_A_LANE = 64;
+
+  /** For so few, sheets are small only if batches are, and then bytes matter less than time. */
+  private static final int FEW_LANES = 32;
 
   /** Sends some records to other lanes than their keys'. */
   public interface Diversion {
@@ -134,6 +136,7 @@ public final class Router {
         diversion.divert(words, starts, hashes, count, (i, lane) -> lanes[i] = limit + lane);
     if (commonLength > 0
         && commonLength <= ParcelFormat.MAX_COLUMNS
+        && routing.lanes() > FEW_LANES
         && count < FEW_A_LANE * routing.lanes()
         && records.size <= Pile.FULL_WORDS) {
       outbox.addFewEach(records, commonLength, lanes, inOrder);

@@ -109,7 +109,8 @@ class InboxTest {
       for (int i = 0; i < share.size(); i++) {
         tape.add(share.get(i), 0, share.get(i).length);
         if (i == share.size() - 1 || random.nextInt(150) == 0) {
-          router.add(tape, new Routing(new int[1], 1), Router.Diversion.NONE);
+          // Among many lanes, sheets are in bits.
+          router.add(tape, new Routing(new int[1], i % 3 == 0 ? 600 : 1), Router.Diversion.NONE);
           tape.clear();
           if (i == share.size() - 1 || random.nextInt(3) == 0) {
             router.flush(parcels);
