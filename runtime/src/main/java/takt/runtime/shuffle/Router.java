@@ -20,9 +20,7 @@ import takt.runtime.codec.Words;
 public final class Router {
   private static final int JOINED_WORDS = 1 << 15;
 
-  /**
-   * With fewer, a sheet's own header costs over a byte a record.
-   */
+  /** With fewer, a sheet's own header costs over a byte a record. */
   private static final int FEW_A_LANE = 64;
 
   /** For so few, sheets are small only if batches are, and then bytes matter less than time. */
