@@ -58,7 +58,7 @@ A *stretch* is some consecutive batches that share their shuffles, their block a
 | How is the block named? | By the last batch, so that retention keeps it for all of them. | By the first, which needs a second floor. |
 | Twins with other ends? | A manifest takes only its own batch's sections, so a twin may commit the rest of a stretch. A block has lost only if all its batches have. | Making twins agree, which ties them together. |
 
-**Under a watermark,** the next batch waits for the carry today. The watermark is a function of stage 0, and its partial is a monoid. So stage 0 can run for a whole stretch, a vector of partials can ride on the first shuffle, and each worker can work out
+**Under a watermark** ([built](running-ahead.md)), the next batch used to wait for the carry. The watermark is a function of stage 0, and its partial is a monoid. So stage 0 can run for a whole stretch, a vector of partials can ride on the first shuffle, and each worker can work out
 every carry. Three things feed the carry back into stage 0, and must change under V4 before it is released: a partition's test of plausible times, the watermark that begins only when something is due, and windows that judge lateness before the shuffle.
 The rival gives batch b the watermark of batch b - k. It needs no second pass, but makes every window k batches late.
 
