@@ -38,3 +38,27 @@ set eight words and append an element, and undo keeps only those words and the o
 **Maps.** One of up to 64 entries and 4 KB is a page in its head, searched from the start. A larger one is linked entries as before, which cost the same at any size.
 
 **A bug on the way.** Dropping a whole page of 64 shifted its marks by 64, which Java takes as 0. The benchmarks never met it. `CollectionStormTest` did in its first batches.
+
+## Tried afterwards
+
+| change | gain by itself |
+| --- | --- |
+| An iterator that the compiler need not allocate, and a fixed-size buffer for short strings | None that could be measured: 2.6 to 2.8 µs, and 7.9 to 7.7 with strings. The guess was that the iterator's fields held the loop up. |
+| A large map's entry keeps its slot when it is put again, and its three neighbours are fetched together | A `get` and a `put` among 500 entries: 6.8 to 5.1 µs, and 53 to 15 bytes of checkpoint. |
+
+## On a cluster
+
+Two workers of two lanes on 12 cores of an AMD EPYC, Java 25, unpaced, with checkpoints, while another cluster ran on 8 other cores. All the workers' CPU time a record, over 8 s after 11. It is **one run each**.
+
+| job | 721f7938 | now | goal |
+| --- | --- | --- | --- |
+| no list, with a watermark | 0.55 µs | 0.45 | |
+| 100,000 cards with 50 elements of three longs, all read | 22.0 | 1.9 | 1.5 |
+| the same with text ids, decimals and a window | 39.5 | 6.0 | 3 |
+
+Three earlier runs each had five such clusters on the machine at once, and doubled even the job without a list. They gave 20.5 to 26.7 against 4.5 to 5.6, and 40 to 42 against 14.7 to 18.2.
+
+**Both goals are missed.** Of the first job's time on one lane, a fifth is the job without its list, a quarter the user's function with its loop, and a tenth each the fetch, the patch and the checkpoint. The second allocates 7 KB a record,
+nearly all for 50 strings and 100 decimals, and its loop is over a third of its time. That goes only if elements are no longer handed over as records of `String` and `BigDecimal`.
+
+Elements that an earlier release stored stay loose, and so as slow as they were, until they are removed.

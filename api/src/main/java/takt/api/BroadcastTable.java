@@ -3,7 +3,7 @@ package takt.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A small table that every worker has whole. Read it with {@link Stream#lookUp}. */
+/** A table that every worker has whole. Read it with {@link Stream#lookUp}. */
 public interface BroadcastTable<K, V> {
   String name();
 

@@ -60,7 +60,7 @@ public interface Stream<T> {
   }
 
   /**
-   * Keeps each key's latest record in a table of up to 16 MiB, and copies that to every worker.
+   * Keeps each key's latest record in a table, and copies that to every worker.
    *
    * @param name identifies the table in checkpoints
    * @param removes whether a record deletes its key's row instead

@@ -1,5 +1,6 @@
 package takt.testkit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +18,6 @@ import takt.api.Pipeline;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.Windows;
-import takt.runtime.JobFailedException;
 
 class SeveralSourcesTest {
   public record Event(long timeMs) {}
@@ -123,15 +123,25 @@ class SeveralSourcesTest {
   }
 
   @Test
-  void aTableThatIsTooLargeFailsTheJob() {
+  void aTableMayHaveMoreRowsThanStayDecoded() {
+    String tail = "x".repeat(50_000);
     JobDriver<Event> job =
         start(
             (p, options) ->
-                p.source(Event.class).lookUp(rates(p), Event.class, (event, rows) -> event));
-    LongStream.range(0, 200).forEach(i -> job.send("rates", new Rate(i + "x".repeat(50_000), 1)));
-    assertThatThrownBy(job::runBatch)
-        .isInstanceOf(JobFailedException.class)
-        .hasMessageContaining("'rates' has more than 16 MiB");
+                p.source(Event.class)
+                    .lookUp(
+                        rates(p),
+                        Long.class,
+                        (event, rows) ->
+                            sum(rows.all())
+                                + sum(
+                                    LongStream.range(0, 200)
+                                        .mapToObj(i -> requireNonNull(rows.get(i + tail)))
+                                        .toList()))
+                    .output("out"));
+    LongStream.range(0, 200).forEach(i -> job.send("rates", new Rate(i + tail, i + 1)));
+    job.sendTo(0, new Event(0)).runBatch();
+    assertThat(job.take("out", Long.class)).containsExactly(200L * 201);
   }
 
   private static long sum(List<Rate> rates) {

@@ -53,29 +53,36 @@ abstract class AggregateTask implements Operator.Task {
   final void mergeParts(Arrivals arrivals) {
     begin();
     while (arrivals.next()) {
-      for (int from = 0; from < arrivals.count(); from += Prefetcher.ENTRY_BLOCK) {
-        mergeBlock(arrivals, from, Math.min(arrivals.count(), from + Prefetcher.ENTRY_BLOCK));
+      for (int i = 0; i < arrivals.count(); i++) {
+        maybeFetch(arrivals, i);
+        addPart(arrivals.words(), arrivals.start(i));
       }
     }
   }
 
-  private void mergeBlock(Arrivals arrivals, int from, int to) {
+  /** At the first of each block of arrivals, fetches the entries of the block's parts. */
+  final void maybeFetch(Arrivals arrivals, int index) {
+    if (index % Prefetcher.ENTRY_BLOCK == 0) {
+      fetch(arrivals, index, Math.min(arrivals.count(), index + Prefetcher.ENTRY_BLOCK));
+    }
+  }
+
+  private void fetch(Arrivals arrivals, int from, int to) {
     Edge edge = aggregation.edge();
     long[] words = arrivals.words();
     for (int i = from; i < to; i++) {
       int start = arrivals.start(i);
-      int at = edge.keyAt(start, words[start + 1]);
-      int end = at + edge.keyWords(words, at);
-      expect(new Words(words, at, end), words[end], words[end + 1]);
+      if (Envelope.edge(words[start + 1]) == edge.id()) {
+        int at = edge.keyAt(start, words[start + 1]);
+        int end = at + edge.keyWords(words, at);
+        expect(new Words(words, at, end), words[end]);
+      }
     }
     fetchExpected();
-    for (int i = from; i < to; i++) {
-      addPart(words, arrivals.start(i));
-    }
   }
 
   /** Names the entries that {@link #add} will turn to. */
-  void expect(Words key, long firstMs, long lastMs) {
+  void expect(Words key, long firstMs) {
     store.expect(key);
   }
 
@@ -148,7 +155,9 @@ abstract class AggregateTask implements Operator.Task {
 
   /** Leaves the view as it is. */
   final Object read(Words value) {
-    return aggregation.codec().read(new Words(value.array, value.at, value.size));
+    return isSum
+        ? (Object) value.array[value.at]
+        : aggregation.codec().read(new Words(value.array, value.at, value.size));
   }
 
   /** The value that the store's cursor is at. */

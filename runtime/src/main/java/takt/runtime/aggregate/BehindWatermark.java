@@ -64,6 +64,7 @@ public final class BehindWatermark implements Operator.Task {
     while (arrivals.next()) {
       long[] words = arrivals.words();
       for (int i = 0; i < arrivals.count(); i++) {
+        sessions.maybeFetch(arrivals, i);
         int start = arrivals.start(i);
         if (Envelope.edge(words[start + 1]) == edge.id()) {
           gate.pass();

@@ -82,8 +82,10 @@ public final class PanedWindows extends SlidingWindows {
   private final Words timedKey = new Words();
   private final Words encoded = new Words();
 
-  /** The store whose entry is due first. */
+  // The store whose entry is due first, in which key group, and when.
   private StoreCursor due;
+  private int dueGroup;
+  private long leastMs;
 
   // The pane that was last asked for, and its times.
   private long lastPane;
@@ -137,6 +139,7 @@ public final class PanedWindows extends SlidingWindows {
   @Override
   void fetchDueBy(long nowMs) {
     super.fetchDueBy(nowMs);
+    dueGroup = -1;
     panes.fetchDueBy(nowMs, this::fetchToEnqueue);
     queues.fetchDueBy(nowMs, this::fetchToClose);
   }
@@ -193,7 +196,7 @@ public final class PanedWindows extends SlidingWindows {
   }
 
   @Override
-  void expect(Words of, long firstMs, long lastMs) {
+  void expect(Words of, long firstMs) {
     panes.expect(of, paneOf(firstMs));
   }
 
@@ -244,9 +247,13 @@ public final class PanedWindows extends SlidingWindows {
    */
   @Override
   long seekFirstDue(int group) {
+    if (group == dueGroup && firstDueMs(due, group) == leastMs) {
+      return leastMs;
+    }
+    dueGroup = group;
     long paneMs = firstDueMs(panes, group);
     long queueMs = firstDueMs(queues, group);
-    long leastMs = Math.min(Math.min(paneMs, queueMs), firstDueMs(store, group));
+    leastMs = Math.min(Math.min(paneMs, queueMs), firstDueMs(store, group));
     due = paneMs == leastMs ? panes : queueMs == leastMs ? queues : store;
     return leastMs;
   }

@@ -49,8 +49,8 @@ public sealed class SlidingWindows extends WindowTask permits PanedWindows {
   }
 
   @Override
-  void expect(Words key, long firstMs, long lastMs) {
-    long passedMs = Math.max(lastMs, closedMs);
+  void expect(Words key, long firstMs) {
+    long passedMs = Math.max(firstMs, closedMs);
     for (long endMs = lastEndMs(windows, firstMs); endMs > passedMs; endMs -= windows.slideMs()) {
       store.expect(key, endMs);
     }
@@ -71,10 +71,12 @@ public sealed class SlidingWindows extends WindowTask permits PanedWindows {
 
   @Override
   void close(long nowMs) {
-    Words key = store.key();
-    long endMs = key.array[--key.size];
-    Object value = current();
-    store.clear();
-    results.emit(key, new Window(endMs - windows.sizeMs(), endMs), value);
+    do {
+      Words key = store.key();
+      long endMs = key.array[--key.size];
+      Object value = current();
+      store.clear();
+      results.emit(key, new Window(endMs - windows.sizeMs(), endMs), value);
+    } while (store.seekTied());
   }
 }

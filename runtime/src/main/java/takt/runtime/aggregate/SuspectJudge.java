@@ -48,6 +48,7 @@ public final class SuspectJudge implements Operator.Task {
     while (arrivals.next()) {
       long[] words = arrivals.words();
       for (int i = 0; i < arrivals.count(); i++) {
+        windows.maybeFetch(arrivals, i);
         int start = arrivals.start(i);
         int keyAt = edge.keyAt(start, words[start + 1]);
         int keyEnd = keyAt + edge.keyWords(words, keyAt);

@@ -1,13 +1,10 @@
 package takt.runtime.broadcast;
 
-import java.nio.LongBuffer;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.api.BroadcastTable;
 import takt.runtime.DamagedDataException;
+import takt.runtime.codec.Skipper;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.Stage;
@@ -22,35 +19,30 @@ import takt.runtime.shuffle.Envelope;
 public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Object, Object> {
   private static final TableChange[] CHANGES = TableChange.values();
 
-  private record Row(Object value, int words) {}
-
   private final Stage stage;
   private final TableShape table;
   private final Edge edge;
 
-  /** By the key's words. */
-  private final Map<LongBuffer, Row> rows = new HashMap<>();
-
+  private EncodedRows rows;
   private final Words sought = new Words();
   private @Nullable List<Object> sorted;
   private @Nullable LaneAddresses served;
   private long wholeGroups;
-  private long sizeWords;
 
   public TableCopy(Stage stage, TableShape table, Edge edge) {
     this.stage = stage;
     this.table = table;
     this.edge = edge;
+    rows = new EncodedRows(table.row());
   }
 
   @Override
   public void run(Arrivals arrivals) {
     if (!stage.addresses().equals(served)) {
       served = stage.addresses();
-      rows.clear();
+      rows = new EncodedRows(table.row());
       sorted = null;
       wholeGroups = 0;
-      sizeWords = 0;
     }
     while (arrivals.next()) {
       sorted = null;
@@ -58,7 +50,6 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
         take(arrivals.words(), arrivals.start(i));
       }
     }
-    table.requireSmall(sizeWords);
   }
 
   private void take(long[] words, int start) {
@@ -77,12 +68,10 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
       wholeGroups += words[keyAt];
       return;
     }
-    LongBuffer key = LongBuffer.wrap(Arrays.copyOfRange(words, keyAt, rowAt));
-    Row old = rows.remove(key);
-    sizeWords -= old == null ? 0 : old.words();
+    Words key = new Words(words, keyAt, rowAt);
+    rows.remove(key);
     if (change == TableChange.ROW) {
-      rows.put(key, new Row(table.row().read(new Words(words, rowAt, end)), end - keyAt));
-      sizeWords += end - keyAt;
+      rows.add(key, end);
     }
   }
 
@@ -102,18 +91,13 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
     }
     sought.clear();
     table.key().write(key, sought);
-    Row row = rows.get(LongBuffer.wrap(sought.array, 0, sought.size));
-    return row == null ? null : row.value();
+    return rows.get(sought);
   }
 
   @Override
   public List<Object> all() {
     if (sorted == null) {
-      sorted =
-          rows.entrySet().stream()
-              .sorted(Map.Entry.comparingByKey())
-              .map(entry -> entry.getValue().value())
-              .toList();
+      sorted = rows.sorted(new Skipper(table.key().type)).toList();
     }
     return sorted;
   }

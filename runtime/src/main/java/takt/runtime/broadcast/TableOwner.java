@@ -24,7 +24,6 @@ public final class TableOwner implements Operator.Task {
   private final List<Sender> toCopies;
   private @Nullable LaneAddresses served;
   private long sent;
-  private long sentWords;
 
   /**
    * @param copies an edge to each stage that reads the table
@@ -52,7 +51,6 @@ public final class TableOwner implements Operator.Task {
     }
     stage.addWork(rows.digest());
     sent = 0;
-    sentWords = 0;
     if (stage.addresses().equals(served)) {
       rows.forEachChanged(this::sendRow);
     } else {
@@ -91,11 +89,6 @@ public final class TableOwner implements Operator.Task {
   private void sendRow() {
     Words key = rows.key();
     Words row = rows.value();
-    if (row != null) {
-      // A table that is far too large must fail before it is multiplied by the lanes.
-      sentWords += key.size - key.at + row.size - row.at;
-      table.requireSmall(sentWords);
-    }
     send(row == null ? TableChange.REMOVAL : TableChange.ROW, key, row);
   }
 

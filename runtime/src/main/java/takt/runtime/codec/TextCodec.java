@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 final class TextCodec extends Codec {
   static final TextCodec INSTANCE = new TextCodec();
   private static final int HEADER_BYTES = 4;
+  private static final int SHORT_WORDS = 3;
   private static final long EACH_BYTE = 0x0101010101010101L;
 
   private TextCodec() {
@@ -105,6 +106,14 @@ final class TextCodec extends Codec {
         chars[i] = (char) (array[start + (i + 2) / 4] >>> (16 * (i + 2)));
       }
       return new String(chars);
+    }
+    if (words <= SHORT_WORDS) {
+      // A size that the compiler knows spares it a loop and the clearing of the array.
+      byte[] bytes = new byte[8 * SHORT_WORDS];
+      for (int i = 0; i < SHORT_WORDS; i++) {
+        ByteWriter.LONGS.set(bytes, 8 * i, array[start + Math.min(i, words - 1)]);
+      }
+      return narrow(bytes, length);
     }
     byte[] bytes = new byte[8 * words];
     for (int i = 0; i < words; i++) {

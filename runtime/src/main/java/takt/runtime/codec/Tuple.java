@@ -1,6 +1,7 @@
 package takt.runtime.codec;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,19 +13,21 @@ import org.jspecify.annotations.Nullable;
 public final class Tuple {
   public final Type.Struct type;
   private final int numbers;
-  private final List<Codec> values;
-  private final List<Skipper> skippers;
+  private final Codec[] values;
+  private final Type.Field[] fields;
+  private final Skipper[] skippers;
 
   /**
    * @param names of the numbers, and then of the values
    */
   public Tuple(List<String> names, Codec... values) {
-    this.values = List.of(values);
-    skippers = this.values.stream().map(codec -> new Skipper(codec.type)).toList();
+    this.values = values.clone();
+    skippers = Arrays.stream(values).map(codec -> new Skipper(codec.type)).toArray(Skipper[]::new);
     numbers = names.size() - values.length;
     List<Type> types = new ArrayList<>(Collections.nCopies(numbers, Type.Primitive.LONG));
-    this.values.forEach(codec -> types.add(codec.type));
+    Arrays.stream(values).forEach(codec -> types.add(codec.type));
     type = Type.Struct.of(names, types);
+    fields = type.fields().stream().skip(numbers).toArray(Type.Field[]::new);
   }
 
   /** Replaces the words with a tuple whose numbers are zero. */
@@ -32,9 +35,9 @@ public final class Tuple {
     out.clear();
     out.addZeros(type.headWords());
     for (int i = 0; i < parts.length; i++) {
-      Type.Field field = type.fields().get(numbers + i);
+      Type.Field field = fields[i];
       if (field.hasBody()) {
-        values.get(i).writeField(parts[i], field.nullWords(), out);
+        values[i].writeField(parts[i], field.nullWords(), out);
       }
       long bits = field.hasBody() ? Bits.presence(parts[i]) : ChoiceCodec.code(parts[i]);
       out.array[field.word()] |= bits << field.shift();
@@ -48,7 +51,7 @@ public final class Tuple {
     out.clear();
     out.addZeros(type.headWords());
     for (int i = 0; i < parts.length; i++) {
-      Type.Field field = type.fields().get(numbers + i);
+      Type.Field field = fields[i];
       field.put(out.array, 0, field.hasBody() ? 1 : parts[i].array[parts[i].at]);
       if (field.hasBody()) {
         out.add(parts[i].array, parts[i].at, parts[i].size - parts[i].at);
@@ -59,14 +62,14 @@ public final class Tuple {
 
   /** One of a tuple's values. Leaves the view as it is. */
   public @Nullable Object read(Words tuple, int index) {
-    Type.Field field = type.fields().get(numbers + index);
+    Type.Field field = fields[index];
     long bits = field.get(tuple.array, tuple.at);
     if (bits == 0) {
       return null;
     }
-    return values.get(index) instanceof ChoiceCodec choice
+    return values[index] instanceof ChoiceCodec choice
         ? choice.constant(bits)
-        : values.get(index).readField(bits, field.nullWords(), body(tuple, index));
+        : values[index].readField(bits, field.nullWords(), body(tuple, index));
   }
 
   /** A codec for an array of the values, which must be all that their words hold. */
@@ -79,7 +82,7 @@ public final class Tuple {
 
       @Override
       public Object read(Words in) {
-        @Nullable Object[] parts = new Object[values.size()];
+        @Nullable Object[] parts = new Object[values.length];
         for (int i = 0; i < parts.length; i++) {
           parts[i] = Tuple.this.read(in, i);
         }
@@ -90,7 +93,7 @@ public final class Tuple {
 
   /** Appends the words of a value that is not null, without running the user's code. */
   public void copy(Words tuple, int index, Words out) {
-    Type.Field field = type.fields().get(numbers + index);
+    Type.Field field = fields[index];
     if (field.hasBody()) {
       int start = body(tuple, index).at;
       out.add(tuple.array, start, body(tuple, index + 1).at - start);
@@ -103,11 +106,11 @@ public final class Tuple {
   private Words body(Words tuple, int index) {
     Words in = new Words(tuple.array, tuple.at + type.headWords(), tuple.size);
     for (int i = 0; i < index; i++) {
-      Type.Field field = type.fields().get(numbers + i);
+      Type.Field field = fields[i];
       if (field.hasBody() && field.type().words() != Type.VARIABLE) {
         in.take(field.nullWords());
       } else if (field.hasBody() && field.get(tuple.array, tuple.at) != 0) {
-        in.at = skippers.get(i).end(in.array, in.at);
+        in.at = skippers[i].end(in.array, in.at);
       }
     }
     return in;

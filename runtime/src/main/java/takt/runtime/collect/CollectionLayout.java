@@ -17,6 +17,8 @@ import takt.runtime.codec.KeyCodec;
 import takt.runtime.codec.Shapes;
 import takt.runtime.codec.Tuple;
 import takt.runtime.codec.Type;
+import takt.runtime.codec.Words;
+import takt.runtime.exec.Stage;
 import takt.runtime.exec.Template;
 import takt.runtime.state.KeyLookup;
 import takt.runtime.state.StoreShape;
@@ -48,8 +50,8 @@ public final class CollectionLayout {
 
   final @Nullable Codec indexedKey;
 
-  /** For a list: makes its iterators. */
-  final @Nullable ListCursor cursors;
+  /** Null for a map. */
+  private final @Nullable Template<StoredList> lists;
 
   final Part heads;
   final Part loose;
@@ -72,7 +74,7 @@ public final class CollectionLayout {
       kind = KeyLookup.WITH_MAP + Shapes.describe(indexedKey.type);
       index = part(name + "/index", keys, NUMBER);
       pages = null;
-      cursors = null;
+      lists = null;
     } else {
       mapKey = null;
       indexedKey = null;
@@ -82,10 +84,17 @@ public final class CollectionLayout {
       kind = KeyLookup.WITH_LIST;
       index = null;
       pages = packs ? part(name + KeyLookup.PAGES, keys, recordOf(List.of(), columns)) : null;
-      cursors = new Template<>(ListCursor.class, TypedListCursor.class, value).make();
+      ListCursor cursors = new Template<>(ListCursor.class, TypedListCursor.class, value).make();
+      lists = new Template<>(StoredList.class, TypedList.class, cursors);
     }
     heads = part(name, keys + kind, recordOf(HEAD_NUMBERS, packs ? columns : List.of()));
     loose = part(name + KeyLookup.ELEMENTS, keys, element.type);
+  }
+
+  Elements open(Stage stage, Journal journal, Words currentKey) {
+    return lists == null
+        ? new StoredMap(stage, this, journal, currentKey)
+        : lists.make(stage, this, journal, currentKey);
   }
 
   /** The heads' comes first. */

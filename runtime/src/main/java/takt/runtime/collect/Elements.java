@@ -38,7 +38,7 @@ abstract class Elements {
 
   final Words encoded = new Words();
   final StoreCursor heads;
-  private final StoreCursor loose;
+  final StoreCursor loose;
   private final Words slotKey = new Words();
   private final Words head = new Words(new long[NUMBERS], 0, NUMBERS);
 

@@ -17,14 +17,7 @@ public final class KeyCollections {
 
   public KeyCollections(Stage stage, List<CollectionLayout> layouts) {
     this.stage = stage;
-    all =
-        layouts.stream()
-            .map(
-                layout ->
-                    layout.mapKey == null
-                        ? new StoredList(stage, layout, journal, key)
-                        : new StoredMap(stage, layout, journal, key))
-            .toArray(Elements[]::new);
+    all = layouts.stream().map(each -> each.open(stage, journal, key)).toArray(Elements[]::new);
   }
 
   /** Starts a batch, without the elements that have expired. */

@@ -2,7 +2,7 @@ package takt.runtime.collect;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Iterator;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.api.ListState;
@@ -22,7 +22,7 @@ import takt.runtime.state.StoreCursor;
  * <p>An element that its page does not have is loose: it is large, or was added before semantics
  * V4. The work digest is as if all were, so it does not depend on where they lie.
  */
-final class StoredList extends Elements implements ListState<Object> {
+abstract class StoredList extends Elements implements ListState<Object> {
   private static final int PAGE_SLOTS = KeyLookup.PAGE_SLOTS;
   private static final int SLACK_SHARE = 4;
 
@@ -35,7 +35,6 @@ final class StoredList extends Elements implements ListState<Object> {
   /** How many pages an iterator fetches together. */
   private static final int PAGES_AHEAD = 16;
 
-  private final ListCursor cursors;
   private final @Nullable StoreCursor pages;
 
   /** The elements after those of the head's page, until the head is written. */
@@ -72,7 +71,6 @@ final class StoredList extends Elements implements ListState<Object> {
 
   StoredList(Stage stage, CollectionLayout layout, Journal journal, Words key) {
     super(stage, layout, journal, key);
-    cursors = requireNonNull(layout.cursors);
     pages = layout.pages == null ? null : numbered(stage, layout, layout.pages);
     added = new Page(layout.columns);
     firstPage = new Page(layout.columns);
@@ -151,9 +149,18 @@ final class StoredList extends Elements implements ListState<Object> {
     return page;
   }
 
-  /** Like {@link #find}, for an iterator. */
-  int findNext(long slot) {
-    if (pages != null && pageOf(slot) >= fetchedPages) {
+  /** Where an iterator goes on that had come to this slot, or 0 if it is at the end. */
+  final long nextSlot(long slot, long emptiedThen) {
+    long next = emptiedThen == emptied ? Math.max(slot, first) : first;
+    return size > 0 && next <= last ? next : 0;
+  }
+
+  /** Like {@link #find}, for what {@link #nextSlot} gave. */
+  final int findNext(long slot) {
+    if (slot == 0) {
+      throw new NoSuchElementException();
+    }
+    if (pages != null && pageOf(slot) >= fetchedPages && newest.indexOf(slot) < 0) {
       fetchedPages = Math.min(pageOf(slot) + PAGES_AHEAD, pageOf(last));
       for (long page = pageOf(slot); page < fetchedPages; page++) {
         pages.expect(key, page);
@@ -216,7 +223,7 @@ final class StoredList extends Elements implements ListState<Object> {
   public Object get(int index) {
     Objects.checkIndex(index, size());
     find(first + index);
-    return cursors.decode(found);
+    return layout.value.read(found);
   }
 
   @Override
@@ -293,11 +300,5 @@ final class StoredList extends Elements implements ListState<Object> {
     dropFirst();
     save();
     return removed;
-  }
-
-  @Override
-  public Iterator<Object> iterator() {
-    load();
-    return cursors.over(this);
   }
 }

@@ -132,7 +132,8 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
       scratch.clear();
       scratch.add(element.array, element.at, element.size - element.at);
       scratch.array[side] = to;
-      write(slot, scratch);
+      note(slot, scratch);
+      journal.write(loose, scratch);
     }
   }
 
@@ -185,11 +186,14 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
 
   private void putLoose(long clockMs, Words mapKey, Words value) {
     long old = find(mapKey);
-    if (old != 0) {
-      unlink(old);
-    }
     layout.element.assemble(encoded, mapKey, value);
     encoded.array[0] = clockMs;
+    if (old != 0 && layout.packs) {
+      replace(old);
+      return;
+    } else if (old != 0) {
+      unlink(old);
+    }
     encoded.array[BEFORE] = last;
     link(last, AFTER, slotsUsed + 1);
     takeSlot();
@@ -197,6 +201,26 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
     scratch.clear();
     scratch.add(last);
     writeIndex(scratch);
+  }
+
+  /** Makes an entry the last. Since semantics V4 it keeps its slot, so the index stays as it is. */
+  private void replace(long slot) {
+    Words element = element(slot);
+    long before = element.array[element.at + BEFORE];
+    long after = element.array[element.at + AFTER];
+    encoded.array[BEFORE] = after == 0 ? before : last;
+    write(slot, encoded);
+    if (after != 0) {
+      loose.expect(key, before);
+      loose.expect(key, after);
+      loose.expect(key, last);
+      loose.fetchExpected();
+      link(before, AFTER, after);
+      link(after, BEFORE, before);
+      link(last, AFTER, slot);
+      first = before == 0 ? after : first;
+      last = slot;
+    }
   }
 
   @Override

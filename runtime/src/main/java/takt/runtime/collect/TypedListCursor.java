@@ -6,26 +6,51 @@ import takt.runtime.codec.Codec;
 import takt.runtime.codec.Words;
 
 /**
- * The part of a {@link ListCursor} that calls the codec. A {@link takt.runtime.exec.Template},
- * whose data that is, so a user's loop need not allocate the elements that it reads.
+ * Asks its list only for each <em>run</em> of elements that lie end to end. A {@link
+ * takt.runtime.exec.Template}, whose data is the codec. It passes itself to no method, so a user's
+ * loop need allocate neither it nor the elements.
  */
-final class TypedListCursor extends ListCursor {
+final class TypedListCursor implements ListCursor {
   private static final Codec CODEC = ClassCopies.data(MethodHandles.lookup(), Codec.class);
 
+  @SuppressWarnings("NullAway.Init")
+  private StoredList list;
+
+  private long emptiedBefore;
+  private long changesBefore;
+
+  /** That of the next element. */
+  private long slot;
+
+  // The rest of the run.
+  @SuppressWarnings("NullAway.Init")
+  private long[] array;
+
+  private int at;
+  private int left;
+
   @Override
-  ListCursor another() {
-    return new TypedListCursor();
+  public ListCursor over(StoredList loaded) {
+    var cursor = new TypedListCursor();
+    cursor.list = loaded;
+    return cursor;
   }
 
   @Override
-  Object decode(Words words) {
-    return CODEC.read(words);
+  public boolean hasNext() {
+    return (left > 0 && changesBefore == list.changes) || list.nextSlot(slot, emptiedBefore) > 0;
   }
 
   @Override
   public Object next() {
-    if (!isInRun()) {
-      findRun();
+    if (left <= 0 || changesBefore != list.changes) {
+      long next = list.nextSlot(slot, emptiedBefore);
+      left = list.findNext(next);
+      slot = next;
+      emptiedBefore = list.emptied;
+      changesBefore = list.changes;
+      array = list.found.array;
+      at = list.found.at;
     }
     int rest = left - 1;
     // If the user's constructor throws, where the next element starts is not known.

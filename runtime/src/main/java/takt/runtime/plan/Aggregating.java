@@ -11,6 +11,7 @@ import takt.runtime.aggregate.Combiner;
 import takt.runtime.aggregate.PartMerger;
 import takt.runtime.aggregate.PartSink;
 import takt.runtime.aggregate.PartWriter;
+import takt.runtime.aggregate.ResultStep;
 import takt.runtime.aggregate.Results;
 import takt.runtime.aggregate.RunningValues;
 import takt.runtime.exec.Addition;
@@ -109,12 +110,13 @@ final class Aggregating<K, T, A> {
   <R> Flow<R> addOperator(
       Class<R> type, Result<K, A, R> function, BiFunction<Stage, Results, Operator.Task> opener) {
     Flow<R> next = input.shuffled(type, true);
+    var results = new Template<>(Results.class, ResultStep.class);
     var untyped = (Result<Object, Object, Object>) function;
     input.job.addOperator(
         next.phase,
         next.stage,
         aggregation.name(),
-        lane -> opener.apply(lane, new Results(lane, aggregation, untyped, next.open(lane))));
+        lane -> opener.apply(lane, results.make(lane, aggregation, untyped, next.open(lane))));
     return next;
   }
 }

@@ -35,11 +35,14 @@ final class DueHeap {
   private int[] addresses = new int[MIN_CAPACITY];
   private int waiting;
 
+  private int size;
+
   int size() {
-    return early.size() + run.length - runAt + waiting;
+    return size;
   }
 
   void add(long time, int address) {
+    size++;
     if (time < borderMs) {
       early.add(time, address);
       return;
@@ -65,7 +68,7 @@ final class DueHeap {
     } else {
       early.removeFirst();
     }
-    if (size() == 0) {
+    if (--size == 0) {
       startRun(NONE);
       borderMs = Long.MIN_VALUE;
     }
@@ -85,6 +88,20 @@ final class DueHeap {
       }
     }
     return count;
+  }
+
+  /**
+   * If this is the first address, and a previewed one of the same time follows, removes it and
+   * returns that. Otherwise it returns zero.
+   */
+  int nextTiedWith(int first) {
+    if (runAt + 1 >= previewed
+        || (int) run[runAt] != first
+        || timeInRun(runAt) != timeInRun(runAt + 1)) {
+      return 0;
+    }
+    size--;
+    return (int) run[++runAt];
   }
 
   private boolean isFirstInRun() {

@@ -133,7 +133,15 @@ public final class KeyLookup {
 
   private List<Object> elements(Map<?, ?> head) {
     TreeMap<Long, Object> bySlot = new TreeMap<>();
-    forEach(ELEMENTS, (slot, loose) -> put(slot, loose.get("key"), loose.get("value"), bySlot));
+    Map<Long, Map<?, ?>> loose = new HashMap<>();
+    forEach(ELEMENTS, loose::put);
+    if (shape.key().endsWith(WITH_LIST)) {
+      loose.forEach((slot, element) -> put(slot, null, element.get("value"), bySlot));
+    } else {
+      for (var at = loose.get(head.get("first")); at != null; at = loose.get(at.get("after"))) {
+        put(bySlot.size(), at.get("key"), at.get("value"), bySlot);
+      }
+    }
     forEach(PAGES, (number, page) -> putPage(page, (number + 1) * PAGE_SLOTS, bySlot));
     putPage(head, (Long) requireNonNull(head.get("last")), bySlot);
     if (shape.key().endsWith(WITH_LIST)) {

@@ -32,6 +32,7 @@ public final class StoreCursor {
   private final KeyList comingKeys = new KeyList();
   private @Nullable Consumer<KeyList> beforeDue;
   private long fetchedByMs = Long.MIN_VALUE;
+  private int changes;
   private boolean digests = true;
   private long valuesDigest;
   private long clearedDigest;
@@ -85,7 +86,8 @@ public final class StoreCursor {
 
   public void begin(Step step) {
     batch = step.batch();
-    store.begin(batch, step.intervalMs(), changed.size);
+    store.begin(batch, step.intervalMs(), changes);
+    changes = 0;
     changed.clearAndTrim();
     lookahead.clear();
     valuesDigest = 0;
@@ -211,7 +213,8 @@ public final class StoreCursor {
   private boolean noteChange() {
     long stamp = stampOf(address);
     boolean first = stamp == Table.FREE || KeyedStore.batchOf(stamp) != batch;
-    if (first) {
+    changes += first ? 1 : 0;
+    if (first && due == Due.NEVER) {
       changed.add(address);
     }
     return first;
@@ -322,6 +325,22 @@ public final class StoreCursor {
     return false;
   }
 
+  /**
+   * For keys that a time follows: once the entry that was due first has been cleared, turns to
+   * another of the same time, if one is at hand. That takes far fewer steps than {@link
+   * #seekFirstDue}.
+   */
+  public boolean seekTied() {
+    long timeMs = key.array[key.size - 1];
+    DueHeap heap = table().due;
+    int next = heap == null ? KeyedStore.ABSENT : heap.nextTiedWith(address);
+    if (!store.hasValue(next)) {
+      return false;
+    }
+    moveTo(next);
+    return key.array[key.size - 1] == timeMs;
+  }
+
   /** Turns to each of a key group's entries that has a value. */
   public void forEach(int group, Runnable visitor) {
     store.cold().recallAll(store, group);
@@ -336,7 +355,7 @@ public final class StoreCursor {
     }
   }
 
-  /** Turns to each entry that this batch has written. */
+  /** Turns to each entry that this batch has written, in a store whose entries are never due. */
   public void forEachChanged(Runnable visitor) {
     for (int i = 0; i < changed.size; i++) {
       moveTo((int) changed.array[i]);
