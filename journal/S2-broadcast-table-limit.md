@@ -5,7 +5,7 @@
 **Cause.** The limit was deliberate. Each lane's copy was a `HashMap` of decoded rows, about ten objects for each.
 
 **Fix.** There is no limit but the heap. `EncodedRows` keeps each row as one array of words, and decodes it when it is read. The first 16 MiB that a lane reads stay decoded, so a table that fitted before is still decoded once.
-To decode at every read would have slowed small tables of large rows, such as rules.
+To decode at every read would have slowed small tables of large rows, such as rules. `takt_worker_table_bytes` shows the copies' size.
 
 **Not changed.** Every lane has its own copy, and gets it whole in an attempt's first batch. One copy for a worker would need versions, since its lanes stand at different batches. So a large table lengthens every recovery, by how much was not measured.
 Copies do not go to disk, and do not count as state when a full heap is blamed on a job.

@@ -137,6 +137,9 @@ public interface Lane extends AutoCloseable {
   /** What a key group's state takes, in memory and on disk. */
   long stateBytes(int group);
 
+  /** The memory that its copies of broadcast tables take. */
+  long tableBytes();
+
   /** The record that the lane is busy with, if any. Unlike the rest, it is for other threads. */
   @Nullable Activity activity();
 

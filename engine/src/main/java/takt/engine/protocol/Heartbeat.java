@@ -154,9 +154,11 @@ public record Heartbeat(
    *
    * @param microsPerSecond a lane's time spent on each
    * @param keptBytes the parcels kept for a recovery
+   * @param tableBytes the lanes' copies of broadcast tables
    */
-  public record Load(int[] groups, long[] microsPerSecond, long[] stateBytes, long keptBytes) {
-    public static final Load NONE = new Load(new int[0], new long[0], new long[0], 0);
+  public record Load(
+      int[] groups, long[] microsPerSecond, long[] stateBytes, long keptBytes, long tableBytes) {
+    public static final Load NONE = new Load(new int[0], new long[0], new long[0], 0, 0);
   }
 
   public @Nullable Job job(long id) {

@@ -52,6 +52,11 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
     }
   }
 
+  @Override
+  public long tableBytes() {
+    return rows.sizeBytes();
+  }
+
   private void take(long[] words, int start) {
     long header = words[start + 1];
     int changeAt = edge.keyAt(start, header) + 1;

@@ -450,6 +450,11 @@ public final class JobLane implements Lane {
   }
 
   @Override
+  public long tableBytes() {
+    return phases.stream().flatMap(List::stream).mapToLong(Stage::tableBytes).sum();
+  }
+
+  @Override
   public void close() {
     state.close();
     leaveState();

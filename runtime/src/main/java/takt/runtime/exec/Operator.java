@@ -23,5 +23,10 @@ public interface Operator {
     default long nextBatch() {
       return Long.MAX_VALUE;
     }
+
+    /** Its part in {@link takt.runtime.Lane#tableBytes}. */
+    default long tableBytes() {
+      return 0;
+    }
   }
 }

@@ -557,6 +557,10 @@ public final class Stage {
     outputDigest = 0;
   }
 
+  long tableBytes() {
+    return tasks.stream().mapToLong(Operator.Task::tableBytes).sum();
+  }
+
   /** Splits the stage's time by the records that each key group had. */
   void takeLoad(long[] nanosByGroup) {
     long total = Arrays.stream(recordsByGroup).sum();

@@ -76,6 +76,7 @@ final class Metrics {
         "disk_stall_seconds",
         "The age of its oldest write that is not synced.",
         w -> w.disk().stalledMs() / 1e3);
+    each.add("table_bytes", "Its copies of broadcast tables.", Overview.Worker::tableBytes);
     each.add("blocks_short", "Its blocks that lack a copy.", w -> w.disk().blocksShort());
     each.add(
         "blocks_missing",

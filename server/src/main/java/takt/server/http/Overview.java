@@ -44,6 +44,7 @@ record Overview(
       double load,
       double stolen,
       long stateBytes,
+      long tableBytes,
       Heartbeat.DiskState disk,
       int missingBlocks) {}
 
@@ -96,9 +97,11 @@ record Overview(
     Heartbeat beat = heartbeat(member, clusterView);
     long micros = 0;
     long stateBytes = 0;
+    long tableBytes = 0;
     for (Heartbeat.Job job : beat == null ? List.<Heartbeat.Job>of() : beat.jobs()) {
       micros += Arrays.stream(job.load().microsPerSecond()).sum();
       stateBytes += Arrays.stream(job.load().stateBytes()).sum();
+      tableBytes += job.load().tableBytes();
     }
     return new Worker(
         member.id(),
@@ -108,6 +111,7 @@ record Overview(
         micros / 1e6 / member.lanes(),
         beat == null ? 0 : beat.stolenPercent() / 100.0,
         stateBytes,
+        tableBytes,
         beat == null ? NO_DISK : beat.disk(),
         beat == null ? 0 : beat.missingBlocks().size());
   }

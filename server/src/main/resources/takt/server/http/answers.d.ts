@@ -14,6 +14,7 @@ export interface Worker {
   standing: string;
   load: number;
   state_bytes: number;
+  table_bytes: number;
   disk: { stored_bytes: number; free_bytes: number };
 }
 

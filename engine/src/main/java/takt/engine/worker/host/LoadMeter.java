@@ -57,16 +57,21 @@ final class LoadMeter {
             .flatMapToLong(load -> Arrays.stream(load.microsPerSecond()))
             .toArray(),
         Arrays.stream(latest).flatMapToLong(load -> Arrays.stream(load.stateBytes())).toArray(),
-        keptBytes);
+        keptBytes,
+        Arrays.stream(latest).mapToLong(Heartbeat.Load::tableBytes).sum());
   }
 
-  private record Taken(int[] groups, long[] nanos, long[] stateBytes) {}
+  private record Taken(int[] groups, long[] nanos, long[] stateBytes, long tableBytes) {}
 
   private static Taken take(Lane lane, long[] nanosByGroup, int[] groups) {
     lane.takeLoad(nanosByGroup);
     long[] nanos = Arrays.stream(groups).mapToLong(group -> nanosByGroup[group]).toArray();
     Arrays.fill(nanosByGroup, 0);
-    return new Taken(groups, nanos, Arrays.stream(groups).mapToLong(lane::stateBytes).toArray());
+    return new Taken(
+        groups,
+        nanos,
+        Arrays.stream(groups).mapToLong(lane::stateBytes).toArray(),
+        lane.tableBytes());
   }
 
   private void smooth(int index, Taken taken) {
@@ -78,7 +83,8 @@ final class LoadMeter {
       int old = Arrays.binarySearch(before.groups(), taken.groups()[i]);
       rates[i] = old < 0 ? rate : (rate + before.microsPerSecond()[old]) / 2;
     }
-    latest[index] = new Heartbeat.Load(taken.groups(), rates, taken.stateBytes(), 0);
+    latest[index] =
+        new Heartbeat.Load(taken.groups(), rates, taken.stateBytes(), 0, taken.tableBytes());
     measuredAtMs[index] = scope.millis();
     measuring[index] = false;
   }

@@ -70,6 +70,7 @@ class LaneLoadsTest {
             IntStream.range(0, GROUPS).toArray(),
             IntStream.range(0, GROUPS).mapToLong(microsASecond).toArray(),
             IntStream.range(0, GROUPS).mapToLong(group -> mibAGroup << 20).toArray(),
+            0,
             0);
     return new LaneLoads(
         roster, layout, new int[0], seat -> false, seat -> all, new MovePartners(true));
