@@ -165,10 +165,15 @@ public final class RealWorld implements World, AutoCloseable {
       } else {
         LoggerFactory.getLogger(RealWorld.class).error("Stopping after a failure", cause);
       }
-      LockSupport.parkNanos(LOG_WAIT_NANOS);
     } finally {
-      Runtime.getRuntime().halt(HALTED);
+      exit(HALTED);
     }
+  }
+
+  /** Ends the process once its log has had a moment. No hook of a job's code can hold that up. */
+  public static void exit(int status) {
+    LockSupport.parkNanos(LOG_WAIT_NANOS);
+    Runtime.getRuntime().halt(status);
   }
 
   /** Runs a task on the loop and waits for it. What it throws is thrown here, and stops nothing. */

@@ -114,7 +114,20 @@ public interface Lane extends AutoCloseable {
    * Gives all of a key group's state, such that its next owner can go on with deltas, and forgets
    * it. Called only when nothing could be undone.
    */
-  void handOver(int group, ChunkSink into);
+  default void handOver(int group, ChunkSink into) {
+    handOver(group, into, -1);
+  }
+
+  /** The same for an owner that has a {@link #copy} through this batch, or -1 for none. */
+  void handOver(int group, ChunkSink into, long sinceBatch);
+
+  /**
+   * Gives what batches after this one have changed in a key group, and keeps it. It may be called
+   * between any two stages, also during a checkpoint, but not in a job that iterates.
+   *
+   * @param sinceBatch -1 for all its state
+   */
+  Copied copy(int group, long sinceBatch, ChunkSink into);
 
   /**
    * Loads a chunk, which the caller still owns. A key group's chunks come in the order they were
@@ -172,6 +185,14 @@ public interface Lane extends AutoCloseable {
       return Map.of();
     }
   }
+
+  /**
+   * Describes a {@link #copy}.
+   *
+   * @param sinceBatch as asked, or -1 if a later checkpoint counts and all state had to be given
+   * @param newestBatch the copy is valid only once this batch is committed as it ran here
+   */
+  record Copied(long sinceBatch, long newestBatch) {}
 
   /** Takes over chunks of state. */
   interface ChunkSink {

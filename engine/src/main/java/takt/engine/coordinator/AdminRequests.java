@@ -1,7 +1,5 @@
 package takt.engine.coordinator;
 
-import java.util.Arrays;
-import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -12,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.base.EventLoop;
 import takt.engine.coordinator.admission.CommittedIteration;
@@ -42,19 +39,16 @@ public final class AdminRequests implements Admin {
   }
 
   private final EventLoop loop;
-  private final Supplier<@Nullable LeaderTerm> current;
+  private final Supplier<@Nullable Leader> current;
   private final ChangeToken token;
   private final OptionalLong jobId;
 
-  AdminRequests(EventLoop loop, Supplier<@Nullable LeaderTerm> current) {
+  AdminRequests(EventLoop loop, Supplier<@Nullable Leader> current) {
     this(loop, current, ChangeToken.NONE, OptionalLong.empty());
   }
 
   private AdminRequests(
-      EventLoop loop,
-      Supplier<@Nullable LeaderTerm> current,
-      ChangeToken token,
-      OptionalLong jobId) {
+      EventLoop loop, Supplier<@Nullable Leader> current, ChangeToken token, OptionalLong jobId) {
     this.jobId = jobId;
     this.loop = loop;
     this.current = current;
@@ -74,21 +68,22 @@ public final class AdminRequests implements Admin {
   @Override
   public CompletableFuture<Void> submit(Submission submission, Consumer<String> notices) {
     return inTerm(
-        (term, done) -> {
+        (leader, done) -> {
           String name = submission.name();
           boolean mayBeRepeated =
-              term.reserved().containsValue(name)
-                  || term.jobs().stream().anyMatch(job -> job.record().spec().name().equals(name));
+              leader.term().reserved().containsValue(name)
+                  || leader.jobs().all().stream()
+                      .anyMatch(job -> job.record().spec().name().equals(name));
           if (!mayBeRepeated) {
-            term.room().checkForNewJob();
+            leader.term().room().checkForNewJob();
           }
-          new JobAdmission(term).submit(submission, notices, done);
+          new JobAdmission(leader.term(), leader.jobs()).submit(submission, notices, done);
         });
   }
 
   @Override
   public CompletableFuture<Boolean> handOver() {
-    return inTerm(LeaderTerm::handOver);
+    return inTerm(Leader::handOver);
   }
 
   @Override
@@ -112,7 +107,7 @@ public final class AdminRequests implements Admin {
     return edit(
         job,
         record -> {
-          requireState(record, JobState.RUNNING, JobState.STOPPING, JobState.STOPPED);
+          JobStates.requireState(record, JobState.RUNNING, JobState.STOPPING, JobState.STOPPED);
           if (record.upgrade() != null) {
             throw new IllegalArgumentException(
                 "job " + job + " is being upgraded; try again once it runs");
@@ -152,7 +147,8 @@ public final class AdminRequests implements Admin {
     if (underWay) {
       return record;
     }
-    requireState(record, JobState.STOPPING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
+    JobStates.requireState(
+        record, JobState.STOPPING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
     JobRecord next = change.apply(record);
     return next.withState(next.upgrade() == null ? JobState.RUNNING : JobState.STOPPING, "");
   }
@@ -189,21 +185,22 @@ public final class AdminRequests implements Admin {
 
   @Override
   public CompletableFuture<Export.Connectors> connectorFacts(String job) {
-    return inTerm((term, done) -> new FactsRequest(term, find(term, job)).answer(done));
+    return inTerm(
+        (leader, done) -> new FactsRequest(leader.term(), find(leader, job)).answer(done));
   }
 
   @Override
   public CompletableFuture<Void> hastenCheckpoint(String job) {
     return inTerm(
-        (term, done) -> {
-          find(term, job).hastenCheckpoint();
+        (leader, done) -> {
+          find(leader, job).hastenCheckpoint();
           done.complete(null);
         });
   }
 
   @Override
   public CompletableFuture<Void> delete(String job) {
-    return inTerm((term, done) -> find(term, job).delete(done));
+    return inTerm((leader, done) -> find(leader, job).delete(done));
   }
 
   @Override
@@ -246,7 +243,7 @@ public final class AdminRequests implements Admin {
         job,
         fromBatch -> fromBatch,
         (term, its, done) -> {
-          requireState(
+          JobStates.requireState(
               its.record(),
               JobState.RUNNING,
               JobState.STOPPED,
@@ -261,7 +258,7 @@ public final class AdminRequests implements Admin {
         job,
         fromBatch -> fromBatch,
         (term, its, done) -> {
-          requireState(
+          JobStates.requireState(
               its.record(),
               JobState.RUNNING,
               JobState.STOPPED,
@@ -274,22 +271,24 @@ public final class AdminRequests implements Admin {
 
   @Override
   public CompletableFuture<Void> retire(String worker) {
-    return inTerm((term, done) -> term.membership().retire(worker, false, done));
+    return inTerm((leader, done) -> leader.term().membership().retire(worker, false, done));
   }
 
   @Override
   public CompletableFuture<Void> retireByForce(String worker) {
-    return inTerm((term, done) -> term.membership().retire(worker, true, done));
+    return inTerm((leader, done) -> leader.term().membership().retire(worker, true, done));
   }
 
   @Override
   public CompletableFuture<Set<Long>> deletedAmong(Set<Long> jobs) {
     return inTerm(
-        (term, done) -> {
+        (leader, done) -> {
           Set<Long> deleted = new TreeSet<>(jobs);
           // A submission has a tombstone too, until its record is stored.
-          deleted.removeIf(id -> !term.tombstones().has(id) || term.reserved().containsKey(id));
-          term.jobs().forEach(job -> deleted.remove(job.record().id()));
+          deleted.removeIf(
+              id ->
+                  !leader.term().tombstones().has(id) || leader.term().reserved().containsKey(id));
+          leader.jobs().all().forEach(job -> deleted.remove(job.record().id()));
           done.complete(deleted);
         });
   }
@@ -297,37 +296,19 @@ public final class AdminRequests implements Admin {
   @Override
   public CompletableFuture<ClusterView> clusterView() {
     return inTerm(
-        (term, done) -> {
-          CoordinatorContext context = term.context();
+        (leader, done) -> {
+          CoordinatorContext context = leader.term().context();
           done.complete(
               new ClusterView(
-                  term.epoch(),
+                  leader.term().epoch(),
                   context.clock().millis(),
-                  term.roster(),
+                  leader.term().roster(),
                   context.heartbeatTable().all(),
-                  term.jobs().stream().map(JobSupervisor::clusterView).toList(),
+                  leader.jobs().all().stream().map(JobSupervisor::clusterView).toList(),
                   context.events().list(),
                   context.messenger().sent(),
                   context.messenger().received()));
         });
-  }
-
-  public static void requireState(JobRecord record, JobState... allowed) {
-    if (!Arrays.asList(allowed).contains(record.state())) {
-      String states =
-          Arrays.stream(allowed).map(AdminRequests::word).collect(Collectors.joining(" or "));
-      throw new IllegalArgumentException(
-          "job "
-              + record.spec().name()
-              + " is "
-              + word(record.state())
-              + ", and this needs one that is "
-              + states);
-    }
-  }
-
-  public static String word(JobState state) {
-    return state.name().toLowerCase(Locale.ROOT);
   }
 
   /**
@@ -341,7 +322,7 @@ public final class AdminRequests implements Admin {
           if (record.state() == to) {
             return record;
           }
-          requireState(record, from);
+          JobStates.requireState(record, from);
           return record.withState(to, "");
         });
   }
@@ -360,20 +341,20 @@ public final class AdminRequests implements Admin {
   private <T> CompletableFuture<T> change(
       String name, LongFunction<@Nullable T> answer, JobRequest<T> request) {
     return inTerm(
-        (term, done) -> {
-          JobSupervisor job = find(term, name);
+        (leader, done) -> {
+          JobSupervisor job = find(leader, name);
           job.track(done);
           token
               .resultIn(job.record())
               .ifPresentOrElse(
                   result -> done.complete(answer.apply(result)),
-                  () -> request.begin(term, job, done));
+                  () -> request.begin(leader.term(), job, done));
         });
   }
 
-  private JobSupervisor find(LeaderTerm term, String name) {
+  private JobSupervisor find(Leader leader, String name) {
     JobSupervisor found =
-        term.jobs().stream()
+        leader.jobs().all().stream()
             .filter(job -> job.record().spec().name().equals(name))
             .findFirst()
             .orElseThrow(
@@ -387,18 +368,18 @@ public final class AdminRequests implements Admin {
     return found;
   }
 
-  private <T> CompletableFuture<T> inTerm(BiConsumer<LeaderTerm, CompletableFuture<T>> action) {
+  private <T> CompletableFuture<T> inTerm(BiConsumer<Leader, CompletableFuture<T>> action) {
     CompletableFuture<T> done = new CompletableFuture<>();
     loop.execute(
         () -> {
-          LeaderTerm term = current.get();
-          if (term == null || !term.isReady()) {
+          Leader leader = current.get();
+          if (leader == null || !leader.term().isReady()) {
             done.completeExceptionally(new NotLeaderException());
             return;
           }
-          term.track(done);
+          leader.track(done);
           try {
-            action.accept(term, done);
+            action.accept(leader, done);
           } catch (IllegalArgumentException e) {
             done.completeExceptionally(e);
           }

@@ -31,6 +31,7 @@ import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.WaitReasons;
 import takt.engine.remake.RemakeMessages;
@@ -39,13 +40,13 @@ import takt.store.client.BlockClient;
 
 /**
  * A coordinator process. As a standby it only listens to the workers; while it leads, a {@link
- * LeaderTerm} does the work. Make it on the loop.
+ * Leader} does the work. Make it on the loop.
  */
 public final class Coordinator {
   private final CoordinatorContext context;
   private final LeaderElection election;
   private final Admin admin;
-  private @Nullable LeaderTerm term;
+  private @Nullable Leader leader;
 
   public Coordinator(World world, CoordinatorConfig config, JobLoader loader) {
     Messenger messenger = new Messenger(world);
@@ -84,7 +85,7 @@ public final class Coordinator {
           clockPoll.start();
           election.register();
         });
-    admin = new AdminRequests(world.loop(), () -> term);
+    admin = new AdminRequests(world.loop(), () -> leader);
 
     messenger.on(
         Heartbeat.class,
@@ -101,6 +102,9 @@ public final class Coordinator {
         Control.Stopped.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.stopped(m))));
     messenger.on(
+        CopyAhead.Ready.class,
+        (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.copied(m))));
+    messenger.on(
         Control.LayoutIs.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.layoutIs(m))));
     messenger.on(
@@ -114,7 +118,7 @@ public final class Coordinator {
         (from, m) ->
             context.fileOpeners().getOrDefault(m.reference(), new HashSet<>()).add(m.address()));
     messenger.on(RemakeMessages.StateIs.class, (from, m) -> inTerm(now -> now.heard(m)));
-    messenger.on(Control.Busy.class, (from, m) -> inTerm(now -> now.membership().heard(m)));
+    messenger.on(Control.Busy.class, (from, m) -> inTerm(now -> now.term().membership().heard(m)));
     messenger.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
     messenger.on(
         StandstillMessages.StandstillsAsked.class,
@@ -127,7 +131,7 @@ public final class Coordinator {
     messenger.onBroken(
         (address, refused) -> {
           election.linkBroke(address, refused);
-          inTerm(now -> now.membership().linkBroke(address, refused));
+          inTerm(now -> now.term().membership().linkBroke(address, refused));
         });
     // Loads these codecs and formats now, so that the first recovery does not wait for that.
     MessageCodec.prepare(
@@ -182,24 +186,26 @@ public final class Coordinator {
     context
         .events()
         .add(ClusterView.Kind.LEADER, "", context.config().id() + " leads epoch " + epoch);
-    term = new LeaderTerm(context, epoch, election::resign);
+    leader = new Leader(new Reign(context, epoch, context.scope().child(), election::resign));
   }
 
   private int reach() {
-    return term != null && term.isReady() ? term.membership().reach() : LeaseRecord.MOST;
+    return leader != null && leader.term().isReady()
+        ? leader.term().membership().reach()
+        : LeaseRecord.MOST;
   }
 
   private void standBy() {
-    if (term != null) {
+    if (leader != null) {
       context.events().add(ClusterView.Kind.LEADER, "", context.config().id() + " no longer leads");
-      term.close();
-      term = null;
+      leader.close();
+      leader = null;
     }
   }
 
-  private void inTerm(Consumer<LeaderTerm> action) {
-    if (term != null && term.isReady()) {
-      action.accept(term);
+  private void inTerm(Consumer<Leader> action) {
+    if (leader != null && leader.term().isReady()) {
+      action.accept(leader);
     }
   }
 }

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import takt.base.Roster;
 import takt.engine.coordinator.job.WaitCause;
 import takt.engine.meta.Scope;
 import takt.engine.protocol.WaitReasons;
@@ -15,7 +17,7 @@ public final class StoreWaits {
   public final class Wait {
     private final String job;
     private final String what;
-    private final Scope waiting = term.scope().child();
+    private final Scope waiting = reign.scope().child();
 
     private Wait(String job, String what) {
       this.job = job;
@@ -23,7 +25,8 @@ public final class StoreWaits {
     }
 
     public <T> Consumer<T> stored(Consumer<T> then) {
-      return term.scope()
+      return reign
+          .scope()
           .guarded(
               result -> {
                 end();
@@ -33,7 +36,8 @@ public final class StoreWaits {
 
     /** Workers drop the blocks of a revision that is past, and of a job that is gone. */
     public Runnable dropped(Consumer<IllegalArgumentException> refused) {
-      return term.scope()
+      return reign
+          .scope()
           .guard(
               () -> {
                 end();
@@ -49,11 +53,13 @@ public final class StoreWaits {
     }
   }
 
-  private final LeaderTerm term;
+  private final Reign reign;
+  private final Supplier<Roster> latestRoster;
   private final List<Wait> lasting = new ArrayList<>();
 
-  StoreWaits(LeaderTerm term) {
-    this.term = term;
+  StoreWaits(Reign reign, Supplier<Roster> latestRoster) {
+    this.reign = reign;
+    this.latestRoster = latestRoster;
   }
 
   /**
@@ -68,7 +74,7 @@ public final class StoreWaits {
         WaitReasons.LASTING_MS,
         () -> {
           lasting.add(wait);
-          term.context().events().add(ClusterView.Kind.JOB, job, sentence(wait));
+          reign.context().events().add(ClusterView.Kind.JOB, job, sentence(wait));
         });
     return wait;
   }
@@ -84,7 +90,7 @@ public final class StoreWaits {
     return "A request waits for the workers to store %s. %s"
         .formatted(
             wait.what,
-            term.roster().lacksSecondHost()
+            latestRoster.get().lacksSecondHost()
                 ? "Only one host has workers up, and that needs two: " + WaitCause.REGAIN_HOST
                 : WaitCause.CHECK_WORKERS);
   }

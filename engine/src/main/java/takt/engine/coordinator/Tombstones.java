@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.engine.meta.MetastoreCalls;
@@ -23,7 +24,8 @@ import takt.engine.policy.SpaceTuning;
 public final class Tombstones {
   private static final byte[] EMPTY = {};
 
-  private final LeaderTerm term;
+  private final Reign reign;
+  private final Set<Long> reserved;
 
   /** By job, and oldest first. */
   private final Map<Long, Tombstone> stored = new LinkedHashMap<>();
@@ -38,8 +40,9 @@ public final class Tombstones {
 
   private record Addition(long job, List<Change> also, Runnable done) {}
 
-  Tombstones(LeaderTerm term) {
-    this.term = term;
+  Tombstones(Reign reign, Set<Long> reserved) {
+    this.reign = reign;
+    this.reserved = reserved;
   }
 
   void load(MetastoreCalls meta, Runnable done) {
@@ -81,11 +84,11 @@ public final class Tombstones {
     changes.add(new Metastore.Create(next.path(), EMPTY));
     if (stored.size() >= SpaceTuning.TOMBSTONES_KEPT) {
       stored.values().stream()
-          .filter(one -> !term.reserved().containsKey(one.job()))
+          .filter(one -> !reserved.contains(one.job()))
           .findFirst()
           .ifPresent(oldest -> changes.add(lift(oldest.job())));
     }
-    term.write(
+    reign.write(
         changes,
         next.path(),
         EMPTY,
@@ -102,7 +105,7 @@ public final class Tombstones {
 
   /** Runs a task that stores blocks of a job, once they are sure to be deleted with it. */
   public void beforeBlocksOf(long job, Runnable task) {
-    if (term.reserved().containsKey(job)) {
+    if (reserved.contains(job)) {
       add(job, List.of(), task);
     } else {
       task.run();

@@ -35,20 +35,11 @@ public final class BalanceTuning {
   /** What one lane may give, or take, in one attempt, so that the pause stays short. */
   public static final long MOVED_BYTES = 24 << 20;
 
-  /** The limit on what a lane gives or takes when the pause must make no batch late. */
-  public static final long GENTLE_BYTES = 6 << 20;
-
   /**
-   * Added to {@link #GENTLE_BYTES} for each worker. An attempt costs more on more workers, so there
-   * one longer pause is better than many.
+   * The limit for a lane that is nearly empty or saturated. One with a hot key must give all its
+   * other key groups away, and no small step toward that would gain enough to be taken.
    */
-  public static final long GENTLE_BYTES_A_WORKER = 128 << 10;
-
-  /**
-   * The limit for a saturated lane, which is worth a longer pause. One with a hot key must give all
-   * its other key groups away, and no small step toward that would gain enough to be taken.
-   */
-  public static final long MOVED_BYTES_WHEN_SATURATED = 160 << 20;
+  public static final long MOVED_BYTES_AT_NEED = 160 << 20;
 
   /** All that one worker gives another travels in one frame, which must stay below 1 GiB. */
   public static final long MOVED_BYTES_A_WORKER = 400 << 20;
@@ -79,6 +70,27 @@ public final class BalanceTuning {
    * the p99.
    */
   public static final long LONGEST_WAIT_MS = 15 * 60_000;
+
+  /** A move waits no longer for its copies, since a link between two parties may be dead. */
+  public static final long LONGEST_COPY_MS = 20_000;
+
+  /** Copies are ready after a round of updates this short. The move carries about as much. */
+  public static final long SHORT_ROUND_MS = 400;
+
+  /** They are also ready once a round takes this part of the last one's time, or more. */
+  public static final double STEADY_ROUND = 0.8;
+
+  /** What one lane may have copied that its takers have not loaded yet. */
+  public static final long OPEN_COPY_BYTES = 8 << 20;
+
+  /** A giver starts anew when none of its pieces has been loaded for this long. */
+  public static final long COPY_STALL_MS = 3000;
+
+  /**
+   * A worker that hands over ends at once if no leader answers for this long, which is enough for
+   * an election.
+   */
+  public static final long UNLED_HANDOVER_MS = 4000;
 
   /** An attempt runs this long before it is judged, since its start is no sample of its work. */
   public static final long CALM_MS = 1000;

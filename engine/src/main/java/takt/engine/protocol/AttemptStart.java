@@ -53,8 +53,12 @@ public record AttemptStart(
    */
   public record Point(long batch, byte @Nullable [] carry, List<Position> cuts) {}
 
-  /** A key group whose live state goes to another lane. */
-  public record Move(int group, int fromSeat, int toSeat) {}
+  /**
+   * A key group whose live state goes to another lane.
+   *
+   * @param sinceBatch how far that lane's {@linkplain CopyAhead copy} has come, or -1 without one
+   */
+  public record Move(int group, int fromSeat, int toSeat, long sinceBatch) {}
 
   /**
    * What a worker needs to bring the rebuilt key groups from the checkpoint to the committed batch.

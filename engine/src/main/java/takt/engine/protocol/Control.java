@@ -59,6 +59,7 @@ public final class Control {
    * @param layoutOf the attempt whose layout the worker still has
    * @param groups the key groups whose state it holds at the committed batch
    * @param lanes its lane for each of them
+   * @param copies those that were copied ahead to it
    */
   @Message(tag = 106)
   public record Stopped(
@@ -70,6 +71,7 @@ public final class Control {
       int[] groups,
       int[] lanes,
       List<KeptRun> kept,
+      List<CopyAhead.Copy> copies,
       @Nullable Saving saving) {}
 
   /**

@@ -13,7 +13,7 @@ import takt.store.BlockId;
  * All that a worker tells the coordinators unasked. It is sent on a timer, and at once after an
  * important change. Each has the worker's whole status, so a lost one costs only time.
  *
- * @param self the worker, as it would stand in the roster
+ * @param self the worker, as it would stand in the roster; leaving while its process is stopping
  * @param sequence rises within an incarnation
  * @param epoch the highest that the worker has seen
  * @param ping the highest number of that epoch's pings that it has got
@@ -159,6 +159,10 @@ public record Heartbeat(
   public record Load(
       int[] groups, long[] microsPerSecond, long[] stateBytes, long keptBytes, long tableBytes) {
     public static final Load NONE = new Load(new int[0], new long[0], new long[0], 0, 0);
+  }
+
+  public boolean isStopping() {
+    return self.standing() == Roster.Standing.LEAVING;
   }
 
   public @Nullable Job job(long id) {

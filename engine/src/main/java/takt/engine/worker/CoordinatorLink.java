@@ -20,6 +20,8 @@ import takt.engine.meta.Coordinators;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
+import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.protocol.ClusterClock;
@@ -68,6 +70,12 @@ public final class CoordinatorLink {
   private boolean begun;
   private boolean opened;
   private boolean reporting;
+  private boolean stopping;
+  private long pingedAtMs;
+  private long lookedAtMs;
+
+  /** When this process last woke from a pause, during which it could hear of no finished write. */
+  private long wokeAtMs;
 
   CoordinatorLink(
       World world,
@@ -84,6 +92,8 @@ public final class CoordinatorLink {
     reasons = new WaitReasons(world.loop(), clock);
     trails = new Trails(world, this::report);
     machine = config.machine();
+    lookedAtMs = scope.millis();
+    wokeAtMs = lookedAtMs;
     self =
         new Roster.Member(
             config.id(),
@@ -195,6 +205,29 @@ public final class CoordinatorLink {
         });
   }
 
+  /** Whether the latest roster that it has heard of lists this process as answering. */
+  boolean isUp() {
+    return seat >= 0
+        && roster.member(seat).incarnation() == incarnation()
+        && roster.member(seat).standing().answers();
+  }
+
+  /** See {@link Worker#handOver}. */
+  void handOver(Runnable done) {
+    stopping = true;
+    pingedAtMs = scope.millis();
+    awaitLeave(done);
+  }
+
+  private void awaitLeave(Runnable done) {
+    if (isUp() && scope.millis() < pingedAtMs + BalanceTuning.UNLED_HANDOVER_MS) {
+      report();
+      scope.after(FailureTuning.PING_ROUND_MS, () -> awaitLeave(done));
+    } else {
+      done.run();
+    }
+  }
+
   public void tellLeader(Record message) {
     if (leader != null) {
       messenger.send(leader, message);
@@ -221,9 +254,17 @@ public final class CoordinatorLink {
 
   /** Reports a change at once, because heartbeats are seconds apart in a large cluster. */
   private void maybeReportReasons() {
+    notePause();
     if (!reasons.lasting().equals(toldReasons) || !missingBlocks().equals(toldMissing)) {
       report();
     }
+  }
+
+  private void notePause() {
+    if (scope.millis() - lookedAtMs > Intervals.SLOW_LOOK_MS + FailureTuning.DISK_WELL_MS) {
+      wokeAtMs = scope.millis();
+    }
+    lookedAtMs = scope.millis();
   }
 
   private List<BlockId> missingBlocks() {
@@ -232,6 +273,7 @@ public final class CoordinatorLink {
 
   /** A ping that came through a peer is echoed only that way, since it tests both directions. */
   private void answer(Messenger.Route from, Control.Ping latest) {
+    pingedAtMs = scope.millis();
     if (from.via() == null) {
       ping = Math.max(ping, latest.number());
       report();
@@ -264,18 +306,19 @@ public final class CoordinatorLink {
       listStoredAtMs = scope.millis() + Intervals.LIST_STORED_JOBS_MS;
       stored = store.jobs().stream().mapToLong(id -> id).toArray();
     }
+    notePause();
     BlockServer.Health health = store.health();
     Heartbeat.DiskState disk =
         new Heartbeat.DiskState(
             health.storedBytes(),
             health.space().freeBytes(),
             health.space().totalBytes(),
-            health.stalledMs(),
+            Math.min(health.stalledMs(), FailureTuning.DISK_WELL_MS + scope.millis() - wokeAtMs),
             health.blocksShort());
     toldReasons = reasons.lasting();
     toldMissing = missingBlocks();
     return new Heartbeat(
-        self,
+        stopping ? self.with(Roster.Standing.LEAVING) : self,
         machine,
         ++sequence,
         epoch,

@@ -64,6 +64,7 @@ public final class StandInWorker {
                     new int[0],
                     new int[0],
                     List.of(),
+                    List.of(),
                     null)));
     link.on(AttemptStart.class, m -> m.fence().epoch(), this::start);
     link.on(Control.Plan.class, Control.Plan::epoch, this::plan);

@@ -21,6 +21,7 @@ import takt.engine.policy.FailureTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Hold;
 import takt.engine.protocol.Preload;
 import takt.engine.remake.RemakeContext;
@@ -115,6 +116,12 @@ public final class Worker {
         Control.CheckpointWanted.class,
         Control.CheckpointWanted::epoch,
         m -> withJob(m.job(), JobHost::hastenCheckpoint));
+    link.on(
+        CopyAhead.Order.class,
+        CopyAhead.Order::epoch,
+        m -> withJob(m.job(), job -> job.copyAhead(m)));
+    messenger.on(CopyAhead.Piece.class, (from, m) -> withJob(m.job(), job -> job.receive(from, m)));
+    messenger.on(CopyAhead.Loaded.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
     RemakeParts parts = remakes.parts();
     messenger.on(
         ShuffleFrame.class,
@@ -142,8 +149,19 @@ public final class Worker {
 
   /** Whether the latest roster that it has heard of lists this process as answering. */
   public boolean isUp() {
-    return node.coordinators().roster().members().stream()
-        .anyMatch(member -> member.incarnation() == incarnation() && member.standing().answers());
+    return node.coordinators().isUp();
+  }
+
+  /**
+   * Asks the leader to move this worker's work to others, and calls back once the process may end:
+   * when no job needs it, when too few workers would stay, or when no leader answers.
+   */
+  public void handOver(Runnable done) {
+    if (jobs.isEmpty()) {
+      done.run();
+    } else {
+      node.coordinators().handOver(done);
+    }
   }
 
   /** The attempt of a job that this worker runs, or none. */

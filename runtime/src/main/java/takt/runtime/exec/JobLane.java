@@ -271,6 +271,7 @@ public final class JobLane implements Lane {
     try {
       state.beforeStage();
       running = stage;
+      state.begins(step.batch());
       return stage.run(state.drops().read(step), feed, parcels);
     } catch (Throwable failure) {
       releaseHeld(address -> address.batch() == step.batch());
@@ -404,8 +405,13 @@ public final class JobLane implements Lane {
   }
 
   @Override
-  public void handOver(int group, ChunkSink into) {
-    state.handOver(group, into);
+  public void handOver(int group, ChunkSink into, long sinceBatch) {
+    state.handOver(group, sinceBatch, into);
+  }
+
+  @Override
+  public Copied copy(int group, long sinceBatch, ChunkSink into) {
+    return state.copy(group, sinceBatch, into);
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class LaneState {
   private long checkpointBatch;
   private long committedBatch = -1;
   private long countedBatch = -1;
+  private long lastBegunBatch = -1;
   private long restoredBatch = -1;
   private long newestBatch = -1;
   private long intervalMs = 1;
@@ -195,6 +196,7 @@ public final class LaneState {
   }
 
   public void undoAfter(long batch) {
+    lastBegunBatch = Math.min(lastBegunBatch, batch);
     if (checkpointBatch > batch) {
       abandonCheckpoint();
     }
@@ -257,15 +259,32 @@ public final class LaneState {
     countedBatch = Math.max(countedBatch, batch);
   }
 
-  public void handOver(int group, Lane.ChunkSink into) {
-    requireWhole();
+  public void handOver(int group, long sinceBatch, Lane.ChunkSink into) {
     requireNotSaving(group);
-    Chunks chunks = new Chunks(allocator, drops);
-    for (Store store : stores.values()) {
-      Store.Saver saver = store.save(group, -1, Long.MAX_VALUE, true);
-      drain(chunks, new Saving(group, store, saver), Long.MAX_VALUE, into);
+    if (copy(group, sinceBatch, into).sinceBatch() != sinceBatch) {
+      throw new IllegalStateException("The changes since batch " + sinceBatch + " are forgotten");
     }
     drop(group);
+  }
+
+  /** Notes that a stage of this batch is about to run. */
+  public void begins(long batch) {
+    lastBegunBatch = Math.max(lastBegunBatch, batch);
+  }
+
+  public Lane.Copied copy(int group, long sinceBatch, Lane.ChunkSink into) {
+    requireWhole();
+    long since = sinceBatch < countedBatch ? -1 : sinceBatch;
+    Chunks chunks = new Chunks(allocator, drops);
+    for (Store store : stores.values()) {
+      // No batch runs meanwhile, so this saver need not take the place of a checkpoint's.
+      Store.Saver saver =
+          store instanceof KeyedStore keyed
+              ? new TableSaver(keyed, group, since, Long.MAX_VALUE, true)
+              : store.save(group, since, Long.MAX_VALUE, true);
+      drain(chunks, new Saving(group, store, saver), Long.MAX_VALUE, into);
+    }
+    return new Lane.Copied(since, lastBegunBatch);
   }
 
   public void restoresAfter(long batch, long itsIntervalMs) {

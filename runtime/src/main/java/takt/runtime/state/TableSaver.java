@@ -165,7 +165,9 @@ final class TableSaver implements Store.Saver {
   /** Stops the copying. */
   @Override
   public void abandon() {
-    store.savers[group] = null;
+    if (equals(store.savers[group])) {
+      store.savers[group] = null;
+    }
     scanned = Integer.MAX_VALUE;
     packed.clear();
   }

@@ -152,7 +152,7 @@ class ColdStateTest {
     assertThatThrownBy(() -> LongStream.range(0, KEYS).forEach(this::assertIntact))
         .isInstanceOf(StateLostException.class);
     assertThatThrownBy(lane::requireWhole).isInstanceOf(StateLostException.class);
-    assertThatThrownBy(() -> lane.handOver(0, (group, chunk) -> chunk.release()))
+    assertThatThrownBy(() -> lane.handOver(0, -1, (group, chunk) -> chunk.release()))
         .isInstanceOf(StateLostException.class);
     lane.dropAll();
     assertThat(disk.sizeBytes() + room.diskBytes()).isZero();

@@ -3,6 +3,8 @@ package takt.server.node;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,7 @@ import takt.platform.Daemons;
 import takt.platform.HostAndPort;
 import takt.platform.JobEnds;
 import takt.platform.RealWorld;
+import takt.platform.Termination;
 import takt.platform.metastore.MemberProbe;
 import takt.server.http.HealthPort;
 import takt.server.http.HttpApi;
@@ -30,11 +33,14 @@ import takt.server.tunnel.Tunnels;
 
 /**
  * Starts workers and coordinators on the real world. They go on after the call, on daemon threads,
- * and have no orderly end: stopping one is the same as a crash.
+ * and may be ended at any moment. On SIGTERM a worker hands its work over first.
  */
 public final class Nodes {
   private static final Logger LOG = LoggerFactory.getLogger(Nodes.class);
   private static final long KEPT_BYTES_A_LANE = 1L << 30;
+
+  /** Less than systemd waits before it kills a process. */
+  private static final long LONGEST_HANDOVER_MS = 60_000;
 
   private static final int WORKER_ROUNDS = 12;
   private static final int COORDINATOR_ROUNDS = 3;
@@ -106,6 +112,7 @@ public final class Nodes {
         new WorkerConfig(place.id, host, lanes, keptBytes, machine).after(folder.incarnation());
     Loader loader = place.loader();
     Worker worker = world.call(() -> new Worker(world, config, loader, new Publishers(world)));
+    Termination.onSignal(() -> handOverAndExit(world, worker));
     JobEnds.watch((job, how) -> world.loop().execute(() -> worker.endedBy(job, how)));
     world.loop().execute(new HeapGuard(world, lanes, worker::shedJob)::watch);
     if (place.rehearsing == Rehearsing.FOR_A_HEAVY_JOB) {
@@ -125,6 +132,17 @@ public final class Nodes {
     world.onceJoined(() -> folder.noteIncarnation(worker.incarnation()));
     return new HealthPort.Check(
         world.loop(), () -> worker.isUp() ? "" : "no leading coordinator has listed it as up");
+  }
+
+  /** Keeps its own time, in case the loop hangs. */
+  private static void handOverAndExit(RealWorld world, Worker worker) {
+    LOG.info("Handing over, since SIGTERM has come");
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    world.loop().execute(() -> worker.handOver(() -> over.complete(true)));
+    boolean isInTime =
+        over.completeOnTimeout(false, LONGEST_HANDOVER_MS, TimeUnit.MILLISECONDS).join();
+    LOG.info("Stopping{}", isInTime ? "" : ", though not all work is handed over");
+    RealWorld.exit(0);
   }
 
   /** A node cannot tell what it lacks once the heap has ended one of its threads. */

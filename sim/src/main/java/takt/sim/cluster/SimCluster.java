@@ -1,5 +1,7 @@
 package takt.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.sim.sink.SimPublishers;
 import takt.simworld.SimMachine;
+import takt.simworld.SimProcess;
 import takt.simworld.Simulation;
 
 /** The nodes of one cluster, and what its metastore holds at this instant. */
@@ -103,6 +106,26 @@ public final class SimCluster {
   public Fence attemptOn(SimMachine machine, long job) {
     Worker worker = latestWorkers.get(machine.address());
     return worker == null || !machine.isRunning() ? Fence.NONE : worker.attemptOf(job);
+  }
+
+  /** Has a worker hand its work over and then end, as on SIGTERM. */
+  public void terminate(SimNode worker, Runnable then) {
+    SimProcess process = worker.machine().process();
+    Runnable end =
+        () -> {
+          if (process != null && process.isAlive()) {
+            worker.machine().kill();
+            then.run();
+          }
+        };
+    if (process != null) {
+      sim.log("terminate " + worker);
+      process
+          .loop()
+          .execute(
+              () ->
+                  requireNonNull(latestWorkers.get(worker.id())).handOver(() -> sim.after(0, end)));
+    }
   }
 
   /** Starts a program on a new machine. */

@@ -80,6 +80,8 @@ public final class Drill {
     HOST,
     /** The leading coordinator is cut off for 5 s. */
     LEADER,
+    /** One worker hands over as on SIGTERM and starts again, and 10 s pass. */
+    RESTART,
     /** All the workers that were struck start again, and 10 s pass. */
     RETURN
   }
@@ -275,6 +277,12 @@ public final class Drill {
         sim.runFor(5_000);
         heal.run();
         sim.metastore().heal();
+      }
+      case RESTART -> {
+        SimNode worker = sound();
+        paused.add(worker.id());
+        cluster.terminate(worker, worker::start);
+        sim.runFor(10_000);
       }
       case RETURN -> {
         sim.network().heal();

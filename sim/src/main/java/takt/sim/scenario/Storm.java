@@ -145,6 +145,7 @@ final class Storm {
     SimLog log = owner.job().log();
     switch (fault) {
       case KILL_WORKER -> kill(worker);
+      case RESTART_WORKER -> cluster.terminate(worker, worker::start);
       case KILL_LEADER -> kill(leader());
       case KILL_WORKER_AND_LEADER -> List.of(worker, leader()).forEach(this::kill);
       case STRIKE_BOTH_TWINS -> strikeBothTwins();

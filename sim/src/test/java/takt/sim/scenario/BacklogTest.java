@@ -230,6 +230,29 @@ class BacklogTest {
         .isEqualTo(isFoundDead);
   }
 
+  @Test
+  void aTwinThatStillLoadsEndsWhenTheJobFallsBehind() {
+    Run run = submit(8, Settings.DEFAULT.withTwin(Settings.Twin.ON)).until(60);
+    worker(run, 1).kill();
+    run.owner().job().log().setCost(TOO_COSTLY_NANOS / 4);
+    run.sim().runFor(1000);
+    assertThat(job(run).twinWorkers()).isEqualTo(3);
+    hideSource(run, 2000);
+    assertThat(job(run).twinWorkers()).isZero();
+  }
+
+  @Test
+  void aPauseDuringAWriteIsNoHungDisk() {
+    Run run = submit(8, Runs.ONE_ATTEMPT).until(30);
+    worker(run, 1).disk().hang(4300);
+    run.sim().runFor(200);
+    run.trial().cluster().nodes().forEach(node -> node.machine().freeze());
+    run.sim().runFor(4000);
+    run.trial().cluster().nodes().forEach(node -> node.machine().thaw());
+    run.sim().runFor(2000);
+    assertThat(events(run)).noneMatch(text -> text.contains("is down"));
+  }
+
   private static Run aThirdBusy() {
     Traffic traffic = Traffic.steady(16, 900, 1);
     Run run = Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic, Runs.ONE_ATTEMPT);

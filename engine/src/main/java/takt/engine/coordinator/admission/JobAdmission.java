@@ -16,6 +16,7 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.admission.CodeTrial.Tried;
 import takt.engine.coordinator.balance.Spread;
 import takt.engine.coordinator.job.JobSupervisor;
+import takt.engine.coordinator.job.Jobs;
 import takt.engine.job.Code;
 import takt.engine.job.Descent;
 import takt.engine.job.JobLoader;
@@ -34,7 +35,7 @@ import takt.engine.policy.SpreadTuning;
  * Admits a submitted job. It tries the code out, stores its jar, and only then writes the job's
  * record.
  */
-public record JobAdmission(LeaderTerm term) {
+public record JobAdmission(LeaderTerm term, Jobs jobs) {
   public void submit(
       Submission submission, Consumer<String> notices, CompletableFuture<Void> done) {
     String name = submission.name();
@@ -44,7 +45,7 @@ public record JobAdmission(LeaderTerm term) {
       term.scope().after(Intervals.QUICK_LOOK_MS, () -> submit(submission, notices, done));
       return;
     }
-    for (JobSupervisor job : term.jobs()) {
+    for (JobSupervisor job : jobs.all()) {
       if (job.record().spec().name().equals(name)) {
         answerForTakenName(submission, job.record(), done);
         return;
@@ -188,7 +189,7 @@ public record JobAdmission(LeaderTerm term) {
         bytes,
         () -> {
           term.reserved().remove(spec.id());
-          term.add(record, 0);
+          jobs.add(term, record, 0);
           term.context().events().add(ClusterView.Kind.JOB, spec.name(), "submitted");
           done.complete(null);
         });

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import takt.engine.coordinator.AdminRequests;
+import takt.engine.coordinator.JobStates;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.StoreWaits;
 import takt.engine.coordinator.admission.CodeTrial.Tried;
@@ -274,7 +274,7 @@ public final class JobUpgrade {
   }
 
   private static void requireUpgradable(JobRecord record) {
-    AdminRequests.requireState(
+    JobStates.requireState(
         record, JobState.RUNNING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
   }
 }

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
-import takt.engine.coordinator.balance.LaneLoads.Haste;
 import takt.engine.coordinator.job.ReadyWorkers;
 import takt.engine.coordinator.job.RestartRequest;
 import takt.engine.job.JobRecord;
@@ -136,7 +135,10 @@ public final class Balancer {
     BitSet sidelined = sidelined(layout);
     int[] comers = comers(layout, sidelined);
     IntPredicate leavers =
-        seat -> sidelined.get(seat) || roster.member(seat).standing() != Roster.Standing.UP;
+        seat ->
+            sidelined.get(seat)
+                || term.membership().isLeaving(seat)
+                || roster.member(seat).standing() != Roster.Standing.UP;
     // A job that needs the comers does not wait for a checkpoint to free their partners.
     MovePartners bound =
         comers.length > 0 && readyWorkers.lag().needsAllWorkers() ? pairs.unpaired() : pairs;
@@ -148,7 +150,7 @@ public final class Balancer {
       return null;
     }
     for (int seat : layout.seats()) {
-      if (roster.member(seat).standing() == Roster.Standing.LEAVING) {
+      if (term.membership().isLeaving(seat)) {
         return new RestartRequest(
             roster.member(seat).id() + " is leaving", loads.emptyLeavers(), -1);
       }
@@ -169,6 +171,18 @@ public final class Balancer {
    */
   public long[] weights() {
     return weights;
+  }
+
+  /** Whether key groups are copied to their next lanes before the pause in which they move. */
+  public boolean copiesAhead() {
+    return pauses.isPromised();
+  }
+
+  /** Says that the attempt ends now for the last request. */
+  public void pauseBegins() {
+    if (asked != null) {
+      asked = new Asked(asked.request(), asked.why(), term.context().clock().millis());
+    }
   }
 
   /** Says which partitions an attempt reads. */
@@ -235,6 +249,10 @@ public final class Balancer {
     }
   }
 
+  private long bytesInPause(LaneLoads loads) {
+    return copiesAhead() ? 0 : loads.movedBytes();
+  }
+
   private BitSet sidelined(AttemptLayout layout) {
     return readyWorkers.sidelined(layout.holders());
   }
@@ -292,7 +310,7 @@ public final class Balancer {
     }
     loads.emptyLeavers();
     PausePrice.Case why =
-        new PausePrice.Case(gain, lastedMs, layout.seats().length, loads.movedBytes(), false);
+        new PausePrice.Case(gain, lastedMs, layout.seats().length, bytesInPause(loads), false);
     handover = ask(reason, loads, why, moment);
     return handover;
   }
@@ -330,8 +348,8 @@ public final class Balancer {
         // each further attempt would throw work away.
         loads.even(0);
       }
-      Haste haste = behind ? Haste.FLAT_OUT : onSchedule ? Haste.GENTLE : Haste.USUAL;
-      loads.fillLanesBelow(part, haste, reading, term.context().blocks()::holders);
+
+      loads.fillLanesBelow(part, reading, term.context().blocks()::holders);
     }
     if (comers.length == 0 && !loads.hasMoves()) {
       return null;
@@ -340,7 +358,7 @@ public final class Balancer {
     return ask(
         reason,
         loads,
-        new PausePrice.Case(gain, lastedMs, workers, loads.movedBytes(), urgent),
+        new PausePrice.Case(gain, lastedMs, workers, bytesInPause(loads), urgent),
         moment);
   }
 
@@ -368,7 +386,7 @@ public final class Balancer {
     return ask(
         "the busiest lane takes " + busiest / 10_000 + "% of a core",
         loads,
-        new PausePrice.Case(gain, lastedMs, layout.seats().length, loads.movedBytes(), saturated),
+        new PausePrice.Case(gain, lastedMs, layout.seats().length, bytesInPause(loads), saturated),
         moment);
   }
 

@@ -24,14 +24,6 @@ import takt.engine.protocol.Heartbeat;
 
 /** The load on each lane of a layout, and moves that even it out. Planned moves count at once. */
 final class LaneLoads {
-  /** How much state may move at once. */
-  enum Haste {
-    /** So little that no batch is late. */
-    GENTLE,
-    USUAL,
-    /** The job is behind, and needs the idle lanes more than a short pause. */
-    FLAT_OUT
-  }
 
   /** One lane and its key groups. */
   private static final class Share {
@@ -162,17 +154,10 @@ final class LaneLoads {
    * @param reading the key groups that read the source. They are evened out by worker, since much
    *     of their cost is not on the lanes.
    */
-  void fillLanesBelow(double part, Haste haste, BitSet reading, IntFunction<int[]> holdersOf) {
-    long gentleBytes =
-        BalanceTuning.GENTLE_BYTES + BalanceTuning.GENTLE_BYTES_A_WORKER * layout.seats().length;
-    long mostBytes =
-        switch (haste) {
-          case GENTLE -> Math.min(gentleBytes, BalanceTuning.MOVED_BYTES);
-          case USUAL -> BalanceTuning.MOVED_BYTES;
-          case FLAT_OUT -> BalanceTuning.MOVED_BYTES_WHEN_SATURATED;
-        };
+  void fillLanesBelow(double part, BitSet reading, IntFunction<int[]> holdersOf) {
+
     List<Share> idle = lanesBelow(part);
-    takers.forEach(share -> share.mostBytes = mostBytes);
+    takers.forEach(share -> share.mostBytes = BalanceTuning.MOVED_BYTES_AT_NEED);
     evenReaders(idle, reading);
     for (Share to : idle) {
       int seat = layout.seatOfLane(to.lane);
@@ -250,6 +235,7 @@ final class LaneLoads {
 
   Map<Integer, Integer> emptyLeavers() {
     for (Share share : shares.values()) {
+      share.mostBytes = BalanceTuning.MOVED_BYTES_A_WORKER;
       while (share.leaving && !share.groups.isEmpty() && hasRoom(share)) {
         move(
             share.groups.get(0),
@@ -270,8 +256,7 @@ final class LaneLoads {
     List<Share> open = new ArrayList<>(takers);
     long mean = takers.stream().mapToLong(this::weight).sum() / takers.size();
     if (busiestMicrosASecond() >= BalanceTuning.SATURATED_MICROS_A_SECOND) {
-      requireNonNull(shares.get(busiestLane())).mostBytes =
-          BalanceTuning.MOVED_BYTES_WHEN_SATURATED;
+      requireNonNull(shares.get(busiestLane())).mostBytes = BalanceTuning.MOVED_BYTES_AT_NEED;
     }
     long enough = Math.max(calmMicros, mean * 33 / 32);
     while (open.size() > 1) {

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
-import takt.engine.coordinator.job.JobSupervisor;
+import takt.engine.coordinator.LedJob;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.policy.SpreadTuning;
@@ -228,10 +228,7 @@ public final class Spread {
   }
 
   public static List<JobRecord> activeJobs(LeaderTerm term) {
-    return term.jobs().stream()
-        .map(JobSupervisor::record)
-        .filter(j -> j.state().isActive())
-        .toList();
+    return term.jobs().stream().map(LedJob::record).filter(j -> j.state().isActive()).toList();
   }
 
   /** Drops the workers whose machine has no core left. Holders claim theirs first. */

@@ -10,7 +10,7 @@ import takt.base.EventLoop;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.base.Metastore.Found;
-import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.Reign;
 import takt.engine.coordinator.membership.HeartbeatTable;
 import takt.engine.identity.Identity;
 import takt.engine.meta.Coordinators;
@@ -197,7 +197,7 @@ public final class LeaderElection {
         List.of(
             new Metastore.Update(
                 MetastorePaths.LEADER,
-                LeaderTerm.leaderVersion(holder.epoch()),
+                Reign.leaderVersion(holder.epoch()),
                 Leader.FORMAT.encode(next)),
             MetastoreCalls.put(
                 MetastorePaths.LEASE,

@@ -13,6 +13,11 @@ import takt.base.MessageCodec;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.balance.Balancer;
+import takt.engine.coordinator.job.AttemptPhase.Adopting;
+import takt.engine.coordinator.job.AttemptPhase.Recovering;
+import takt.engine.coordinator.job.AttemptPhase.Running;
+import takt.engine.coordinator.job.AttemptPhase.Starting;
+import takt.engine.coordinator.job.AttemptPhase.UnderWay;
 import takt.engine.coordinator.membership.DiskRoomWatch;
 import takt.engine.coordinator.recovery.CheckpointFallback;
 import takt.engine.coordinator.recovery.FencedJob;
@@ -27,6 +32,7 @@ import takt.engine.policy.LagTuning;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.store.TrimMarks;
 
@@ -48,15 +54,14 @@ public final class AttemptSupervisor {
   private final Map<Integer, Long> sessions;
 
   private final Balancer balancer;
-  private @Nullable Recovery recovery;
+  private AttemptPhase phase = new Adopting();
   private @Nullable CheckpointFallback fallback;
   private List<TrimMarks.Spent> spent = List.of();
   private Recovery.@Nullable Earlier earlier;
-  private @Nullable StartedAttempt running;
-  private Heartbeat.@Nullable Commits commits;
+  private @Nullable PlannedMove move;
   private long startedAfter;
   private long checkpointed;
-  private long rebuiltAtMs = Long.MIN_VALUE;
+
   private long plannedAtMs;
   private long resendAtMs;
   private boolean second;
@@ -128,7 +133,7 @@ public final class AttemptSupervisor {
     spent = fenced.spent();
     balancer.begins(request, fenced.head().committed());
     GroupPlanner planner = plannerFrom(fenced.head().committed());
-    recovery =
+    Recovery recovery =
         new Recovery(
             term,
             scope,
@@ -140,6 +145,7 @@ public final class AttemptSupervisor {
             earlier,
             planner.plan(),
             (layout, starts) -> start(new StartedAttempt(layout, starts, planner, scope.millis())));
+    phase = new Recovering(recovery);
   }
 
   /**
@@ -155,7 +161,7 @@ public final class AttemptSupervisor {
         scope.after(
             RecoveryTuning.ADOPT_MS,
             () -> {
-              if (running == null) {
+              if (phase instanceof Adopting) {
                 owner.replace(this, otherwise);
               }
             });
@@ -166,7 +172,7 @@ public final class AttemptSupervisor {
   }
 
   void layoutIs(Control.LayoutIs answer) {
-    if (recovery != null || running != null || !answer.fence().equals(job.fence())) {
+    if (!(phase instanceof Adopting) || !answer.fence().equals(job.fence())) {
       return;
     }
     AttemptLayout layout = MessageCodec.unpack(AttemptLayout.class, answer.layout());
@@ -197,12 +203,12 @@ public final class AttemptSupervisor {
 
   /** What the attempt waits for, if it does not commit and no worker says why. */
   WaitCause cause() {
-    if (running == null || commits == null) {
+    if (!(phase instanceof Running running)) {
       return new WaitCause(
-          running == null && recovery != null ? recovery.waitingFor() : "the workers to start",
+          phase instanceof Recovering now ? now.recovery().waitingFor() : "the workers to start",
           WaitCause.CHECK_WORKERS);
     }
-    WaitCause cause = WaitCause.of(job, commits, ending);
+    WaitCause cause = WaitCause.of(job, running.commits(), ending);
     return term.roster().lacksSecondHost() ? cause.onOneHost() : cause;
   }
 
@@ -211,15 +217,15 @@ public final class AttemptSupervisor {
    */
   ClusterView.Job clusterView(
       JobRecord now, String waitingFor, int twinWorkers, boolean twinInStep) {
-    if (running == null) {
+    if (!(phase instanceof UnderWay underWay)) {
       return new ClusterView.Job(now, waitingFor, "", sessions.size(), 0, 0, -1, 0, false);
     }
-    return running.clusterView(term, now, waitingFor, twinWorkers, twinInStep);
+    return underWay.started().clusterView(term, now, waitingFor, twinWorkers, twinInStep);
   }
 
   void tellCommitter(Record message) {
-    if (running != null) {
-      term.send(running.committerSeat(), message);
+    if (phase instanceof UnderWay now) {
+      term.send(now.started().committerSeat(), message);
     }
   }
 
@@ -230,16 +236,15 @@ public final class AttemptSupervisor {
 
   /** Whether it is on time, and past its first batches. */
   public boolean isOnTime() {
-    return running != null
-        && scope.millis() - running.sinceMs() >= 2 * BalanceTuning.CALM_MS
-        && commits != null
-        && commits.committed() > startedAfter
-        && commits.timing().lagMs() == 0;
+    return phase instanceof Running now
+        && scope.millis() - now.started().sinceMs() >= 2 * BalanceTuning.CALM_MS
+        && committed() > startedAfter
+        && lagMs() == 0;
   }
 
   /** Whether the checkpoint is lost, and the next does not count yet. */
   public boolean lacksCheckpoint() {
-    return commits != null && commits.checkpointLost();
+    return phase instanceof Running now && now.commits().checkpointLost();
   }
 
   public Fence fence() {
@@ -272,29 +277,29 @@ public final class AttemptSupervisor {
   }
 
   long committed() {
-    return commits == null ? startedAfter : commits.committed();
+    return phase instanceof Running now ? now.commits().committed() : startedAfter;
   }
 
   /** False only while it is being adopted. */
   boolean knowsItsStart() {
-    return recovery != null || running != null;
+    return !(phase instanceof Adopting);
   }
 
   /** By its committer's last heartbeat, and before the first by the log's head at its start. */
   long lagMs() {
-    return commits == null
-        ? job.lagMs(startedAfter, term.context().clock().millis())
-        : commits.timing().lagMs();
+    return phase instanceof Running now
+        ? now.commits().timing().lagMs()
+        : job.lagMs(startedAfter, term.context().clock().millis());
   }
 
   BitSet holders() {
-    return running == null ? new BitSet() : running.layout().holders();
+    return phase instanceof UnderWay now ? now.started().layout().holders() : new BitSet();
   }
 
   public BitSet seats() {
     BitSet seats = new BitSet();
-    if (running != null) {
-      Arrays.stream(running.layout().seats()).forEach(seats::set);
+    if (phase instanceof UnderWay now) {
+      Arrays.stream(now.started().layout().seats()).forEach(seats::set);
     }
     return seats;
   }
@@ -317,13 +322,18 @@ public final class AttemptSupervisor {
 
   /** Whether it has committed since all others were fenced, so that their state is of no use. */
   boolean hasOutlivedOthers() {
-    return !second && commits != null && commits.committed() > othersThrough;
+    return !second && phase instanceof Running && committed() > othersThrough;
   }
 
   boolean mayNeed(int seat) {
-    return running == null
-        ? !second || sessions.containsKey(seat)
-        : Arrays.binarySearch(running.layout().seats(), seat) >= 0;
+    return phase instanceof UnderWay now
+        ? Arrays.binarySearch(now.started().layout().seats(), seat) >= 0
+        : !second || sessions.containsKey(seat);
+  }
+
+  /** Whether one of its workers wants to leave. */
+  boolean hasLeaver() {
+    return seats().stream().anyMatch(term.membership()::isLeaving);
   }
 
   void close() {
@@ -331,8 +341,17 @@ public final class AttemptSupervisor {
   }
 
   void stopped(Control.Stopped answer) {
-    if (recovery != null) {
-      recovery.stopped(answer);
+    if (phase instanceof Recovering now) {
+      now.recovery().stopped(answer);
+    }
+  }
+
+  void heard(CopyAhead.Ready answer) {
+    if (move != null) {
+      move.heard(answer);
+      if (move.isDue()) {
+        review();
+      }
     }
   }
 
@@ -345,14 +364,14 @@ public final class AttemptSupervisor {
       restartWithout(seat);
       return;
     }
-    StartedAttempt now = running;
     Heartbeat.Job state = readyWorkers.stateOn(seat);
     if (state == null) {
       return;
     }
     if (state.trouble() != null && state.trouble().fence().equals(job.fence())) {
       troubled(state.trouble());
-    } else if (now != null && state.started().equals(job.fence())) {
+    } else if (phase instanceof UnderWay underWay && state.started().equals(job.fence())) {
+      StartedAttempt now = underWay.started();
       boolean replanned = state.committer() != null && committerSays(now, state.committer());
       if (!replanned
           && scope.isOpen()
@@ -375,8 +394,8 @@ public final class AttemptSupervisor {
    * attempt has committed.
    */
   private void dismiss(int seat) {
-    if (commits != null && hasOutlivedOthers()) {
-      term.send(seat, new Control.Stop(job.id(), othersBelow, commits.committed(), job.fence()));
+    if (hasOutlivedOthers()) {
+      term.send(seat, new Control.Stop(job.id(), othersBelow, committed(), job.fence()));
     }
   }
 
@@ -408,7 +427,7 @@ public final class AttemptSupervisor {
   }
 
   private void start(StartedAttempt started) {
-    running = started;
+    phase = new Starting(started);
     earlier = new Recovery.Earlier(job.fence(), started.layout());
     started.starts().forEach(term::send);
     new TrimMarkSender(term, scope, job.id(), this::mayNeed).start(spent);
@@ -441,11 +460,15 @@ public final class AttemptSupervisor {
 
   /** Returns whether a new plan has gone out. */
   private boolean committerSays(StartedAttempt now, Heartbeat.Commits latest) {
-    if (commits != null && commits.rebuilding() && !latest.rebuilding()) {
-      rebuiltAtMs = scope.millis();
-      event(ClusterView.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
+    long rebuildMs = 0;
+    if (phase instanceof Running before) {
+      rebuildMs = before.rebuildMs();
+      if (before.commits().rebuilding() && !latest.rebuilding()) {
+        rebuildMs = scope.millis() - now.sinceMs();
+        event(ClusterView.Kind.RECOVERY, "rebuilt in " + rebuildMs + " ms");
+      }
     }
-    commits = latest;
+    phase = new Running(now, latest, rebuildMs);
     if (fallback != null) {
       fallback.committerSays(latest);
     }
@@ -500,27 +523,28 @@ public final class AttemptSupervisor {
   }
 
   private void review() {
-    StartedAttempt now = running;
-    if (now == null) {
-      return;
-    }
     long nowMs = scope.millis();
-    if (nowMs >= resendAtMs) {
-      boolean resent = now.resendStarts(term, this::runs);
+    if (phase instanceof UnderWay now && nowMs >= resendAtMs) {
+      boolean resent = now.started().resendStarts(term, this::runs);
       resendAtMs = resent ? nowMs + Recovery.resendMs(sessions.size()) : Long.MAX_VALUE;
     }
-    Heartbeat.Commits latest = commits;
-    long rebuildMs = Math.max(now.sinceMs(), rebuiltAtMs) - now.sinceMs();
-    long calmMs = nowMs - now.sinceMs() - rebuildMs;
-    if (latest != null && !latest.checkpointLost()) {
+    if (phase instanceof Running now) {
+      reviewPlacement(now, nowMs);
+    }
+  }
+
+  private void reviewPlacement(Running running, long nowMs) {
+    StartedAttempt now = running.started();
+    Heartbeat.Commits latest = running.commits();
+    long calmMs = running.calmMs(nowMs);
+    if (!latest.checkpointLost()) {
       readyWorkers.spread().replayIsOver();
-    } else if (latest != null && latest.rebuilding()) {
+    } else if (latest.rebuilding()) {
       balancer
           .widenReplay(now.layout(), calmMs, latest.replayedPermille())
           .ifPresent(owner::restart);
     }
-    if (latest == null
-        || latest.rebuilding()
+    if (latest.rebuilding()
         || ending
         || isHeld
         || job.state() != JobState.RUNNING
@@ -539,15 +563,32 @@ public final class AttemptSupervisor {
       timing = new Heartbeat.Timing(timing.resumedAtMs(), Long.MAX_VALUE, timing.lagMs());
     }
     RestartRequest request = null;
-    if (!isStuck(latest)) {
+    if (move != null && (owner.hasTwin() || !move.hasItsTakers(readyWorkers))) {
+      move = null;
+    }
+    if (move != null) {
+      request = move.request();
+    } else if (!isStuck(latest)) {
       request = balancer.review(now.layout(), new Balancer.Moment(nowMs, calmMs, timing));
-    } else if (calmMs >= BalanceTuning.CALM_MS + rebuildMs) {
+    } else if (calmMs >= BalanceTuning.CALM_MS + running.rebuildMs()) {
       // Heavy batches make a rebuild long, and the first commit too. A new attempt would discard
       // them, so they get as long as the rebuild took.
       request = balancer.admit(now.layout());
     }
     if (request != null) {
+      replaceOnceCopied(now.layout(), request);
+    }
+  }
+
+  private void replaceOnceCopied(AttemptLayout layout, RestartRequest request) {
+    if (move == null) {
+      move = new PlannedMove(term, job, layout, request);
+    }
+    if (move.isDue() || owner.hasTwin() || !balancer.copiesAhead()) {
+      balancer.pauseBegins();
       owner.replace(this, request);
+    } else {
+      move.sendOrders();
     }
   }
 

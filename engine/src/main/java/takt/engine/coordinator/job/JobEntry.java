@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Metastore;
-import takt.engine.coordinator.AdminRequests;
 import takt.engine.coordinator.ClusterView;
+import takt.engine.coordinator.JobStates;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
@@ -143,7 +143,7 @@ final class JobEntry {
     String why = job.failure().isEmpty() ? "" : ": " + job.failure();
     term.context()
         .events()
-        .add(ClusterView.Kind.JOB, job.spec().name(), AdminRequests.word(job.state()) + why);
+        .add(ClusterView.Kind.JOB, job.spec().name(), JobStates.word(job.state()) + why);
   }
 
   private void spend(Fence over, Head head) {

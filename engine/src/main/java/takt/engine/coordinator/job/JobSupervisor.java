@@ -9,9 +9,10 @@ import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Roster;
 import takt.engine.code.Defects;
-import takt.engine.coordinator.AdminRequests;
 import takt.engine.coordinator.ClusterView;
+import takt.engine.coordinator.JobStates;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.LedJob;
 import takt.engine.coordinator.NotLeaderException;
 import takt.engine.coordinator.admission.LiveUpgrade;
 import takt.engine.coordinator.balance.SlowWorkers;
@@ -28,6 +29,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.runtime.Program;
 
@@ -37,8 +39,9 @@ import takt.runtime.Program;
  * There are three exceptions: a twin can go on in place of the other, a new leader can adopt a
  * running attempt, and a {@link LiveUpgrade} needs no new attempt.
  */
-public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job {
+public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExpiry.Job {
   private final LeaderTerm term;
+  private final SupervisorReplacement.Registry jobs;
   private final Scope scope;
   private final ReadyWorkers readyWorkers;
   private final JobAttempts attempts;
@@ -63,8 +66,10 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
   /** Why a new attempt is wanted; null if none is. */
   private @Nullable RestartRequest request;
 
-  public JobSupervisor(LeaderTerm term, JobRecord stored, int version) {
+  JobSupervisor(
+      LeaderTerm term, SupervisorReplacement.Registry jobs, JobRecord stored, int version) {
     this.term = term;
+    this.jobs = jobs;
     scope = term.scope().containing(this::broke);
     entry = new JobEntry(term, scope, stored, version);
     parameters = new ParameterChanges(entry);
@@ -95,6 +100,7 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
     return scope;
   }
 
+  @Override
   public String waitingFor() {
     return standstill.sentence();
   }
@@ -103,23 +109,22 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
     return attempts.clusterView(waitingFor());
   }
 
-  /** Whether a worker may still have state that only it has. */
+  @Override
   public boolean mayNeed(int seat) {
     return record().state().isActive() && attempts.mayNeed(seat);
   }
 
-  /**
-   * Whether waiting for a silent worker costs less than doing without it: the job is overloaded, so
-   * that a rebuild would only deepen its backlog, or the worker loads a twin that nobody waits for.
-   */
+  @Override
   public boolean canWaitFor(int seat) {
     return readyWorkers.lag().isSinking() || attempts.isLoadingTwinOn(seat);
   }
 
-  boolean goesOnWithout(int seat) {
+  @Override
+  public boolean goesOnWithout(int seat) {
     return record().state().isActive() && readyWorkers.exclusions().has(seat);
   }
 
+  @Override
   public boolean isCold() {
     return loading.isCold();
   }
@@ -226,7 +231,7 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
       cleaner.delete(
           record(),
           () -> {
-            term.remove(this);
+            jobs.remove(record().id());
             done.complete(null);
           });
     }
@@ -272,6 +277,10 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
     scope.run(() -> slowWorkers.heard(report));
   }
 
+  public void copied(CopyAhead.Ready answer) {
+    attempts.forEach(one -> one.heard(answer));
+  }
+
   public void layoutIs(Control.LayoutIs answer) {
     attempts.forEach(one -> one.layoutIs(answer));
   }
@@ -281,6 +290,7 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
   }
 
   public void close() {
+    term.takeStateAnswer(record().id());
     scope.close();
     loading.unload();
     // A term that has ended answers its requests itself.
@@ -300,7 +310,7 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
       requests.refuseAll(isAtWork ? again : new IllegalArgumentException(why), again);
       scope.close();
       loading.unload();
-      entry.afterWrite(() -> new SupervisorReplacement(term, this).begin(defect));
+      entry.afterWrite(() -> new SupervisorReplacement(term, jobs, record()).begin(defect));
     }
   }
 
@@ -392,7 +402,7 @@ public final class JobSupervisor implements AttemptOwner, InactiveJobExpiry.Job 
           new RestartRequest(
               !next.partitionSet().equals(record().partitionSet())
                   ? "the source has " + next.partitionSet().size() + " partitions"
-                  : "the job is " + AdminRequests.word(next.state()));
+                  : "the job is " + JobStates.word(next.state()));
       raiseFence(next, edited::stored);
       return;
     }

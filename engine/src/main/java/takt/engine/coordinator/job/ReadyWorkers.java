@@ -99,13 +99,13 @@ public record ReadyWorkers(
   }
 
   /**
-   * The workers that are up and should have no part in the job: the starved, and those beyond its
-   * spread. While it is behind, none of them is one that has key groups.
+   * The workers that are up and should have no part in the job: the starved, the stopping, and
+   * those beyond its spread. While it is behind, none of them is one that has key groups.
    *
    * @param holders those that have some of its key groups
    */
   public BitSet sidelined(BitSet holders) {
-    BitSet out = starved(holders);
+    BitSet out = unfit(holders);
     BitSet candidates = candidates(out);
     out.or(candidates);
     out.andNot(
@@ -116,7 +116,7 @@ public record ReadyWorkers(
   }
 
   boolean wantsTwins(BitSet holders) {
-    return halves.isWanted(candidates(starved(holders)), holders);
+    return halves.isWanted(candidates(unfit(holders)), holders);
   }
 
   /**
@@ -124,23 +124,28 @@ public record ReadyWorkers(
    * yet.
    */
   BitSet otherHalf(BitSet holders, BitSet seats) {
-    BitSet candidates = candidates(starved(holders));
+    BitSet candidates = candidates(unfit(holders));
     BitSet team =
         halves.isWanted(candidates, holders) ? halves.other(candidates, holders) : new BitSet();
     return halves.areApart(seats, team) ? team : new BitSet();
   }
 
-  private BitSet candidates(BitSet starved) {
+  private BitSet candidates(BitSet unfit) {
     BitSet candidates = new BitSet();
     Arrays.stream(term.roster().seats(standing -> standing == Roster.Standing.UP))
-        .filter(seat -> !starved.get(seat) && sessionOn(seat) != 0)
+        .filter(seat -> !unfit.get(seat) && sessionOn(seat) != 0)
         .forEach(candidates::set);
     return candidates;
   }
 
-  private BitSet starved(BitSet holders) {
-    return unlessNeeded(
-        StarvedWorkers.of(term.roster(), term.context().heartbeatTable(), holders), holders);
+  private BitSet unfit(BitSet holders) {
+    BitSet out =
+        unlessNeeded(
+            StarvedWorkers.of(term.roster(), term.context().heartbeatTable(), holders), holders);
+    Arrays.stream(term.roster().seats(standing -> standing == Roster.Standing.UP))
+        .filter(term.membership()::isLeaving)
+        .forEach(out::set);
+    return out;
   }
 
   private BitSet unlessNeeded(BitSet out, BitSet holders) {

@@ -27,11 +27,6 @@ import takt.engine.protocol.WaitReasons;
  * noticed too.
  */
 final class StandstillWatch {
-  static final WaitCause SINK =
-      new WaitCause(
-          "its sink to take committed batches",
-          "Check that the sink runs, and that the workers can reach it.");
-
   private record Finding(String subject, String what, long sinceMs, String remedy) {}
 
   private final LeaderTerm term;
@@ -141,7 +136,7 @@ final class StandstillWatch {
       return seen(cause.get(), stillSinceMs(record));
     }
     return scope.millis() - sinkMovedAtMs >= PublishTuning.SINK_STILL_MS
-        ? seen(SINK, asClusterMs(sinkMovedAtMs))
+        ? seen(WaitCause.SINK, asClusterMs(sinkMovedAtMs))
         : null;
   }
 

@@ -14,7 +14,14 @@ import takt.engine.meta.MetastorePaths;
  * and its other jobs go on. It trusts nothing that the supervisor held: it fences the job, fails it
  * if that is not its first, and starts a new one from the stored record.
  */
-record SupervisorReplacement(LeaderTerm term, JobSupervisor broken) {
+record SupervisorReplacement(LeaderTerm term, Registry jobs, JobRecord broken) {
+  /** Where supervisors are made and kept. */
+  interface Registry {
+    void add(LeaderTerm term, JobRecord record, int version);
+
+    void remove(long id);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(SupervisorReplacement.class);
 
   static void log(JobRecord job, Throwable defect) {
@@ -22,14 +29,14 @@ record SupervisorReplacement(LeaderTerm term, JobSupervisor broken) {
   }
 
   void begin(Throwable defect) {
-    boolean fails = term.defects().isRepeat(broken.record().id(), defect);
+    boolean fails = term.defects().isRepeat(broken.id(), defect);
     String why = fails ? Defects.describe(term.context().config().id(), defect) : "";
     new MetastoreCalls(term.scope())
         .latest(
-            MetastorePaths.job(broken.record().spec().name()),
+            MetastorePaths.job(broken.spec().name()),
             found -> {
               if (found == null) {
-                term.remove(broken);
+                jobs.remove(broken.id());
               } else {
                 replace(JobRecord.FORMAT.decode(found.data()), found.version(), why);
               }
@@ -39,12 +46,13 @@ record SupervisorReplacement(LeaderTerm term, JobSupervisor broken) {
   /** An empty reason leaves the job in its state. */
   private void replace(JobRecord job, int version, String why) {
     if (!job.state().isActive()) {
-      term.add(job, version);
+      jobs.add(term, job, version);
       return;
     }
     JobEntry entry = new JobEntry(term, term.scope(), job, version);
     JobRecord next = why.isEmpty() ? job : job.withState(JobState.FAILED, why);
     entry.store(
-        next.withAttempts(entry.newFence(), null), () -> term.add(entry.record(), entry.version()));
+        next.withAttempts(entry.newFence(), null),
+        () -> jobs.add(term, entry.record(), entry.version()));
   }
 }

@@ -76,7 +76,7 @@ final class Twins {
     return second == null
         || (isInStep()
             && first.isInStep()
-            && scope.millis() - startedAtMs >= TwinTuning.REARRANGE_MS);
+            && (first.hasLeaver() || scope.millis() - startedAtMs >= TwinTuning.REARRANGE_MS));
   }
 
   /** Takes over the second twin that an earlier leader started. */
@@ -124,6 +124,11 @@ final class Twins {
     long apartMs = scope.millis() - levelAtMs;
     if (!readyWorkers.wantsTwins(first.holders())) {
       owner.replace(now, new RestartRequest("there is no room for twins"));
+    } else if (now.isLoadingTwin() && readyWorkers.lag().isBehind()) {
+      owner.replace(
+          now, new RestartRequest("the job is behind, and a twin's loading adds to that"));
+    } else if (now.hasLeaver()) {
+      owner.replace(now, new RestartRequest("a worker is leaving"));
     } else if (first.isInStep() && apartMs > TwinTuning.SECOND_LATE_MS) {
       owner.replace(now, new RestartRequest("the second twin stays behind"));
     } else if (now.isInStep() && apartMs > TwinTuning.FIRST_LATE_MS) {

@@ -21,6 +21,11 @@ public record WaitCause(String what, String remedy) {
       new WaitCause(
           "the metastore", "Check that most of its members run, and have room on their disks.");
 
+  static final WaitCause SINK =
+      new WaitCause(
+          "its sink to take committed batches",
+          "Check that the sink runs, and that the workers can reach it.");
+
   static final WaitCause WARM_UP =
       new WaitCause(
           "workers to get its code compiled", "It starts by itself within half a minute.");
@@ -47,7 +52,7 @@ public record WaitCause(String what, String remedy) {
       return METASTORE;
     }
     if (ending) {
-      return job.spec().sink().isOutside() ? StandstillWatch.SINK : METASTORE;
+      return job.spec().sink().isOutside() ? SINK : METASTORE;
     }
     if (commits.rebuilding()) {
       return new WaitCause(

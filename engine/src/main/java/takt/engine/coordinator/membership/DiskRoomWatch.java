@@ -2,15 +2,18 @@ package takt.engine.coordinator.membership;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import takt.base.DiskSpace;
 import takt.base.Roster;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.CoordinatorContext;
-import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.LedJob;
+import takt.engine.coordinator.Reign;
 import takt.engine.coordinator.job.RestartRequest;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.Intervals;
@@ -58,17 +61,25 @@ public final class DiskRoomWatch {
 
   private record Sample(long atMs, long storedBytes, long freeBytes, double bytesAMs) {}
 
-  private final LeaderTerm term;
+  private final Reign reign;
+  private final Collection<? extends LedJob> jobs;
+  private final Supplier<Roster> latestRoster;
   private final Runnable onPauseChange;
   private final Map<String, Sample> samples = new HashMap<>();
   private Shortage shortage = Shortage.NONE;
 
-  public DiskRoomWatch(LeaderTerm term, Runnable onPauseChange) {
-    this.term = term;
+  public DiskRoomWatch(
+      Reign reign,
+      Collection<? extends LedJob> jobs,
+      Supplier<Roster> latestRoster,
+      Runnable onPauseChange) {
+    this.reign = reign;
+    this.jobs = jobs;
+    this.latestRoster = latestRoster;
     this.onPauseChange = onPauseChange;
-    term.context().reasons().clear(WaitReason.EVERY_JOB, TOPIC);
+    reign.context().reasons().clear(WaitReason.EVERY_JOB, TOPIC);
     review();
-    term.scope().every(Intervals.SLOW_LOOK_MS, this::review);
+    reign.scope().every(Intervals.SLOW_LOOK_MS, this::review);
   }
 
   public boolean pausesJobs() {
@@ -77,7 +88,7 @@ public final class DiskRoomWatch {
 
   /** What each active job's log may keep in the metastore. */
   public long tailBytes() {
-    long active = term.jobs().stream().filter(job -> job.record().state().isActive()).count();
+    long active = jobs.stream().filter(job -> job.record().state().isActive()).count();
     return Math.min(
         CommitTuning.MAX_TAIL_BYTES, CommitTuning.ALL_TAILS_BYTES / Math.max(1, active));
   }
@@ -107,7 +118,7 @@ public final class DiskRoomWatch {
     }
     boolean paused = pausesJobs();
     shortage = next;
-    CoordinatorContext context = term.context();
+    CoordinatorContext context = reign.context();
     if (pausesJobs()) {
       context.reasons().waitsFor(WaitReason.EVERY_JOB, TOPIC, next.what(), next.remedy());
     } else {
@@ -128,7 +139,7 @@ public final class DiskRoomWatch {
   private Shortage find() {
     List<Volume> workers = workers();
     List<Volume> members = new ArrayList<>();
-    term.context().metastoreDisks().forEach((id, space) -> members.add(other(id, space)));
+    reign.context().metastoreDisks().forEach((id, space) -> members.add(other(id, space)));
     for (Level level : List.of(Level.SHORT, Level.TIGHT)) {
       List<Volume> low = lacking(workers, level);
       if (3 * low.size() > workers.size()) {
@@ -171,8 +182,8 @@ public final class DiskRoomWatch {
    * hold, for one more checkpoint, and for its share of a lost worker's copies.
    */
   private List<Volume> workers() {
-    Roster roster = term.roster();
-    HeartbeatTable heartbeatTable = term.context().heartbeatTable();
+    Roster roster = latestRoster.get();
+    HeartbeatTable heartbeatTable = reign.context().heartbeatTable();
     List<Heartbeat> heard = new ArrayList<>();
     for (Roster.Member member : roster.members()) {
       Heartbeat heartbeat = heartbeatTable.of(member);
@@ -212,7 +223,7 @@ public final class DiskRoomWatch {
    */
   private double bytesAMs(Heartbeat heartbeat, int workers) {
     Heartbeat.DiskState disk = heartbeat.disk();
-    long nowMs = term.scope().millis();
+    long nowMs = reign.scope().millis();
     Sample last = samples.get(heartbeat.self().id());
     double rate = 0;
     if (last != null) {

@@ -2,6 +2,7 @@ package takt.engine.coordinator.membership;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,11 +12,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import takt.base.Grid;
 import takt.base.Messenger;
 import takt.base.Roster;
-import takt.engine.coordinator.LeaderTerm;
-import takt.engine.coordinator.job.JobSupervisor;
+import takt.engine.coordinator.LedJob;
+import takt.engine.coordinator.Reign;
 import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
 import takt.engine.protocol.Control;
@@ -60,7 +62,9 @@ final class FailureDetector {
     }
   }
 
-  private final LeaderTerm term;
+  private final Reign reign;
+  private final Collection<? extends LedJob> jobs;
+  private final Supplier<Roster> latestRoster;
   private final Scope scope;
   private final BiConsumer<Integer, String> markDown;
   private final Map<Integer, Inquiry> inquiries = new TreeMap<>();
@@ -94,10 +98,16 @@ final class FailureDetector {
   private long wrongAtMs;
   private boolean ticking;
 
-  FailureDetector(LeaderTerm term, BiConsumer<Integer, String> markDown) {
-    this.term = term;
+  FailureDetector(
+      Reign reign,
+      Collection<? extends LedJob> jobs,
+      Supplier<Roster> latestRoster,
+      BiConsumer<Integer, String> markDown) {
+    this.reign = reign;
+    this.jobs = jobs;
+    this.latestRoster = latestRoster;
     this.markDown = markDown;
-    scope = term.scope();
+    scope = reign.scope();
   }
 
   void open(int seat) {
@@ -135,7 +145,7 @@ final class FailureDetector {
    * send, and not that it can receive.
    */
   void heard(int seat, Heartbeat heartbeat) {
-    if (heartbeat.epoch() == term.epoch()
+    if (heartbeat.epoch() == reign.epoch()
         && heartbeat.ping() >= owed.getOrDefault(seat, Long.MAX_VALUE)) {
       endInquiry(seat);
       Long evictedMs = evictedAtMs.remove(seat);
@@ -249,8 +259,9 @@ final class FailureDetector {
    * that starts many jobs at once.
    */
   private int patience(int seat, boolean canWait) {
-    int cold = (int) term.jobs().stream().filter(JobSupervisor::isCold).count();
-    int forCold = cold == 0 ? 1 : cold + (term.roster().members().size() - 1) / Grid.DIRECT_LIMIT;
+    int cold = (int) jobs.stream().filter(LedJob::isCold).count();
+    int forCold =
+        cold == 0 ? 1 : cold + (latestRoster.get().members().size() - 1) / Grid.DIRECT_LIMIT;
     int forLoad = Math.max(forCold, canWait ? FailureTuning.BUSY_PATIENCE : 1);
     return Math.min(FailureTuning.MAX_PATIENCE, Math.max(1 + sharedPauses(seat), forLoad));
   }
@@ -316,7 +327,7 @@ final class FailureDetector {
 
   /** With too few workers to store a block, no job can commit without this one anyway. */
   private boolean isNeeded(int seat) {
-    return peersOf(seat).length < Math.min(2, term.roster().copies());
+    return peersOf(seat).length < Math.min(2, latestRoster.get().copies());
   }
 
   /**
@@ -324,15 +335,15 @@ final class FailureDetector {
    * more than taking that worker back.
    */
   private boolean isAnyBlockMissing() {
-    Roster roster = term.roster();
-    return !term.context().blocks().missing().isEmpty()
+    Roster roster = latestRoster.get();
+    return !reign.context().blocks().missing().isEmpty()
         || Arrays.stream(roster.seats(Roster.Standing::answers))
-            .mapToObj(seat -> term.context().heartbeatTable().of(roster.member(seat)))
+            .mapToObj(seat -> reign.context().heartbeatTable().of(roster.member(seat)))
             .anyMatch(heartbeat -> heartbeat != null && !heartbeat.missingBlocks().isEmpty());
   }
 
   private void ping(int seat, boolean throughPeer) {
-    Roster roster = term.roster();
+    Roster roster = latestRoster.get();
     int[] peers = throughPeer ? peersOf(seat) : new int[0];
     // With only one other worker up the ping goes directly, since that one may be the one that is
     // cut off.
@@ -341,15 +352,16 @@ final class FailureDetector {
             ? null
             : roster.member(peers[scope.world().random().nextInt(peers.length)]).address();
     owed.putIfAbsent(seat, ++pings);
-    term.context()
+    reign
+        .context()
         .messenger()
         .send(
             new Messenger.Route(roster.member(seat).address(), via),
-            new Control.Ping(term.epoch(), pings));
+            new Control.Ping(reign.epoch(), pings));
   }
 
   private int[] peersOf(int seat) {
-    return Arrays.stream(term.roster().seats(s -> s == Roster.Standing.UP))
+    return Arrays.stream(latestRoster.get().seats(s -> s == Roster.Standing.UP))
         .filter(other -> other != seat)
         .toArray();
   }
@@ -357,7 +369,7 @@ final class FailureDetector {
   /** How many workers this coordinator can talk with. */
   int inReach() {
     return (int)
-        Arrays.stream(term.roster().seats(Roster.Standing::answers))
+        Arrays.stream(latestRoster.get().seats(Roster.Standing::answers))
             .filter(seat -> !seemsSilent(seat))
             .count();
   }
@@ -371,7 +383,7 @@ final class FailureDetector {
 
   private void tick() {
     inquiries.values().forEach(inquiry -> inquiry.rounds++);
-    boolean mostSilent = 2 * inReach() < term.roster().seats(Roster.Standing::answers).length;
+    boolean mostSilent = 2 * inReach() < latestRoster.get().seats(Roster.Standing::answers).length;
     new TreeMap<>(inquiries).forEach((seat, inquiry) -> judge(seat, inquiry, mostSilent));
     inquiries.keySet().forEach(seat -> ping(seat, throughPeers.contains(seat)));
     ticking = !inquiries.isEmpty();
@@ -409,7 +421,7 @@ final class FailureDetector {
   }
 
   private boolean isDown(int seat) {
-    return !term.roster().member(seat).standing().answers();
+    return !latestRoster.get().member(seat).standing().answers();
   }
 
   private boolean hasMissedAPing(int seat) {
@@ -418,15 +430,16 @@ final class FailureDetector {
   }
 
   private boolean canWaitFor(int seat) {
-    List<JobSupervisor> jobs = term.jobs().stream().filter(job -> job.mayNeed(seat)).toList();
-    return !jobs.isEmpty() && jobs.stream().allMatch(job -> job.canWaitFor(seat));
+    List<? extends LedJob> its = jobs.stream().filter(job -> job.mayNeed(seat)).toList();
+    return !its.isEmpty() && its.stream().allMatch(job -> job.canWaitFor(seat));
   }
 
   /** Whether a worker has not answered a ping, or its heartbeat is overdue. */
   private boolean seemsSilent(int seat) {
-    Roster roster = term.roster();
+    Roster roster = latestRoster.get();
     return hasMissedAPing(seat)
-        || term.context()
+        || reign
+            .context()
             .heartbeatTable()
             .isOverdue(roster.member(seat).id(), roster.members().size());
   }

@@ -2,6 +2,7 @@ package takt.engine.coordinator.membership;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,8 +20,8 @@ import takt.base.Roster;
 import takt.base.Roster.Member;
 import takt.base.Roster.Standing;
 import takt.engine.coordinator.ClusterView;
-import takt.engine.coordinator.LeaderTerm;
-import takt.engine.coordinator.job.JobSupervisor;
+import takt.engine.coordinator.LedJob;
+import takt.engine.coordinator.Reign;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
@@ -31,13 +32,15 @@ import takt.engine.policy.RetirementTuning;
 import takt.engine.policy.StragglerTuning;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
+import takt.store.placement.BlockPlacement;
 
 /**
  * Keeps the roster: admits workers, marks them down, and removes those that leave. A change takes
  * effect once it is stored.
  */
 public final class Membership {
-  private final LeaderTerm term;
+  private final Reign reign;
+  private final Collection<? extends LedJob> jobs;
   private final Scope scope;
   private final HeartbeatTable heartbeatTable;
   private final Runnable onChange;
@@ -59,15 +62,20 @@ public final class Membership {
   private long arrivedAtMs;
   private boolean writing;
 
-  public Membership(LeaderTerm term, Metastore.@Nullable Found stored, Runnable onChange) {
-    this.term = term;
+  public Membership(
+      Reign reign,
+      Collection<? extends LedJob> jobs,
+      Metastore.@Nullable Found stored,
+      Runnable onChange) {
+    this.reign = reign;
+    this.jobs = jobs;
     this.onChange = onChange;
-    scope = term.scope();
-    heartbeatTable = term.context().heartbeatTable();
-    failureDetector = new FailureDetector(term, this::markDown);
+    scope = reign.scope();
+    heartbeatTable = reign.context().heartbeatTable();
+    failureDetector = new FailureDetector(reign, jobs, this::roster, this::markDown);
     roster =
         stored == null
-            ? new Roster(0, term.context().config().copies(), List.of())
+            ? new Roster(0, reign.context().config().copies(), List.of())
             : MetastorePaths.ROSTER_FORMAT.decode(stored.data());
     storedVersion = stored == null ? Metastore.NO_VERSION : stored.version();
     announcement = announcement();
@@ -80,9 +88,10 @@ public final class Membership {
     arrivedAtMs = changedAtMs;
   }
 
-  public void begin() {
+  /** Passes on the heartbeats that came lately, while this coordinator stood by. */
+  public void begin(Consumer<Heartbeat> hear) {
     IntStream.of(roster.seats(s -> s == Standing.DOWN)).forEach(failureDetector::awaitEcho);
-    term.context().blocks().use(roster);
+    reign.context().blocks().use(roster);
     prepareAnnouncement();
     announce();
     heartbeatTable
@@ -90,7 +99,7 @@ public final class Membership {
         .forEach(
             (id, heartbeat) -> {
               if (heartbeatTable.silentMs(id) <= Heartbeat.intervalMs(wanted.size())) {
-                term.heard(heartbeat);
+                hear.accept(heartbeat);
               }
             });
     scope.every(Intervals.REVIEW_MS, this::watch);
@@ -134,7 +143,7 @@ public final class Membership {
    * answering; else -1.
    */
   public int heard(Heartbeat heartbeat) {
-    Member self = heartbeat.self();
+    Member self = heartbeat.self().with(Standing.UP);
     Integer seat = seats.get(self.id());
     if (seat == null) {
       admit(self);
@@ -149,6 +158,8 @@ public final class Membership {
     if (known.incarnation() != self.incarnation()) {
       failureDetector.close(seat);
       set(seat, self.with(whenWell(seat)), "has started");
+    } else if (heartbeat.isStopping()) {
+      maybeLetStop(seat);
     } else if (known.standing() == Standing.DOWN
         && heartbeat.disk().stalledMs() < FailureTuning.DISK_WELL_MS
         && isSettled(seat)
@@ -161,8 +172,8 @@ public final class Membership {
     } else if (known.standing() == Standing.LEAVING && hasHandedOver(seat, heartbeat)) {
       set(seat, known.with(Standing.GONE), "has left");
     }
-    if (heartbeat.epoch() < term.epoch() || heartbeat.rosterVersion() < roster.version()) {
-      term.context().messenger().send(self.address(), announcement);
+    if (heartbeat.epoch() < reign.epoch() || heartbeat.rosterVersion() < roster.version()) {
+      reign.context().messenger().send(self.address(), announcement);
       if (quietMs() > FailureTuning.HEARD_WITHIN_MS) {
         doubt(seat);
       }
@@ -177,15 +188,37 @@ public final class Membership {
           .jobs()
           .forEach(
               job ->
-                  term.context()
+                  reign
+                      .context()
                       .messenger()
-                      .send(self.address(), new Control.Unload(term.epoch(), job.id())));
+                      .send(self.address(), new Control.Unload(reign.epoch(), job.id())));
     }
     return stored != null
             && stored.incarnation() == self.incarnation()
             && stored.standing().answers()
         ? seat
         : -1;
+  }
+
+  /** Whether a worker is to hand its work over, because it retires or its process is stopping. */
+  public boolean isLeaving(int seat) {
+    Heartbeat heartbeat = heartbeatTable.of(roster.member(seat));
+    return roster.member(seat).standing() == Standing.LEAVING
+        || (heartbeat != null && heartbeat.isStopping());
+  }
+
+  /**
+   * Marks a stopping worker down, which is its leave to end, once waiting would spare no job a
+   * recovery. Until then pings show it that a leader is at work.
+   */
+  private void maybeLetStop(int seat) {
+    long staying = IntStream.of(roster.seats(Standing::answers)).filter(s -> !isLeaving(s)).count();
+    if (staying < BlockPlacement.quorumOf(roster)
+        || jobs.stream().noneMatch(job -> job.mayNeed(seat) && job.waitingFor().isEmpty())) {
+      markDown(seat, "it has stopped");
+    } else {
+      doubt(seat);
+    }
   }
 
   public void heard(Control.Busy sign) {
@@ -283,8 +316,8 @@ public final class Membership {
   }
 
   private void takeCensus(Scope within, Consumer<Optional<String>> answer) {
-    List<JobRecord> jobs = term.jobs().stream().map(JobSupervisor::record).toList();
-    BlockCensus.take(within, term.context().blocks(), jobs, answer);
+    List<JobRecord> records = jobs.stream().map(LedJob::record).toList();
+    BlockCensus.take(within, reign.context().blocks(), records, answer);
   }
 
   /**
@@ -368,7 +401,7 @@ public final class Membership {
 
   private void tellOnce(String event) {
     if (told.add(event)) {
-      term.context().events().add(ClusterView.Kind.WORKER, "", event);
+      reign.context().events().add(ClusterView.Kind.WORKER, "", event);
     }
   }
 
@@ -401,7 +434,7 @@ public final class Membership {
         && roster.canHoldAllCopies()
         && isCurrent(heartbeat)
         && heartbeat.disk().blocksShort() == 0
-        && term.jobs().stream().noneMatch(job -> job.mayNeed(seat));
+        && jobs.stream().noneMatch(job -> job.mayNeed(seat));
   }
 
   /** Whether each worker that answers says so under the current roster. */
@@ -436,7 +469,7 @@ public final class Membership {
       arrivedAtMs = scope.millis();
       arrivalsMs.put(seat, arrivedAtMs);
     }
-    term.context().events().add(ClusterView.Kind.WORKER, "", member.id() + " " + what);
+    reign.context().events().add(ClusterView.Kind.WORKER, "", member.id() + " " + what);
     // Each change is sent to every worker, so an arrival waits for others to share its write. A
     // loss is stored at once.
     storeIn(member.standing() == Standing.UP ? Math.min(wanted.size(), 500) : 0);
@@ -450,7 +483,7 @@ public final class Membership {
   }
 
   private void store() {
-    boolean jobsRun = term.jobs().stream().anyMatch(job -> job.record().state().isActive());
+    boolean jobsRun = jobs.stream().anyMatch(job -> job.record().state().isActive());
     BitSet spares =
         new SpareChoice(roster, wanted, member -> heartbeatTable.machineOf(member).cores(), jobsRun)
             .spares();
@@ -466,7 +499,7 @@ public final class Membership {
         storedVersion == Metastore.NO_VERSION
             ? new Metastore.Create(MetastorePaths.ROSTER, bytes)
             : new Metastore.Update(MetastorePaths.ROSTER, storedVersion, bytes);
-    term.write(
+    reign.write(
         List.of(change),
         MetastorePaths.ROSTER,
         bytes,
@@ -482,7 +515,7 @@ public final class Membership {
             writing = false;
           }
           prepareAnnouncement();
-          term.context().blocks().use(roster);
+          reign.context().blocks().use(roster);
           onChange.run();
           if (wanted.size() <= Grid.DIRECT_LIMIT) {
             announce();
@@ -495,14 +528,14 @@ public final class Membership {
   }
 
   private Control.RosterIs announcement() {
-    return new Control.RosterIs(term.epoch(), roster.version(), MessageCodec.pack(roster));
+    return new Control.RosterIs(reign.epoch(), roster.version(), MessageCodec.pack(roster));
   }
 
   /** Sends a worker the latest roster, unless it has been sent already. */
   public void announceTo(int seat) {
     if (unannounced.get(seat)) {
       unannounced.clear(seat);
-      term.context().messenger().send(roster.member(seat).address(), announcement);
+      reign.context().messenger().send(roster.member(seat).address(), announcement);
     }
   }
 

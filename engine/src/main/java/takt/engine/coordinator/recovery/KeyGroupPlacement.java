@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,10 +18,12 @@ import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.RestartRequest;
 import takt.engine.job.JobRecord;
+import takt.engine.log.Checkpoint;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.RoutePlaces;
 import takt.runtime.input.PartitionSet;
 import takt.store.Blocks;
@@ -41,18 +44,17 @@ final class KeyGroupPlacement {
 
   /**
    * @param sidelined the seats that should take no key groups
-   * @param side of the shelves that the checkpoint lies on
    * @param weights what each key group lately cost, and at least 1
    */
   KeyGroupPlacement(
       LeaderTerm term,
-      JobRecord job,
+      FencedJob fenced,
       RebuildPlanner rebuildPlanner,
       BitSet sidelined,
-      int side,
       long[] weights,
       RestartRequest request,
       @Nullable AttemptLayout earlier) {
+    JobRecord job = fenced.job();
     roster = term.roster();
     links = Grid.of(roster);
     laneStride = roster.members().stream().mapToInt(Roster.Member::lanes).max().orElseThrow();
@@ -76,12 +78,15 @@ final class KeyGroupPlacement {
         homeless,
         weights,
         takers,
-        group -> blocks.holders(Shelves.ofGroup(group, side)),
+        group -> blocks.holders(Shelves.ofGroup(group, fenced.base().side())),
         job.partitionSet());
     if (rebuildPlanner.rebuilt().isEmpty()
         && earlier != null
         && earlier.laneStride() == laneStride) {
-      request.moves().forEach((group, lane) -> move(group, lane, takers));
+      Map<Integer, Long> copied = usableCopies(rebuildPlanner, request, fenced.head().checkpoint());
+      request
+          .moves()
+          .forEach((group, lane) -> move(group, lane, takers, copied.getOrDefault(group, -1L)));
     }
     int[] seats =
         rebuildPlanner.answers().stream()
@@ -208,12 +213,31 @@ final class KeyGroupPlacement {
     return best;
   }
 
-  private void move(int group, int lane, int[] takers) {
+  /**
+   * By key group, how far its copy on its next lane has come. One that is older than the checkpoint
+   * is of no use, since the giver may have forgotten which keys were cleared since.
+   */
+  private Map<Integer, Long> usableCopies(
+      RebuildPlanner planner, RestartRequest request, Checkpoint checkpoint) {
+    Map<Integer, Long> copied = new HashMap<>();
+    for (Control.Stopped answer : planner.answers()) {
+      for (CopyAhead.Copy copy : answer.copies()) {
+        if (request.moves().getOrDefault(copy.group(), -1)
+                == answer.seat() * laneStride + copy.lane()
+            && copy.throughBatch() >= checkpoint.batch()) {
+          copied.put(copy.group(), copy.throughBatch());
+        }
+      }
+    }
+    return copied;
+  }
+
+  private void move(int group, int lane, int[] takers, long sinceBatch) {
     int seat = lane / laneStride;
     if (laneOfGroup[group] != lane
         && Arrays.binarySearch(takers, seat) >= 0
         && lane % laneStride < roster.member(seat).lanes()) {
-      moves.add(new AttemptStart.Move(group, laneOfGroup[group] / laneStride, seat));
+      moves.add(new AttemptStart.Move(group, laneOfGroup[group] / laneStride, seat, sinceBatch));
       laneOfGroup[group] = lane;
     }
   }

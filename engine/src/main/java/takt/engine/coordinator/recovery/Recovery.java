@@ -150,10 +150,9 @@ public final class Recovery {
     KeyGroupPlacement placement =
         new KeyGroupPlacement(
             term,
-            job,
+            fenced,
             rebuildPlanner,
             sidelined.apply(rebuildPlanner.holders()),
-            fenced.base().side(),
             weights,
             request,
             earlier == null ? null : earlier.layout());

@@ -27,6 +27,7 @@ import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.FrameTransport;
@@ -37,6 +38,7 @@ import takt.engine.worker.WorkerContext;
 import takt.engine.worker.checkpoint.CheckpointTaker;
 import takt.engine.worker.host.LocalJobState;
 import takt.engine.worker.host.LogFollowers;
+import takt.engine.worker.move.CopySender;
 import takt.engine.worker.replay.Replay;
 import takt.engine.worker.replay.StatePreparation;
 import takt.store.TrimMarks;
@@ -51,6 +53,7 @@ public final class Attempt implements Committer.Host {
 
   private final AttemptContext context;
   private final StatePreparation preparation;
+  private final CopySender copies;
   private final @Nullable Committer committer;
   private final BatchSchedule schedule;
   private final Map<String, Integer> seatOfPeer = new HashMap<>();
@@ -83,6 +86,7 @@ public final class Attempt implements Committer.Host {
     context = new AttemptContext(node, failing, localState, puts, start, layout, this::suspect);
     ShuffleRoutes routes = context.transport.routes();
     preparation = new StatePreparation(context, onFailure);
+    copies = new CopySender(context, this::done, this::finishCheckpointOf);
     tailBytes = start.plan().tailBytes();
     committer =
         routes.isRoot()
@@ -158,6 +162,17 @@ public final class Attempt implements Committer.Host {
     }
   }
 
+  public void copyAhead(CopyAhead.Order order) {
+    // Until then some lanes may still replay.
+    if (ready && done >= context.start.committed().batch()) {
+      context.scope.run(() -> copies.follow(order));
+    }
+  }
+
+  public void receive(CopyAhead.Loaded answer) {
+    context.scope.run(() -> copies.heard(answer));
+  }
+
   public void liftHold() {
     context.scope.run(schedule::liftHold);
   }
@@ -184,6 +199,7 @@ public final class Attempt implements Committer.Host {
       replay.close();
     }
     context.transport.close();
+    copies.close();
     preparation.release();
     for (int index = 0; index < context.laneInputs.length; index++) {
       LaneInput laneInput = context.laneInputs[index];
@@ -387,6 +403,7 @@ public final class Attempt implements Committer.Host {
     // has passed that batch, or repeated losses could keep any checkpoint from finishing.
     maybeTakeCheckpoint(news);
     schedule.progress(news);
+    copies.proceed();
     if (isBehind(CommitTuning.REPAIR_BEHIND_MS)) {
       context.node.store().giveWay();
     }
@@ -428,6 +445,12 @@ public final class Attempt implements Committer.Host {
           context,
           () -> isBehind(CheckpointTuning.GIVE_WAY_BEHIND_MS),
           index -> requireNonNull(committer).checkpointStored(index));
+    }
+  }
+
+  private void finishCheckpointOf(int group) {
+    if (checkpoint != null && writesCheckpoint) {
+      checkpoint.finish(context, context.laneOfGroup(group), group);
     }
   }
 

@@ -25,6 +25,7 @@ import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Hold;
 import takt.engine.protocol.Preload;
@@ -267,6 +268,26 @@ public final class JobHost {
   public void hastenCheckpoint() {
     if (attempt != null) {
       attempt.hastenCheckpoint(spec.firstBatchOfCode() - 1);
+    }
+  }
+
+  public void copyAhead(CopyAhead.Order order) {
+    if (attempt != null && order.fence().equals(fence)) {
+      attempt.copyAhead(order);
+    }
+  }
+
+  /** A taker may have no part in the attempt yet, and so a lower fence. */
+  public void receive(Messenger.Route from, CopyAhead.Piece piece) {
+    if (localState != null && !piece.fence().isBelow(fence)) {
+      var answer = new CopyAhead.Loaded(spec.id(), piece.fence(), piece.reached());
+      localState.receive(piece, () -> node.messenger().send(from, answer));
+    }
+  }
+
+  public void receive(CopyAhead.Loaded answer) {
+    if (attempt != null && answer.fence().equals(fence)) {
+      attempt.receive(answer);
     }
   }
 

@@ -11,9 +11,11 @@ import takt.engine.job.LoadedJob;
 import takt.engine.meta.Scope;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.checkpoint.CheckpointTaker;
+import takt.engine.worker.move.StateCopies;
 import takt.engine.worker.replay.ShuffleBackup;
 import takt.runtime.Lane;
 import takt.runtime.disk.StateRoom;
@@ -29,6 +31,7 @@ public final class LocalJobState {
   private final StateRoom room;
   private final ShuffleBackup shuffleBackup;
   private final LoadMeter meter;
+  private final StateCopies copies;
 
   /** By lane, the key groups of which it has any state. */
   private final BitSet[] present;
@@ -56,6 +59,7 @@ public final class LocalJobState {
             spec.settings().partialRecovery() ? node.config().keptBytes() : -1,
             node.world().allocator());
     meter = new LoadMeter(scope, lanes, spec.settings().keyGroups());
+    copies = new StateCopies(scope, lanes);
     present = new BitSet[lanes.count()];
     Arrays.setAll(present, lane -> new BitSet());
   }
@@ -67,6 +71,7 @@ public final class LocalJobState {
       // A job without input must give way to the others too.
       lanes.changeAll(Lane::makeRoom);
     }
+    copies.dropIfUnused();
   }
 
   public LoadedJob code() {
@@ -111,6 +116,18 @@ public final class LocalJobState {
       checkpoint.abandon();
       checkpoint = null;
     }
+  }
+
+  /** Ignores a piece for a lane that still has that key group from an attempt before. */
+  void receive(CopyAhead.Piece piece, Runnable loaded) {
+    int lane = piece.reached().lane();
+    if (lane < present.length && !present[lane].get(piece.reached().group())) {
+      copies.receive(piece, loaded);
+    }
+  }
+
+  public StateCopies copies() {
+    return copies;
   }
 
   /** The lane that holds a key group. */
@@ -193,6 +210,7 @@ public final class LocalJobState {
       room.noteLoss();
       abandonCheckpoint();
       Arrays.stream(present).forEach(BitSet::clear);
+      copies.dropAllBut(new BitSet());
       lanes.changeAll(Lane::dropAll);
       shuffleBackup.returnTo(batch, false);
     }
@@ -214,10 +232,12 @@ public final class LocalJobState {
         groups,
         laneOfEach,
         shuffleBackup.describe(),
+        copies.settle(),
         checkpoint == null ? null : checkpoint.describe());
   }
 
   void close(Runnable done) {
+    copies.settle();
     abandonCheckpoint();
     shuffleBackup.returnTo(-1, false);
     lanes.close(done);

@@ -19,4 +19,8 @@ public final class StateDroppedException extends IOException {
         "%d MiB of state are too much to hand over, and are rebuilt from the checkpoint"
             .formatted(sizeBytes >> 20));
   }
+
+  StateDroppedException() {
+    super("key groups that were copied ahead have been freed before their move, and are rebuilt");
+  }
 }

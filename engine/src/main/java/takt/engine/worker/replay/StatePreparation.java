@@ -15,6 +15,7 @@ import takt.engine.meta.Countdown;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.policy.StateTuning;
 import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.FrameTransport;
@@ -59,7 +60,11 @@ public final class StatePreparation {
     context.start.moves().stream()
         .filter(move -> move.fromSeat() == context.seat)
         .forEach(move -> leaving.set(move.group()));
-    long leavingBytes = sizeBytes(leaving);
+    BitSet uncopied = (BitSet) leaving.clone();
+    context.start.moves().stream()
+        .filter(move -> move.sinceBatch() >= 0)
+        .forEach(move -> uncopied.clear(move.group()));
+    long leavingBytes = sizeBytes(uncopied);
     boolean fits =
         leavingBytes <= StateTuning.MOST_HANDED_OVER_BYTES
             || context.node.stateRoom().diskBytes() == 0;
@@ -77,7 +82,12 @@ public final class StatePreparation {
     } else {
       context.scope.execute(() -> onFailure.accept(new StateDroppedException(leavingBytes)));
     }
+    boolean hasCopies = adoptCopies();
     context.localState.begin(context.job.fence(), context.groups, arriving);
+    if (!hasCopies) {
+      context.scope.execute(() -> onFailure.accept(new StateDroppedException()));
+      return;
+    }
     take(part);
     load(part);
     part.run();
@@ -117,7 +127,7 @@ public final class StatePreparation {
                 context.localState.laneOf(move.group()),
                 context.scope,
                 List.of(),
-                lane -> ChunkLists.of(into -> lane.handOver(move.group(), into)),
+                lane -> ChunkLists.of(into -> lane.handOver(move.group(), into, move.sinceBatch())),
                 made -> {
                   given.addAll(made);
                   chunks.addAll(made);
@@ -136,6 +146,22 @@ public final class StatePreparation {
       context.transport.send(
           context.transport.routes().rankOfSeat(taker), handoverKey(), chunks, new byte[0]);
     }
+  }
+
+  /** Returns whether the copies that the moves build on are all still here. */
+  private boolean adoptCopies() {
+    BitSet taken = new BitSet();
+    boolean hasAll = true;
+    for (AttemptStart.Move move : context.start.moves()) {
+      if (move.toSeat() == context.seat && move.sinceBatch() >= 0) {
+        taken.set(move.group());
+        var copy =
+            new CopyAhead.Copy(move.group(), context.laneOfGroup(move.group()), move.sinceBatch());
+        hasAll &= context.localState.copies().has(copy);
+      }
+    }
+    context.localState.copies().dropAllBut(taken);
+    return hasAll;
   }
 
   private void take(Runnable done) {

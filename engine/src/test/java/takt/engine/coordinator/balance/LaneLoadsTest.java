@@ -39,7 +39,7 @@ class LaneLoadsTest {
   void workersThatComeToAJobInABacklogGetTheirShareOfPartitionsAndGroupsInOneMove() {
     LaneLoads loads = loads(2, group -> 9_000, 2);
     BitSet reading = PartitionSet.of(8).groups(GROUPS);
-    loads.fillLanesBelow(0.8, LaneLoads.Haste.FLAT_OUT, reading, group -> new int[0]);
+    loads.fillLanesBelow(0.8, reading, group -> new int[0]);
     Map<Integer, Integer> moves = loads.moves();
     assertThat(reading.stream().filter(moves::containsKey).map(group -> moves.get(group) / 4))
         .containsExactlyInAnyOrder(2, 2, 3, 3);

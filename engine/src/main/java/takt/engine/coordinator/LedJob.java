@@ -1,0 +1,26 @@
+package takt.engine.coordinator;
+
+import takt.engine.job.JobRecord;
+
+/** What the rest of a leader may know of one of its jobs. */
+public interface LedJob {
+  JobRecord record();
+
+  /** A sentence that says why it stands still; empty while it moves. */
+  String waitingFor();
+
+  /** Whether its code is new to most workers. */
+  boolean isCold();
+
+  /** Whether a worker may still have state that only it has. */
+  boolean mayNeed(int seat);
+
+  /**
+   * Whether waiting for a silent worker costs less than doing without it: the job is overloaded, so
+   * that a rebuild would only deepen its backlog, or the worker loads a twin that nobody waits for.
+   */
+  boolean canWaitFor(int seat);
+
+  /** Whether it has left out a worker that answers. */
+  boolean goesOnWithout(int seat);
+}

@@ -1,0 +1,167 @@
+package takt.engine.worker.move;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import takt.engine.meta.Scope;
+import takt.engine.policy.BalanceTuning;
+import takt.engine.protocol.CopyAhead;
+import takt.engine.protocol.CopyAhead.Copy;
+import takt.engine.shuffle.Parcels;
+import takt.engine.worker.batch.AttemptContext;
+import takt.engine.worker.checkpoint.ChunkLists;
+import takt.runtime.Lane;
+import takt.runtime.Parcel;
+
+/**
+ * Copies one lane's key groups in rounds: first all their state, and then what has changed since
+ * the round before. A lane runs ahead of the commits, so each piece is held back until all batches
+ * that have touched it are committed.
+ */
+final class LaneCopier {
+  private record Made(int seat, CopyAhead.Piece piece, long newestBatch, long tookNanos) {}
+
+  private final AttemptContext context;
+  private final Scope scope;
+  private final List<CopyAhead.Target> targets;
+  private final LongSupplier committed;
+  private final IntConsumer finishCheckpoint;
+  private final Runnable roundEnded;
+  private final Map<Integer, Long> reachedByGroup = new HashMap<>();
+  private final Deque<Made> heldBack = new ArrayDeque<>();
+
+  /** The sizes of the pieces that have been made, and not loaded. */
+  private final Map<Copy, Long> open = new HashMap<>();
+
+  private long openBytes;
+  private int next;
+  private boolean isCopying;
+  private boolean isNearlyUpToDate;
+  private long roundOfBatch = -1;
+  private long roundSinceMs;
+  private long lastRoundMs = Long.MAX_VALUE;
+  private long movedAtMs;
+
+  LaneCopier(
+      AttemptContext context,
+      Scope scope,
+      List<CopyAhead.Target> targets,
+      LongSupplier committed,
+      IntConsumer finishCheckpoint,
+      Runnable roundEnded) {
+    this.context = context;
+    this.scope = scope;
+    this.targets = targets;
+    this.committed = committed;
+    this.finishCheckpoint = finishCheckpoint;
+    this.roundEnded = roundEnded;
+  }
+
+  boolean isNearlyUpToDate() {
+    return isNearlyUpToDate;
+  }
+
+  /** Whether a piece or its answer seems to be lost. */
+  boolean isStalled() {
+    return open.size() > heldBack.size()
+        && scope.millis() - movedAtMs > BalanceTuning.COPY_STALL_MS;
+  }
+
+  void loaded(Copy copy) {
+    Long sizeBytes = open.remove(copy);
+    if (sizeBytes == null) {
+      return;
+    }
+    openBytes -= sizeBytes;
+    movedAtMs = scope.millis();
+    reachedByGroup.put(copy.group(), copy.throughBatch());
+    if (isRoundOver()) {
+      long roundMs = scope.millis() - roundSinceMs;
+      isNearlyUpToDate |=
+          roundMs <= BalanceTuning.SHORT_ROUND_MS
+              || roundMs >= BalanceTuning.STEADY_ROUND * lastRoundMs;
+      lastRoundMs = roundMs;
+      roundEnded.run();
+    }
+    proceed();
+  }
+
+  void proceed() {
+    while (!heldBack.isEmpty() && heldBack.element().newestBatch() <= committed.getAsLong()) {
+      Made made = heldBack.remove();
+      String taker = context.node.coordinators().roster().member(made.seat()).address();
+      context.node.messenger().send(taker, made.piece());
+      Parcels.release(made.piece().chunks());
+      movedAtMs = scope.millis();
+    }
+    if (isRoundOver() && committed.getAsLong() > roundOfBatch) {
+      next = 0;
+    }
+    if (!isCopying
+        && next < targets.size()
+        && openBytes <= BalanceTuning.OPEN_COPY_BYTES / scope.world().recordScale()) {
+      if (next == 0) {
+        roundOfBatch = committed.getAsLong();
+        roundSinceMs = scope.millis();
+      }
+      copy(targets.get(next));
+    }
+  }
+
+  /** For when its scope has ended. */
+  void release() {
+    heldBack.forEach(made -> Parcels.release(made.piece().chunks()));
+  }
+
+  private boolean isRoundOver() {
+    return next == targets.size() && open.isEmpty();
+  }
+
+  private void copy(CopyAhead.Target target) {
+    isCopying = true;
+    int group = target.group();
+    long sinceBatch = reachedByGroup.getOrDefault(group, -1L);
+    Copy reached = new Copy(group, target.lane(), committed.getAsLong());
+    finishCheckpoint.accept(group);
+    context.lanes.run(
+        context.laneOfGroup(group),
+        scope,
+        List.of(),
+        lane -> {
+          long sinceNanos = scope.world().loop().nanos();
+          Lane.Copied[] result = new Lane.Copied[1];
+          List<Parcel> chunks =
+              ChunkLists.of(into -> result[0] = lane.copy(group, sinceBatch, into));
+          Lane.Copied copied = result[0];
+          var piece =
+              new CopyAhead.Piece(
+                  context.job.id(), context.job.fence(), copied.sinceBatch(), reached, chunks);
+          return new Made(
+              target.seat(),
+              piece,
+              copied.newestBatch(),
+              scope.world().loop().nanos() - sinceNanos);
+        },
+        this::made,
+        made -> Parcels.release(made.piece().chunks()));
+  }
+
+  /** Rests as long as the copy took, so that it takes half of a lane's time at most. */
+  private void made(Made made) {
+    long sizeBytes = Parcels.sizeBytes(made.piece().chunks());
+    open.put(made.piece().reached(), sizeBytes);
+    openBytes += sizeBytes;
+    heldBack.add(made);
+    next++;
+    scope.after(
+        made.tookNanos() / 1_000_000,
+        () -> {
+          isCopying = false;
+          proceed();
+        });
+  }
+}

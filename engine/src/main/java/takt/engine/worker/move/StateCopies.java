@@ -1,0 +1,137 @@
+package takt.engine.worker.move;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import takt.base.Fence;
+import takt.engine.meta.Scope;
+import takt.engine.policy.BalanceTuning;
+import takt.engine.protocol.CopyAhead;
+import takt.engine.protocol.CopyAhead.Copy;
+import takt.engine.shuffle.Parcels;
+import takt.engine.worker.host.Lanes;
+import takt.runtime.Parcel;
+
+/**
+ * The key groups that are copied ahead to this worker. Pieces hold only committed changes, so a
+ * copy stays valid if one is loaded only in part. Each lane loads one chunk at a time, so that
+ * batches run in between. Givers bound the queues, since they wait for the answers.
+ */
+public final class StateCopies {
+  private record Arrival(CopyAhead.Piece piece, Runnable loaded) {}
+
+  private final Scope jobScope;
+  private final Lanes lanes;
+  private final Map<Integer, Copy> byGroup = new TreeMap<>();
+  private final Map<Integer, Deque<Arrival>> byLane = new TreeMap<>();
+  private Scope loading;
+  private Fence madeIn = Fence.NONE;
+  private long usedAtMs;
+
+  public StateCopies(Scope jobScope, Lanes lanes) {
+    this.jobScope = jobScope;
+    this.lanes = lanes;
+    loading = jobScope.child();
+  }
+
+  /** Loads a piece into a lane that does not hold its key group. */
+  public void receive(CopyAhead.Piece piece, Runnable loaded) {
+    if (piece.fence().isBelow(madeIn)) {
+      return;
+    }
+    if (!piece.fence().equals(madeIn)) {
+      dropAllBut(new BitSet());
+      madeIn = piece.fence();
+    }
+    usedAtMs = jobScope.millis();
+    Parcels.retain(piece.chunks());
+    Deque<Arrival> queue =
+        byLane.computeIfAbsent(piece.reached().lane(), lane -> new ArrayDeque<>());
+    queue.add(new Arrival(piece, loaded));
+    if (queue.size() == 1) {
+      beginNext(queue);
+    }
+  }
+
+  /**
+   * Loads no more, and gives the copies. They stay until the next attempt has had time to start.
+   */
+  public List<Copy> settle() {
+    usedAtMs = jobScope.millis();
+    loading.close();
+    loading = jobScope.child();
+    byLane.values().forEach(queue -> queue.forEach(each -> Parcels.release(each.piece().chunks())));
+    byLane.clear();
+    return List.copyOf(byGroup.values());
+  }
+
+  /** Whether this key group's copy is still as {@link #settle} gave it. */
+  public boolean has(Copy copy) {
+    return copy.equals(byGroup.get(copy.group()));
+  }
+
+  /** Frees the copies, except for those that an attempt takes over. */
+  public void dropAllBut(BitSet taken) {
+    settle().stream().filter(copy -> !taken.get(copy.group())).forEach(this::drop);
+    byGroup.clear();
+  }
+
+  /** Frees the copies of a move that has not come. */
+  public void dropIfUnused() {
+    if (!byGroup.isEmpty() && jobScope.millis() - usedAtMs > BalanceTuning.LONGEST_COPY_MS) {
+      dropAllBut(new BitSet());
+    }
+  }
+
+  private void drop(Copy copy) {
+    lanes.change(copy.lane(), lane -> lane.drop(copy.group()));
+  }
+
+  /** A piece that does not follow the last gets no answer, so its giver starts anew. */
+  private void beginNext(Deque<Arrival> queue) {
+    while (!queue.isEmpty()) {
+      CopyAhead.Piece piece = queue.element().piece();
+      Copy base = new Copy(piece.reached().group(), piece.reached().lane(), piece.sinceBatch());
+      if (piece.sinceBatch() < 0) {
+        Copy old = byGroup.put(base.group(), base);
+        if (old != null) {
+          drop(old);
+        }
+      }
+      if (has(base)) {
+        load(queue, 0);
+        return;
+      }
+      Parcels.release(queue.remove().piece().chunks());
+    }
+  }
+
+  private void load(Deque<Arrival> queue, int index) {
+    CopyAhead.Piece piece = queue.element().piece();
+    Copy reached = piece.reached();
+    if (index == piece.chunks().size()) {
+      loading.execute(
+          () -> {
+            byGroup.put(reached.group(), reached);
+            Parcels.release(piece.chunks());
+            queue.remove().loaded().run();
+            beginNext(queue);
+          });
+      return;
+    }
+    Parcel chunk = piece.chunks().get(index);
+    lanes.run(
+        reached.lane(),
+        loading,
+        List.of(chunk),
+        lane -> {
+          lane.restore(reached.group(), chunk.bytes().duplicate());
+          return true;
+        },
+        restored -> load(queue, index + 1),
+        restored -> {});
+  }
+}
