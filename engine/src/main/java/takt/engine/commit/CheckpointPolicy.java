@@ -30,10 +30,9 @@ final class CheckpointPolicy {
   private final long workMicros;
   private final long lostBaseBatch;
 
-  /** This and the next are by the loop, since the cluster's clock may be set back. */
+  /** By the loop, since the cluster's clock may be set back. */
   private long lastAtMs;
 
-  private long notBeforeMs = Long.MIN_VALUE;
   private long wantedBatch = -1;
   private long batchMicros;
   private int measured;
@@ -76,17 +75,12 @@ final class CheckpointPolicy {
                     : last.batch() < 0 ? beganMs : last.startedAtMs());
   }
 
-  /**
-   * Says that this attempt has just lost its twin. No twin would now hide the delays that a
-   * checkpoint causes, so the next one waits until a new twin should be in step, unless the last is
-   * twice the longest gap old.
-   */
+  /** Says that this attempt has just lost its twin, which may have taken the last checkpoint. */
   void isAloneNow(Checkpoint last) {
     long nowMs = scope.millis();
     if (last.batch() >= 0) {
       lastAtMs = Math.max(lastAtMs, nowMs - ageMs(last.startedAtMs()));
     }
-    notBeforeMs = Math.min(nowMs + CheckpointTuning.NEW_TWIN_MS, lastAtMs + 2 * longestGapMs);
   }
 
   /** Says that somebody waits for a checkpoint that covers this batch. */
@@ -119,7 +113,7 @@ final class CheckpointPolicy {
         (doubt.concerns(last) || lacksFallback(head, doubt))
             && (mayHurry || nowMs - doubt.atMs() >= CheckpointTuning.POSTPONED_MS);
     boolean isWanted = last.batch() < wantedBatch && committed >= wantedBatch;
-    return lastIsDamaged || isWanted || replacesDoubted || (isOld && nowMs >= notBeforeMs);
+    return lastIsDamaged || isWanted || replacesDoubted || isOld;
   }
 
   /** Whether a rebuild has found that one of a checkpoint's blocks has no copy. */

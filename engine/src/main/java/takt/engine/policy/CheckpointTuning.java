@@ -38,9 +38,6 @@ public final class CheckpointTuning {
   /** They are then asked about this many blocks at a time, which is one message to each. */
   public static final int AWAITED_COPIES = 512;
 
-  /** About the time that a new twin takes to be in step. */
-  public static final long NEW_TWIN_MS = 8000;
-
   /** A batch's work is a moving average, in which the newest has 1 / this of the weight. */
   public static final int SMOOTHED_BATCHES = 16;
 

@@ -253,6 +253,22 @@ class BacklogTest {
     assertThat(events(run)).noneMatch(text -> text.contains("is down"));
   }
 
+  @Test
+  void theLossOfATwinPutsNoCheckpointOff() {
+    Settings often = Runs.settings(50, 2000, Settings.Shuffling.AUTOMATIC);
+    Run run = submit(8, often.withTwin(Settings.Twin.ON)).until(60);
+    long counted = run.ledger().head().checkpoint().batch();
+    run.trial()
+        .await(
+            () -> run.ledger().head().checkpoint().batch() > counted,
+            5000,
+            () -> "no checkpoint counts");
+    long before = run.ledger().head().checkpoint().batch();
+    worker(run, 1).kill();
+    run.sim().runFor(3000);
+    assertThat(run.ledger().head().checkpoint().batch()).isGreaterThan(before);
+  }
+
   private static Run aThirdBusy() {
     Traffic traffic = Traffic.steady(16, 900, 1);
     Run run = Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic, Runs.ONE_ATTEMPT);
