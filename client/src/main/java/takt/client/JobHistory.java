@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -208,10 +209,12 @@ public final class JobHistory implements AutoCloseable {
 
   private List<BlockRef> chunks(List<Checkpoint.Layer> layers) {
     reading = losses.bestOf(layers);
-    return reading.stream()
-        .flatMap(
-            layer -> Checkpoint.Index.FORMAT.decode(await(get(layer.index()))).chunks().stream())
-        .toList();
+    List<BlockRef> all = new ArrayList<>();
+    for (int i = 0; i < reading.size(); i++) {
+      Checkpoint.Index index = Checkpoint.Index.FORMAT.decode(await(get(reading.get(i).index())));
+      all.addAll(index.chunksUnder(reading.subList(i + 1, reading.size())));
+    }
+    return all;
   }
 
   private Transfer<byte[]> get(BlockRef block) {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.RecordSink;
 import takt.runtime.disk.StateRoom;
@@ -86,9 +87,13 @@ public interface Lane extends AutoCloseable {
    * Starts a checkpoint of the assigned key groups' state after {@code batch}, before they run any
    * part of a later batch. Other groups go on with theirs if it is of the same batch.
    *
-   * @param sinceBatch the checkpoint to build on, or -1 for a full one
+   * @param sinceBatch gives for each key group the checkpoint to build on, or -1 to save it whole
    */
-  void beginCheckpoint(long batch, long sinceBatch);
+  void beginCheckpoint(long batch, IntToLongFunction sinceBatch);
+
+  default void beginCheckpoint(long batch, long sinceBatch) {
+    beginCheckpoint(batch, group -> sinceBatch);
+  }
 
   /**
    * Does about a millisecond of the checkpoint, once every stage has run its batch. Later batches
@@ -105,10 +110,11 @@ public interface Lane extends AutoCloseable {
   void abandonCheckpoint();
 
   /**
-   * Says that a checkpoint counts, so that no later one builds on an older one, and no batch up to
-   * it is run again.
+   * Says that a checkpoint counts, so that no batch up to it is run again.
+   *
+   * @param firmBatch no later checkpoint builds on one before this
    */
-  void checkpointCounted(long batch);
+  void checkpointCounted(long batch, long firmBatch);
 
   /**
    * Gives all of a key group's state, such that its next owner can go on with deltas, and forgets

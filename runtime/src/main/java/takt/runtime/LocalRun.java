@@ -258,7 +258,7 @@ public final class LocalRun implements AutoCloseable {
       while (!complete) {
         complete = lane.continueCheckpoint((g, chunk) -> chunks.add(new Chunk(g, take(chunk))));
       }
-      lane.checkpointCounted(batch);
+      lane.checkpointCounted(batch, batch);
     }
     lastCheckpoint = new Checkpoint(batch, carry, parameters, List.copyOf(chunks));
     return lastCheckpoint;

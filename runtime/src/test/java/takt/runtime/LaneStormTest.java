@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -29,7 +31,7 @@ class LaneStormTest {
   private static final int STAGES = 3;
   private static final int WINDOW = 4;
 
-  private record Chunk(int group, ByteBuf bytes) {}
+  private record Chunk(int group, ByteBuf bytes, long batch) {}
 
   /** A batch, as far as it has run. */
   private static final class Flight {
@@ -58,7 +60,11 @@ class LaneStormTest {
   private long committed = -1;
   private long countedBatch = -1;
   private long pendingBatch = -1;
-  private boolean pendingIsFull;
+  private IntToLongFunction pendingSince;
+
+  /** The batches of the layers that a checkpoint may build on: a firm one, then loose ones. */
+  private final List<Long> bases = new ArrayList<>(List.of(-1L));
+
   private boolean keepsCheckpoints;
 
   static LongStream seeds() {
@@ -210,20 +216,27 @@ class LaneStormTest {
     int lane = random.nextInt(lanes.size());
     if (pendingBatch < 0 && newest > countedBatch && random.nextInt(8) == 0) {
       pendingBatch = newest;
-      pendingIsFull = countedBatch < 0 || random.nextInt(6) == 0;
-      lanes.forEach(each -> each.beginCheckpoint(newest, pendingIsFull ? -1 : countedBatch));
+      long since = bases.get(random.nextInt(bases.size()));
+      long rewritten = random.nextInt(3) == 0 ? random.nextLong() : 0;
+      pendingSince = group -> (rewritten >>> (group % 64) & 1) != 0 ? -1 : since;
+      lanes.forEach(each -> each.beginCheckpoint(newest, pendingSince));
       saving.set(0, lanes.size());
     } else if (saving.get(lane) && isFinished(pendingBatch)) {
-      saving.set(lane, !lanes.get(lane).continueCheckpoint((g, b) -> pending.add(new Chunk(g, b))));
+      saving.set(
+          lane,
+          !lanes
+              .get(lane)
+              .continueCheckpoint((g, b) -> pending.add(new Chunk(g, b, pendingBatch))));
     } else if (pendingBatch >= 0 && saving.isEmpty() && pendingBatch <= committed) {
-      if (pendingIsFull) {
-        release(counted);
-      }
+      counted.removeIf(c -> c.batch() > pendingSince.applyAsLong(c.group()) && c.bytes().release());
+      var since = IntStream.range(0, owners.length).mapToLong(pendingSince).summaryStatistics();
+      bases.removeIf(batch -> since.getMin() < 0 || batch > since.getMin());
+      bases.add(pendingBatch);
       counted.addAll(pending);
       pending.clear();
       countedBatch = pendingBatch;
       pendingBatch = -1;
-      lanes.forEach(each -> each.checkpointCounted(countedBatch));
+      lanes.forEach(each -> each.checkpointCounted(countedBatch, bases.get(0)));
     }
   }
 
@@ -250,8 +263,12 @@ class LaneStormTest {
     for (int left = random.nextInt(owners.length); left > 0; left--) {
       int group = random.nextInt(owners.length);
       List<Chunk> chunks = new ArrayList<>();
-      lanes.get(owners[group]).finishCheckpoint(group, (g, b) -> pending.add(new Chunk(g, b)));
-      lanes.get(owners[group]).handOver(group, (g, bytes) -> chunks.add(new Chunk(g, bytes)));
+      lanes
+          .get(owners[group])
+          .finishCheckpoint(group, (g, b) -> pending.add(new Chunk(g, b, pendingBatch)));
+      lanes
+          .get(owners[group])
+          .handOver(group, (g, bytes) -> chunks.add(new Chunk(g, bytes, committed)));
       assertThat(lanes.get(owners[group]).stateBytes(group)).isZero();
       owners[group] = random.nextInt(lanes.size());
       chunks.forEach(chunk -> lanes.get(owners[group]).restore(group, chunk.bytes()));
@@ -282,7 +299,7 @@ class LaneStormTest {
       kept.forEach(chunk -> chunk.bytes().retain());
       release(pending);
       pending.addAll(kept);
-      lanes.forEach(lane -> lane.beginCheckpoint(pendingBatch, pendingIsFull ? -1 : countedBatch));
+      lanes.forEach(lane -> lane.beginCheckpoint(pendingBatch, pendingSince));
     }
     for (long batch = countedBatch + 1; batch <= committed; batch++) {
       for (int stage = 1; stage < STAGES; stage++) {

@@ -13,9 +13,10 @@ import takt.engine.policy.ModeTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.ClusterClock;
+import takt.store.BlockRef;
 
 /**
- * Decides when to take a checkpoint, and whether a delta will do.
+ * Decides when to take a checkpoint, and whether it can build on the last.
  *
  * <p>A checkpoint's <em>life</em> is the gap until the next is ordered, plus the time to write that
  * one. A loss at the very end of it replays all batches of that time. So for a paced job, life =
@@ -26,6 +27,7 @@ final class CheckpointPolicy {
   private final ClusterClock clock;
   private final JobRecord job;
   private final int firstRevision;
+  private final LayerPlanner planner;
   private final long longestGapMs;
   private final long workMicros;
   private final long lostBaseBatch;
@@ -48,12 +50,14 @@ final class CheckpointPolicy {
       ClusterClock clock,
       JobRecord job,
       int firstRevision,
+      LayerPlanner planner,
       AttemptStart.Root root,
       @Nullable CheckpointOrder underWay) {
     this.scope = scope;
     this.clock = clock;
     this.job = job;
     this.firstRevision = firstRevision;
+    this.planner = planner;
     Checkpoint last = root.head().checkpoint();
     lastIsDamaged = root.checkpointDamaged();
     lostBaseBatch = lastIsDamaged ? last.baseBatch() : Long.MIN_VALUE;
@@ -108,7 +112,7 @@ final class CheckpointPolicy {
     boolean isOld =
         gapMs >= longestGapMs
             || gapMs - (mayHurry ? 0 : CheckpointTuning.POSTPONED_MS)
-                >= lifeMs() - writingMs(last, isDelta(head, doubt));
+                >= lifeMs() - writingMs(last, plan(head, doubt));
     boolean replacesDoubted =
         (doubt.concerns(last) || lacksFallback(head, doubt))
             && (mayHurry || nowMs - doubt.atMs() >= CheckpointTuning.POSTPONED_MS);
@@ -128,22 +132,31 @@ final class CheckpointPolicy {
   CheckpointOrder order(long batch, Head head, Doubt doubt, long rosterVersion, boolean awaited) {
     Checkpoint last = head.checkpoint();
     lastIsDamaged |= doubt.concerns(last);
-    boolean isDelta = isDelta(head, doubt);
+    LayerPlanner.Plan plan = plan(head, doubt);
     long spreadMs =
         Math.min(
-            writingMs(last, isDelta),
+            writingMs(last, plan),
             Math.min(longestGapMs, CheckpointTuning.LONGEST_PLANNED_MS) * 3 / 4);
     lastAtMs = scope.millis();
-    // A new full layer goes to the other side than the checkpoint that will be its fallback, so
+    // A new base goes to the other side than the checkpoint that will be its fallback, so
     // that one loss seldom takes both.
-    int side = isDelta || lastIsDamaged ? last.side() : 1 - last.side();
+    int side = lastIsDamaged ? last.side() : 1 - last.side();
     return new CheckpointOrder(
         batch,
-        isDelta ? last.batch() : -1,
+        plan.sinceBatch(),
+        plan.rewritten(),
         clock.millis(),
         rosterVersion,
         awaited || isLost(last) ? 0 : spreadMs,
         side);
+  }
+
+  /** The checkpoint that an order has made. */
+  Checkpoint made(
+      Head head, CheckpointOrder order, int revision, BlockRef index, IndexParts chunks) {
+    LayerPlanner.Plan plan = new LayerPlanner.Plan(order.sinceBatch(), order.rewritten());
+    List<Checkpoint.Layer> layers = planner.written(head.checkpoint(), plan, index, chunks);
+    return new Checkpoint(order.batch(), revision, order.atMs(), layers, order.rosterVersion());
   }
 
   /**
@@ -203,10 +216,10 @@ final class CheckpointPolicy {
 
   /**
    * The time to spend writing the next checkpoint: 3/7 of the life for a delta or a job's first,
-   * and 5/7 for a later full layer, which is larger.
+   * and 5/7 for a later one that rewrites, which is larger.
    */
-  private long writingMs(Checkpoint last, boolean isDelta) {
-    return lifeMs() / 7 * (last.layers().isEmpty() || isDelta ? 3 : 5);
+  private long writingMs(Checkpoint last, LayerPlanner.Plan plan) {
+    return lifeMs() / 7 * (last.layers().isEmpty() || plan.rewritten().isEmpty() ? 3 : 5);
   }
 
   /**
@@ -227,29 +240,13 @@ final class CheckpointPolicy {
         || (older.batch() >= 0 && older.side() == head.checkpoint().side());
   }
 
-  /**
-   * Whether the next checkpoint is a delta. Only a full layer can replace the older checkpoint, so
-   * it is none if that is in doubt, or has held the input for too long. Nor is one that will be an
-   * anchor.
-   */
-  private boolean isDelta(Head head, Doubt doubt) {
-    return canBuildOn(head.checkpoint())
-        && !job.acceptsReplay()
-        && !lacksFallback(head, doubt)
-        && ageMs(head.older().startedAtMs()) < CheckpointTuning.OLDER_KEPT_MS;
-  }
-
-  /**
-   * Whether a delta may follow a checkpoint. A rebuild reads every layer, so the deltas together
-   * may not be larger than the full one.
-   */
-  private boolean canBuildOn(Checkpoint last) {
-    List<Checkpoint.Layer> layers = last.layers();
-    return !lastIsDamaged
-        && !layers.isEmpty()
-        && layers.size() < CheckpointTuning.MAX_LAYERS
-        && last.revision() >= firstRevision
-        && layers.stream().skip(1).mapToLong(Checkpoint.Layer::sizeBytes).sum()
-            <= layers.get(0).sizeBytes();
+  /** One that will be an anchor is full. Only a new base can replace the older checkpoint. */
+  private LayerPlanner.Plan plan(Head head, Doubt doubt) {
+    Checkpoint last = head.checkpoint();
+    boolean canBuildOn =
+        !lastIsDamaged && !last.layers().isEmpty() && last.revision() >= firstRevision;
+    return canBuildOn && !job.acceptsReplay()
+        ? planner.next(last, ageMs(head.older().startedAtMs()), lacksFallback(head, doubt))
+        : LayerPlanner.Plan.FULL;
   }
 }

@@ -15,6 +15,7 @@ import takt.store.Winners;
  * @param limit the last batch that may be run; it may be lower than before
  * @param order a checkpoint that is to be taken
  * @param checkpointed the batch of the checkpoint that counts, or that a replay started from
+ * @param firmBatch see {@link takt.engine.log.Checkpoint#firmBatch}
  */
 @Message(tag = 14)
 public record CommitNews(
@@ -24,6 +25,7 @@ public record CommitNews(
     boolean ended,
     @Nullable CheckpointOrder order,
     long checkpointed,
+    long firmBatch,
     TrimMarks trimMarks,
     Twin twin) {
   /**

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
@@ -72,6 +74,9 @@ public final class Committer {
 
     /** The oldest revision that is known to keep its state as the latest does. */
     int firstRevision();
+
+    /** See {@link LayerPlanner#pieceBytes}. */
+    long pieceBytes();
   }
 
   private final Scope scope;
@@ -168,7 +173,15 @@ public final class Committer {
           }
         });
     order = start.checkpoint();
-    policy = new CheckpointPolicy(scope, clock, job, host.firstRevision(), root, order);
+    policy =
+        new CheckpointPolicy(
+            scope,
+            clock,
+            job,
+            host.firstRevision(),
+            new LayerPlanner(host.pieceBytes()),
+            root,
+            order);
     punctuality = new Punctuality(clock, job);
     window = new CommitWindow(job, clock, start.committed().batch());
     scope.execute(this::announce);
@@ -234,20 +247,11 @@ public final class Committer {
     blocks.put(
         BlockId.Kind.CHECKPOINT,
         taken.batch(),
-        Checkpoint.indexBlockOn(taken.side()),
+        Checkpoint.indexBlockOn(taken.sideOf(0)),
         () -> Checkpoint.Index.FORMAT.encode(index.whole()),
         block -> {
-          List<Checkpoint.Layer> layers =
-              new ArrayList<>(
-                  taken.sinceBatch() < 0 ? List.of() : log.head().checkpoint().layers());
-          layers.add(new Checkpoint.Layer(block, index.sizeBytes()));
           Checkpoint checkpoint =
-              new Checkpoint(
-                  taken.batch(),
-                  host.revisionAt(taken.batch()),
-                  taken.atMs(),
-                  layers,
-                  taken.rosterVersion());
+              policy.made(log.head(), taken, host.revisionAt(taken.batch()), block, index);
           Published.read(meta, job.spec(), published -> count(checkpoint, published));
         });
   }
@@ -382,6 +386,7 @@ public final class Committer {
             hasEnded(),
             order,
             checkpointed,
+            Math.min(checkpointed, head.checkpoint().firmBatch()),
             head.trimMarks(job.id(), start.spent()),
             new CommitNews.Twin(
                 head.committed(),

@@ -4,26 +4,34 @@ import java.util.List;
 import takt.base.Message;
 import takt.base.MessageCodec;
 import takt.engine.log.Checkpoint;
+import takt.engine.log.Cohorts;
 import takt.store.BlockRef;
+import takt.store.placement.Shelves;
 
 /**
  * Some workers' shares of a checkpoint's index. They stay encoded on their way up the tree, since
  * decoding tens of thousands of entries at each level would hold up the batches.
  *
  * @param sizeBytes of all the chunks that they name
+ * @param wholeBytes of those in the cohorts that are rewritten
  */
 @Message(tag = 18)
-public record IndexParts(List<byte[]> encoded, long sizeBytes) {
-  public static IndexParts of(List<BlockRef> chunks) {
+public record IndexParts(List<byte[]> encoded, long sizeBytes, long wholeBytes) {
+  public static IndexParts of(List<BlockRef> chunks, Cohorts rewritten) {
     return new IndexParts(
         List.of(MessageCodec.encode(new Checkpoint.Index(chunks))),
-        chunks.stream().mapToLong(BlockRef::sizeBytes).sum());
+        chunks.stream().mapToLong(BlockRef::sizeBytes).sum(),
+        chunks.stream()
+            .filter(chunk -> rewritten.has(Shelves.groupOf(chunk.id().shelf())))
+            .mapToLong(BlockRef::sizeBytes)
+            .sum());
   }
 
   public static IndexParts merge(List<IndexParts> all) {
     return new IndexParts(
         all.stream().flatMap(parts -> parts.encoded.stream()).toList(),
-        all.stream().mapToLong(IndexParts::sizeBytes).sum());
+        all.stream().mapToLong(IndexParts::sizeBytes).sum(),
+        all.stream().mapToLong(IndexParts::wholeBytes).sum());
   }
 
   public Checkpoint.Index whole() {

@@ -29,7 +29,7 @@ public final class CheckpointTuning {
   /** How long a backlog may put a checkpoint off. A backlog that lasts needs checkpoints most. */
   public static final long POSTPONED_MS = 5000;
 
-  /** At this age the older checkpoint is due to be replaced, since it holds back the input. */
+  /** A piece is rewritten at least this often, since the older checkpoint holds back the input. */
   public static final long OLDER_KEPT_MS = 300_000;
 
   /** After a host has returned, its holders are left this long to copy what they have missed. */
@@ -47,8 +47,17 @@ public final class CheckpointTuning {
    */
   public static final int TWIN_ALIGNMENT = 16;
 
-  /** A full layer and its deltas. A recovery has to load them all. */
-  public static final int MAX_LAYERS = 8;
+  /** The most deltas in a row. A recovery has to load them all. */
+  public static final int MAX_DELTAS = 7;
+
+  /**
+   * A state is rewritten in pieces of this size a lane, which take it about half a second, or of
+   * half the memory that its worker has for state if that is less.
+   */
+  public static final long PIECE_BYTES_A_LANE = 64 << 20;
+
+  /** A state of which this many fit in a piece costs next to nothing to rewrite. */
+  public static final int SMALL_STATES_A_PIECE = 64;
 
   /** A checkpoint slows down while the oldest uncommitted batch has been due for this long. */
   public static final long GIVE_WAY_BEHIND_MS = 160;

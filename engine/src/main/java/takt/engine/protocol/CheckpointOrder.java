@@ -1,15 +1,32 @@
 package takt.engine.protocol;
 
+import takt.engine.log.Cohorts;
+
 /**
  * Orders the checkpoint after a batch. That batch is at the far end of the window, so no worker has
  * started a later one when it hears this. Once that batch is committed, the order may outlast its
  * attempt.
  *
- * @param sinceBatch the checkpoint to build on, or -1
+ * @param sinceBatch the layer to build on, or -1
+ * @param rewritten the cohorts that are saved whole
  * @param atMs when it was given, by the cluster's clock
  * @param rosterVersion of the roster under which it was given
  * @param spreadMs the time to spread its writes over; 0 for no pauses
- * @param side of the key groups' shelves
+ * @param side that of the cohorts up to the end of {@code rewritten}. The rest stay on the other.
  */
 public record CheckpointOrder(
-    long batch, long sinceBatch, long atMs, long rosterVersion, long spreadMs, int side) {}
+    long batch,
+    long sinceBatch,
+    Cohorts rewritten,
+    long atMs,
+    long rosterVersion,
+    long spreadMs,
+    int side) {
+  public long sinceBatchOf(int group) {
+    return rewritten.has(group) ? -1 : sinceBatch;
+  }
+
+  public int sideOf(int group) {
+    return Cohorts.of(group) < rewritten.end() ? side : 1 - side;
+  }
+}

@@ -262,8 +262,9 @@ final class Remake {
             index -> {
               awaited.clear();
               List<BlockRef> chunks = new ArrayList<>(earlier);
-              chunks.addAll(index.chunks());
-              withChunks(layers.subList(1, layers.size()), chunks, then);
+              List<Checkpoint.Layer> later = layers.subList(1, layers.size());
+              chunks.addAll(index.chunksUnder(later));
+              withChunks(later, chunks, then);
             });
   }
 

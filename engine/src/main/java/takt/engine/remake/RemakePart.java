@@ -20,6 +20,7 @@ import takt.engine.job.Code;
 import takt.engine.job.CodeArchive;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
+import takt.engine.log.Cohorts;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
@@ -432,7 +433,10 @@ final class RemakePart {
                 FrameKeys.receipt(round),
                 Outcome.class,
                 new Outcome(
-                    sums, chunksMade == 0 ? Outcome.NO_CHUNKS : IndexParts.of(puts.chunks())),
+                    sums,
+                    chunksMade == 0
+                        ? Outcome.NO_CHUNKS
+                        : IndexParts.of(puts.chunks(), Cohorts.ALL)),
                 (all, slowest) -> Outcome.merge(all),
                 outcome -> atRoot.accept(outcome)));
   }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,7 @@ import takt.engine.policy.RemakeTuning;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 import takt.store.placement.BlockPlacement;
+import takt.store.placement.Shelves;
 
 /**
  * Restores a fallback where nothing else would: for a job that does not run, and for any job's
@@ -135,6 +137,10 @@ final class SideMirrors {
   private final class Mending {
     private final long job;
     private final Deque<Checkpoint.Layer> unchecked;
+
+    /** A layer's chunks on each side are judged apart, since a loss takes only one side's. */
+    private final Deque<List<BlockRef>> unjudged = new ArrayDeque<>();
+
     private final List<List<BlockRef>> whole = new ArrayList<>();
     private final Deque<List<BlockRef>> wanted = new ArrayDeque<>();
     private boolean lacksFallback;
@@ -146,10 +152,14 @@ final class SideMirrors {
     }
 
     void checkNext() {
+      if (!unjudged.isEmpty()) {
+        judge(unjudged.remove());
+        return;
+      }
       Checkpoint.Layer layer = unchecked.poll();
       if (layer != null) {
         LayerChecks.chunksOf(
-            turn, blocks, layer, found -> found.ifPresentOrElse(this::judge, this::lacksLayer));
+            turn, blocks, layer, found -> found.ifPresentOrElse(this::split, this::lacksLayer));
         return;
       }
       if (lacksFallback) {
@@ -157,6 +167,16 @@ final class SideMirrors {
         whole.forEach(chunks -> wanted.add(mirrors(chunks)));
       }
       storeNext();
+    }
+
+    private void split(List<BlockRef> chunks) {
+      chunks.stream()
+          .collect(Collectors.partitioningBy(chunk -> Shelves.side(chunk.id().shelf()) == 0))
+          .values()
+          .stream()
+          .filter(side -> !side.isEmpty())
+          .forEach(unjudged::add);
+      checkNext();
     }
 
     private void judge(List<BlockRef> chunks) {

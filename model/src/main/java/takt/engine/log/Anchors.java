@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 import takt.store.placement.Shelves;
 
 /**
- * Decides which old full layers a job keeps, so that all output that it keeps can be made again.
+ * Decides which old full layers a job keeps, so that all output that it keeps can be made again. A
+ * {@linkplain Checkpoint#base base} that was written in several layers counts as one here.
  *
  * <p>Each side keeps a full layer from before the oldest output, with the lineage since, and one
  * later layer that is to take over from it. That one takes over once retention has passed it and it
@@ -88,7 +89,7 @@ final class Anchors {
     Stream<Checkpoint> latest =
         Stream.of(head.older(), head.checkpoint())
             .filter(whole -> !whole.layers().isEmpty())
-            .map(whole -> whole.firstLayers(1));
+            .map(Checkpoint::base);
     return Stream.concat(head.anchors().stream(), latest)
         .collect(Collectors.toMap(Checkpoint::batch, full -> full, (a, b) -> a, TreeMap::new))
         .values()

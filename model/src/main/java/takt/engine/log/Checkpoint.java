@@ -1,13 +1,18 @@
 package takt.engine.log;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import takt.base.Message;
 import takt.base.Since;
 import takt.base.StoredFormat;
 import takt.store.BlockRef;
+import takt.store.placement.Shelves;
 
 /**
- * The exact state after a batch: a full layer, then deltas.
+ * The exact state after a batch, in layers that later checkpoints share. A layer has some cohorts
+ * of key groups whole, and the changes of the others. Its first layers, which have each cohort
+ * whole once, are its <em>base</em>. Its last may be the start of the next base, on the other side.
  *
  * @param revision of the code that wrote the last layer
  * @param startedAtMs the cluster's time when it was ordered
@@ -22,12 +27,37 @@ public record Checkpoint(
   public static final Checkpoint NONE = new Checkpoint(-1, 0, 0, List.of(), 0);
 
   /**
-   * One full or incremental checkpoint.
+   * What one checkpoint wrote.
    *
    * @param index a block that holds its {@link Index}
    * @param sizeBytes of all its chunks
+   * @param firstCohort with {@code endCohort}, those that it has whole. If it has none, both say
+   *     how far the next base has come. A checkpoint's first layer has all if both are 0.
+   * @param wholeBytes of those cohorts' chunks
+   * @param replacedBytes of the deltas whose place it has taken
+   * @param loose whether the next checkpoint may take its place
    */
-  public record Layer(BlockRef index, long sizeBytes) {}
+  public record Layer(
+      BlockRef index,
+      long sizeBytes,
+      @Since(4) int firstCohort,
+      @Since(4) int endCohort,
+      @Since(4) long wholeBytes,
+      @Since(4) long replacedBytes,
+      @Since(4) boolean loose) {
+    /** A full layer if it is the first, and else a delta. */
+    public Layer(BlockRef index, long sizeBytes) {
+      this(index, sizeBytes, 0, 0, 0, 0, false);
+    }
+
+    public long batch() {
+      return index.id().batch();
+    }
+
+    public Cohorts rewritten() {
+      return new Cohorts(firstCohort, endCohort);
+    }
+  }
 
   /**
    * A layer's chunks. A chunk's shelf {@linkplain takt.store.placement.Shelves#groupOf names} its
@@ -37,17 +67,26 @@ public record Checkpoint(
   public record Index(List<BlockRef> chunks) {
     public static final StoredFormat<Index> FORMAT =
         new StoredFormat<>("checkpoint index", 2, Index.class);
+
+    /** The chunks of the key groups that none of these later layers has whole. */
+    public List<BlockRef> chunksUnder(List<Layer> later) {
+      BitSet rewritten = new BitSet();
+      later.forEach(layer -> rewritten.set(layer.firstCohort(), layer.endCohort()));
+      return chunks.stream()
+          .filter(chunk -> !rewritten.get(Cohorts.of(Shelves.groupOf(chunk.id().shelf()))))
+          .toList();
+    }
   }
 
   /**
    * The {@link takt.store.BlockId#index} of the block that holds a layer's {@link Index}. It is -1
-   * - side, and so records the side on which the layer's chunks lie.
+   * - side, and so records the side on which the chunks of the layer's first cohort lie.
    */
   public static int indexBlockOn(int side) {
     return -1 - side;
   }
 
-  /** Which of each key group's two shelves holds its chunks: 0 or 1. */
+  /** Which of each key group's two shelves holds its base: 0 or 1. */
   public int side() {
     return layers.isEmpty() ? 1 : -1 - layers.get(0).index().id().index();
   }
@@ -62,7 +101,66 @@ public record Checkpoint(
         rosterVersion);
   }
 
-  /** The batch of the full layer. No older checkpoint block is needed for this one. */
+  /** The layers after the one at this place. */
+  public List<Layer> layersAfter(int place) {
+    return layers.subList(place + 1, layers.size());
+  }
+
+  /** The number of layers in its base. */
+  public int baseLayers() {
+    if (layers.isEmpty() || layers.get(0).endCohort() == 0) {
+      return Math.min(1, layers.size());
+    }
+    return 1 + (int) layers.stream().takeWhile(layer -> layer.endCohort() < Cohorts.COUNT).count();
+  }
+
+  /** The earliest state that its layers make up. */
+  Checkpoint base() {
+    return firstLayers(baseLayers());
+  }
+
+  /** The latest state that its layers make up on its own side alone. */
+  Checkpoint onOwnSide() {
+    long deltas =
+        layers.stream().skip(baseLayers()).takeWhile(layer -> layer.endCohort() == 0).count();
+    int count = baseLayers() + (int) deltas;
+    return count == layers.size() ? this : firstLayers(count);
+  }
+
+  /** About the size of the state while its base was written. */
+  public long wholeBytes() {
+    return layers.stream()
+        .limit(baseLayers())
+        .mapToLong(layer -> layer.endCohort() == 0 ? layer.sizeBytes() : layer.wholeBytes())
+        .sum();
+  }
+
+  /**
+   * The layers of the next checkpoint.
+   *
+   * @param sinceBatch that of the layer on which the new one builds, or -1
+   */
+  public List<Layer> layersWith(Layer next, long sinceBatch) {
+    List<Layer> all = new ArrayList<>(layers);
+    all.removeIf(layer -> layer.batch() > sinceBatch);
+    all.add(next);
+    int first = next.endCohort() == Cohorts.COUNT ? all.size() - 1 : 0;
+    while (all.get(first).firstCohort() > 0) {
+      first--;
+    }
+    return List.copyOf(all.subList(first, all.size()));
+  }
+
+  /** The batch of its last layer that is not loose. No later checkpoint builds on an older one. */
+  public long firmBatch() {
+    int place = layers.size() - 1;
+    while (place >= 0 && layers.get(place).loose()) {
+      place--;
+    }
+    return place < 0 ? -1 : layers.get(place).batch();
+  }
+
+  /** The batch of its first layer. No older checkpoint block is needed for this one. */
   public long baseBatch() {
     return layers.isEmpty() ? -1 : layers.get(0).index().id().batch();
   }

@@ -25,8 +25,8 @@ import takt.store.TrimMarks;
  * @param tail the first batch of each entry that is still in the metastore
  * @param tailBytes at least the size of the entries that this version has added to the tail
  * @param firstOutput the output of earlier batches is removed, though their lineage may be kept
- * @param anchors earlier full layers, from which the output that is kept can be {@linkplain Anchors
- *     made again}; oldest first
+ * @param anchors earlier bases, from which the output that is kept can be {@linkplain Anchors made
+ *     again}; oldest first
  * @param held a former older checkpoint, which stays with the input since, because later output or
  *     state may have to be made again from it
  * @param budgets after the last committed batch; null if an earlier release committed that
@@ -49,7 +49,7 @@ public record Head(
     @Since(3) @Nullable Checkpoint held,
     @Since(3) @Nullable Budgets budgets,
     @Since(3) boolean heldForHost) {
-  public static final StoredFormat<Head> FORMAT = new StoredFormat<>("log head", 3, Head.class);
+  public static final StoredFormat<Head> FORMAT = new StoredFormat<>("log head", 4, Head.class);
   public static final Head EMPTY =
       new Head(
           Fence.NONE,
@@ -173,8 +173,8 @@ public record Head(
   }
 
   /**
-   * The states that a replay can start from, the newest first. A full layer with any number of its
-   * deltas is one.
+   * The states that a replay can start from, the newest first. A checkpoint's base with any number
+   * of its later layers is one.
    *
    * @param beganEmpty whether the job had no state before its first batch
    */
@@ -182,7 +182,7 @@ public record Head(
     NavigableMap<Long, Checkpoint> all = new TreeMap<>();
     anchors.forEach(anchor -> all.put(anchor.batch(), anchor));
     for (Checkpoint whole : List.of(released(), older, checkpoint)) {
-      for (int count = 1; count <= whole.layers().size(); count++) {
+      for (int count = Math.max(1, whole.baseLayers()); count <= whole.layers().size(); count++) {
         Checkpoint part = whole.firstLayers(count);
         all.put(part.batch(), part);
       }
@@ -210,14 +210,13 @@ public record Head(
    */
   public Head counting(Checkpoint next, @Nullable Checkpoint nextHeld, boolean forHost) {
     boolean changesSide = next.side() != checkpoint.side();
-    Checkpoint nextOlder = changesSide ? checkpoint : older;
+    Checkpoint nextOlder = changesSide ? checkpoint.onOwnSide() : older;
     Checkpoint replaced = changesSide ? older : checkpoint;
     boolean goesOn =
         replaced.layers().isEmpty()
             || replaced.baseBatch() == next.baseBatch()
             || replaced.baseBatch() == nextOlder.baseBatch();
-    List<Checkpoint> nextAnchors =
-        goesOn ? anchors : Anchors.offered(this, replaced.firstLayers(1));
+    List<Checkpoint> nextAnchors = goesOn ? anchors : Anchors.offered(this, replaced.base());
     return new Head(
         writtenBy,
         committed,

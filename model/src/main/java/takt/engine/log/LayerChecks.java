@@ -52,7 +52,8 @@ public final class LayerChecks implements Predicate<Checkpoint> {
   @Override
   public boolean test(Checkpoint full) {
     if (!busy && !whole.contains(full.batch()) && !failedAtMs.containsKey(full.batch())) {
-      check(full);
+      busy = true;
+      check(full, 0);
     }
     return whole.contains(full.batch());
   }
@@ -80,17 +81,27 @@ public final class LayerChecks implements Predicate<Checkpoint> {
             });
   }
 
-  private void check(Checkpoint full) {
-    busy = true;
+  /** Checks a base's layers from this place on. */
+  private void check(Checkpoint full, int place) {
+    List<Checkpoint.Layer> later = full.layersAfter(place);
+    Consumer<Boolean> goOn =
+        isWhole -> {
+          if (isWhole && !later.isEmpty()) {
+            check(full, place + 1);
+          } else {
+            ended(full, isWhole);
+          }
+        };
     chunksOf(
         scope,
         blocks,
-        full.layers().get(0),
+        full.layers().get(place),
         found ->
-            found.ifPresentOrElse(
-                chunks ->
-                    blocks.check(chunks, scope::isOpen, scope.guarded(all -> ended(full, all))),
-                () -> ended(full, false)));
+            found
+                .map(chunks -> new Checkpoint.Index(chunks).chunksUnder(later))
+                .ifPresentOrElse(
+                    chunks -> blocks.check(chunks, scope::isOpen, scope.guarded(goOn)),
+                    () -> ended(full, false)));
   }
 
   private void ended(Checkpoint full, boolean isWhole) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -375,7 +376,7 @@ public final class JobLane implements Lane {
   }
 
   @Override
-  public void beginCheckpoint(long batch, long sinceBatch) {
+  public void beginCheckpoint(long batch, IntToLongFunction sinceBatch) {
     state.beginCheckpoint(batch, sinceBatch);
   }
 
@@ -395,13 +396,13 @@ public final class JobLane implements Lane {
   }
 
   @Override
-  public void checkpointCounted(long batch) {
-    state.checkpointCounted(batch);
+  public void checkpointCounted(long batch, long firmBatch) {
+    state.checkpointCounted(firmBatch);
     if (batch >= lastEarlierBatch) {
       alsoEarlier(JobLane::leaveState);
       earlier = null;
     }
-    alsoEarlier(lane -> lane.checkpointCounted(batch));
+    alsoEarlier(lane -> lane.checkpointCounted(batch, firmBatch));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import takt.runtime.Drops;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
@@ -203,10 +204,11 @@ public final class LaneState {
     stores.values().forEach(store -> store.undoAfter(batch));
   }
 
-  public void beginCheckpoint(long batch, long since) {
+  public void beginCheckpoint(long batch, IntToLongFunction sinceBatch) {
     abandonCheckpoint(group -> batch != checkpointBatch || groups.get(group));
     checkpointBatch = batch;
     for (int group : groups.stream().toArray()) {
+      long since = sinceBatch.applyAsLong(group);
       for (Store store : stores.values()) {
         checkpoint.add(new Saving(group, store, store.save(group, since, batch, since >= 0)));
       }
@@ -255,6 +257,7 @@ public final class LaneState {
     checkpoint.removeIf(saving -> ofGroup.test(saving.group()));
   }
 
+  /** Says that no later checkpoint builds on one before this batch. */
   public void checkpointCounted(long batch) {
     countedBatch = Math.max(countedBatch, batch);
   }

@@ -118,7 +118,7 @@ class ColdStateTest {
     fill(KEYS);
     LaneState old = lane;
     old.committed(batch);
-    old.beginCheckpoint(batch, -1);
+    old.beginCheckpoint(batch, group -> -1);
     lane = newLane();
     store = add("cards", KeyHash.WHOLE, Long.MAX_VALUE);
     while (!old.continueCheckpoint(

@@ -1,5 +1,7 @@
 package takt.sim.scenario;
 
+import takt.engine.log.Cohorts;
+import takt.engine.log.Checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -20,10 +22,11 @@ import takt.simworld.Simulation;
 /** A job whose state is many times its workers' memory. The judges check each of its batches. */
 class StateOnDiskTest {
   private static final long HEAP_BYTES = 10_000;
+  private static final Machine MACHINE = new Machine(new BitSet(), HEAP_BYTES);
   private static final Settings SETTINGS = Runs.settings(10, 1_000, Settings.Shuffling.DIRECT);
 
   private final Trial trial =
-      new Trial(new Simulation(1), Shape.of(4).on(new Machine(new BitSet(), HEAP_BYTES)));
+      new Trial(new Simulation(1), Shape.of(4).on(MACHINE));
   private final SimNode struck = trial.cluster().workers().get(1);
   private final SimDisk disk = struck.machine().disk();
   private final Run run =
@@ -70,6 +73,32 @@ class StateOnDiskTest {
     run.until(190);
     assertThat(its.names()).anyMatch(name -> name.startsWith(StateFiles.PREFIX));
     run.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void threeLostDisksInTheMiddleOfARewriteLeaveAWholeCheckpoint(int first) {
+    Trial six = new Trial(new Simulation(1), Shape.of(6).onHostsOf(6).on(MACHINE));
+    Run job = Runs.paced(six, new Fraud(2_000), Traffic.steady(4, 450, 20), SETTINGS).until(300);
+    six.await(
+        () -> lastLayerOf(job).firstCohort() > 16 && lastLayerOf(job).endCohort() < Cohorts.COUNT,
+        10_000,
+        () -> "the state is not rewritten in pieces");
+    Checkpoint last = job.ledger().head().checkpoint();
+    assertThat(last.baseLayers()).isGreaterThan(1);
+    assertThat(last.layers()).allMatch(layer -> layer.sizeBytes() < 0.75 * last.wholeBytes());
+    List<SimNode> hit = six.cluster().workers().subList(first, first + 3);
+    hit.forEach(worker -> worker.machine().kill());
+    hit.forEach(worker -> worker.machine().disk().wipe());
+    hit.forEach(SimNode::start);
+    job.finish();
+    assertThat(Runs.clusterView(six).events().toString()).doesNotContain("groups from batch 0");
+    six.readAll(job.owner());
+  }
+
+  private static Checkpoint.Layer lastLayerOf(Run job) {
+    List<Checkpoint.Layer> layers = job.ledger().head().checkpoint().layers();
+    return layers.get(layers.size() - 1);
   }
 
   private List<String> files() {

@@ -70,7 +70,7 @@ public final class Shelves {
     return kind(shelf) == WIDE;
   }
 
-  static int side(int shelf) {
+  public static int side(int shelf) {
     return kind(shelf) == SECOND_SIDE ? 1 : 0;
   }
 

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.WaitCause;
 import takt.engine.job.JobMode;
-import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
@@ -46,11 +45,7 @@ public final class MemoryNeed {
             MetastorePaths.head(job),
             found -> {
               Head head = found == null ? Head.EMPTY : Head.FORMAT.decode(found.data());
-              checkpointBytes =
-                  head.checkpoint().layers().stream()
-                      .limit(1)
-                      .mapToLong(Checkpoint.Layer::sizeBytes)
-                      .sum();
+              checkpointBytes = head.checkpoint().wholeBytes();
             });
   }
 

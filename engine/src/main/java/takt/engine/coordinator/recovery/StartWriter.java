@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.base.Fence;
@@ -101,8 +102,9 @@ final class StartWriter {
     long from = fenced.base().batch();
     IntPredicate rebuilt = layout.rebuilt()::get;
     Map<Integer, List<BlockRef>> chunks =
-        layers.stream()
-            .flatMap(index -> index.chunks().stream())
+        IntStream.range(0, layers.size())
+            .boxed()
+            .flatMap(i -> layers.get(i).chunksUnder(fenced.base().layersAfter(i)).stream())
             .filter(chunk -> rebuilt.test(Shelves.groupOf(chunk.id().shelf())))
             .collect(
                 Collectors.groupingBy(

@@ -223,6 +223,14 @@ public final class Attempt implements Committer.Host {
   }
 
   @Override
+  public long pieceBytes() {
+    long ofLanes = CheckpointTuning.PIECE_BYTES_A_LANE * context.lanes.count();
+    return Math.min(ofLanes, context.node.stateRoom().limitBytes() / 2)
+        * context.layout.seats().length
+        / context.node.world().recordScale();
+  }
+
+  @Override
   public Doubt copiesDoubt() {
     return context.node.coordinators().copiesDoubt(context.job.spec().settings().keyGroups());
   }
@@ -394,7 +402,7 @@ public final class Attempt implements Committer.Host {
         context.lanes.changeAll(lane -> lane.committed(committed));
       }
     }
-    checkpointCounted(news.checkpointed());
+    checkpointCounted(news.checkpointed(), news.firmBatch());
     if (done >= base) {
       context.localState.confirm();
     }
@@ -418,12 +426,12 @@ public final class Attempt implements Committer.Host {
     }
   }
 
-  private void checkpointCounted(long counted) {
+  private void checkpointCounted(long counted, long firmBatch) {
     if (counted > checkpointed) {
       checkpointed = counted;
       context.localState.shuffleBackup().checkpointCounted(counted);
       if (counted >= 0) {
-        context.localState.revisions().checkpointCounted(counted, context.lanes);
+        context.localState.revisions().checkpointCounted(counted, firmBatch, context.lanes);
         context.transport.forgetThrough(FrameKeys.checkpoint(counted));
       }
     }

@@ -28,6 +28,7 @@ import takt.engine.worker.batch.AttemptContext;
 import takt.engine.worker.host.Lanes;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
+import takt.runtime.disk.StateRoom;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
@@ -65,7 +66,7 @@ public final class CheckpointTaker {
   /** How often {@link #begin} has been called. Each recovery begins the rebuilt key groups anew. */
   private int beginnings;
 
-  private long writtenBytes;
+  private long deltaBytes;
 
   /** When the pace allows the next slice. */
   private double dueMs;
@@ -87,7 +88,7 @@ public final class CheckpointTaker {
   public CheckpointTaker(
       Scope scope, Lanes lanes, CheckpointOrder order, @Nullable CheckpointTaker before) {
     lastDeltaBytes =
-        before == null ? 0 : before.isDelta() ? before.writtenBytes : before.lastDeltaBytes;
+        before == null ? 0 : before.isDelta() ? before.deltaBytes : before.lastDeltaBytes;
     this.scope = scope;
     this.lanes = lanes;
     this.order = order;
@@ -108,7 +109,7 @@ public final class CheckpointTaker {
   public void begin(BitSet[] groupsByLane) {
     beginnings++;
     Arrays.stream(groupsByLane).forEach(groups::or);
-    lanes.changeAll(lane -> lane.beginCheckpoint(order.batch(), order.sinceBatch()));
+    lanes.changeAll(lane -> lane.beginCheckpoint(order.batch(), order::sinceBatchOf));
   }
 
   /** Forgets the chunks of key groups that are dropped or rebuilt. */
@@ -267,9 +268,14 @@ public final class CheckpointTaker {
    * groups that were just rebuilt have not been measured yet.
    */
   private long expectedBytes(AttemptContext context) {
-    // Stored state takes about a third of the room of its tables.
-    long wholeBytes = Arrays.stream(context.localState.load().stateBytes()).sum() / 3;
-    return isDelta() && lastDeltaBytes > 0 ? Math.min(wholeBytes, 2 * lastDeltaBytes) : wholeBytes;
+    // Stored state takes about a third of the room of its tables, and as much as it does on disk.
+    StateRoom room = context.node.stateRoom();
+    double onDisk = room.diskBytes() / (1.0 + room.diskBytes() + room.memoryBytes());
+    double shrinking = (1 + 2 * onDisk) / 3;
+    long wholeBytes = (long) (shrinking * context.localState.sizeBytes(order.rewritten()::has));
+    long otherBytes = (long) (shrinking * context.localState.sizeBytes(group -> true)) - wholeBytes;
+    return wholeBytes
+        + (lastDeltaBytes > 0 ? Math.min(otherBytes, 2 * lastDeltaBytes) : otherBytes);
   }
 
   private long bytesAMs(long expectedBytes, long spreadMs) {
@@ -283,10 +289,13 @@ public final class CheckpointTaker {
       chunk.bytes().release();
       return;
     }
-    writtenBytes += chunk.bytes().readableBytes();
+    deltaBytes += order.rewritten().has(group) ? 0 : chunk.bytes().readableBytes();
     BlockId id =
         context.blockId(
-            BlockId.Kind.CHECKPOINT, order.batch(), Shelves.ofGroup(group, order.side()), chunks++);
+            BlockId.Kind.CHECKPOINT,
+            order.batch(),
+            Shelves.ofGroup(group, order.sideOf(group)),
+            chunks++);
     // No earlier state leads to this one, so the other side has nothing to fall back on.
     if (context.job.acceptsReplay()) {
       put(context, id.mirror(), chunk.bytes().retainedDuplicate(), block -> {});
@@ -319,7 +328,7 @@ public final class CheckpointTaker {
         .gather(
             FrameKeys.checkpoint(order.batch()),
             IndexParts.class,
-            IndexParts.of(List.copyOf(stored.values())),
+            IndexParts.of(List.copyOf(stored.values()), order.rewritten()),
             (parts, link) -> IndexParts.merge(parts),
             now.atRoot());
   }

@@ -174,7 +174,7 @@ public final class JobHost {
       // revision only from the record's no longer listing it.
       revisions.all().stream()
           .filter(one -> one.number() == before.get(0).code().revision())
-          .forEach(oldest -> revisions.checkpointCounted(oldest.afterBatch(), held.lanes()));
+          .forEach(oldest -> revisions.checkpointCounted(oldest.afterBatch(), -1, held.lanes()));
     }
     spec = upgraded;
     long lastBatch = before.get(before.size() - 1).lastBatch();

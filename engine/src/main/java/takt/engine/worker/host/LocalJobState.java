@@ -3,6 +3,7 @@ package takt.engine.worker.host;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
@@ -97,6 +98,15 @@ public final class LocalJobState {
 
   public Heartbeat.Load load() {
     return meter.load(shuffleBackup.sizeBytes());
+  }
+
+  /** The state of some key groups, as last measured. */
+  public long sizeBytes(IntPredicate ofGroup) {
+    Heartbeat.Load load = load();
+    return IntStream.range(0, load.groups().length)
+        .filter(i -> ofGroup.test(load.groups()[i]))
+        .mapToLong(i -> load.stateBytes()[i])
+        .sum();
   }
 
   /** Goes on with this checkpoint if it is the one under way, and else starts it in its place. */

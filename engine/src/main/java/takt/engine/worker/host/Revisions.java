@@ -109,8 +109,8 @@ public final class Revisions {
    * Closes the revisions whose batches are all covered by a checkpoint, once the lanes no longer
    * use them.
    */
-  public void checkpointCounted(long batch, Lanes lanes) {
-    lanes.changeAll(lane -> lane.checkpointCounted(batch));
+  public void checkpointCounted(long batch, long firmBatch, Lanes lanes) {
+    lanes.changeAll(lane -> lane.checkpointCounted(batch, firmBatch));
     while (running.size() > 1 && running.get(1).afterBatch() <= batch) {
       Revision over = running.remove(0);
       lanes.afterAll(scope.guard(() -> release(over)));

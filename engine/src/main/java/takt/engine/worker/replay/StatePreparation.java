@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.engine.meta.Countdown;
 import takt.engine.policy.RecoveryTuning;
@@ -64,7 +63,7 @@ public final class StatePreparation {
     context.start.moves().stream()
         .filter(move -> move.sinceBatch() >= 0)
         .forEach(move -> uncopied.clear(move.group()));
-    long leavingBytes = sizeBytes(uncopied);
+    long leavingBytes = context.localState.sizeBytes(uncopied::get);
     boolean fits =
         leavingBytes <= StateTuning.MOST_HANDED_OVER_BYTES
             || context.node.stateRoom().diskBytes() == 0;
@@ -91,15 +90,6 @@ public final class StatePreparation {
     take(part);
     load(part);
     part.run();
-  }
-
-  /** As last measured. */
-  private long sizeBytes(BitSet groups) {
-    Heartbeat.Load load = context.localState.load();
-    return IntStream.range(0, load.groups().length)
-        .filter(i -> groups.get(load.groups()[i]))
-        .mapToLong(i -> load.stateBytes()[i])
-        .sum();
   }
 
   public void release() {
