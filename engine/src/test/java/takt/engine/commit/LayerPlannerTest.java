@@ -35,7 +35,6 @@ class LayerPlannerTest {
       assertThat(sizeBytes).isLessThan(2 * deltaBytes + 3 * Math.max(PIECE_BYTES, stateBytes / 64));
       assertThat(head.checkpoint().layers()).hasSizeLessThan(4 * Cohorts.COUNT + 8);
     }
-    System.err.println("RATIO " + pieces + " " + deltasAState + " " + (double) allBytes / CHECKPOINTS / deltaBytes + " head " + Head.FORMAT.encode(head).length);
     assertThat((double) allBytes / CHECKPOINTS / deltaBytes).isLessThan(mostTimesTheChanges);
     assertThat(head.older().side()).isNotEqualTo(head.checkpoint().side());
     assertThat(head.older().batch()).isLessThan(head.checkpoint().baseBatch());
