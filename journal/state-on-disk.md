@@ -29,6 +29,13 @@ RocksDB got 24 threads for its cold `multiGet`s and about 70 MB more memory, and
 are possible, and the rest of our 19 is mostly the waking of a thread for each read. Warm, the profile is flat: eviction has 42% of the lane, recalls 31% and cleaning 8%. The largest single item, the packing of words at 17%,
 then lost its check for each word; that gain was not timed by itself.
 
+## On a cluster
+
+[The manual](../docs/large-state.md#measured) has the run: 6.4 GB, which is 2.3 times the heaps and about five times what they cache. The goal was 32 GB, eight times four workers of 1 GiB, with a p99 under 400 ms and a catch-up in 10 s.
+That was not run, since its checkpoints did not fit the disk. **Expect it to miss both.** Already here 1.7% of the batches were late, most of them just after the load. Three survivors took over 1.6 GB within 2.7 s, which makes about 13 s for 8 GB.
+
+FITS
+
 ## Decisions
 
 | question | choice | what lost, by reasoning unless it has numbers |
