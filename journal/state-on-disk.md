@@ -34,7 +34,13 @@ then lost its check for each word; that gain was not timed by itself.
 [The manual](../docs/large-state.md#measured) has the run: 6.4 GB, which is 2.3 times the heaps and about five times what they cache. The goal was 32 GB, eight times four workers of 1 GiB, with a p99 under 400 ms and a catch-up in 10 s.
 That was not run, since its checkpoints did not fit the disk. **Expect it to miss both.** Already here 1.7% of the batches were late, most of them just after the load. Three survivors took over 1.6 GB within 2.7 s, which makes about 13 s for 8 GB.
 
-FITS
+**A job that fits** shows no loss that we could tell from noise, but the noise is over 5%. These are ns of CPU a record, unpaced, with 21b27b1c and this change in turn:
+
+| | before | after |
+| --- | --- | --- |
+| the built-in job | 723, 782, 717 | 743, 865, 760 |
+| the same, four clusters at once on a busy host: median and range of 11 and 12 runs | 1,308; 1,150 to 1,501 | 1,175; 956 to 1,383 |
+| strings, decimals, a list of 50 and a window | 10,116, 9,328, 8,757 | 8,707, 9,011, 8,614 |
 
 ## Decisions
 

@@ -15,7 +15,6 @@ import takt.engine.policy.RecoveryTuning;
 import takt.engine.policy.StateTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CopyAhead;
-import takt.engine.protocol.Heartbeat;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.FrameTransport;
 import takt.engine.shuffle.Parcels;
