@@ -12,6 +12,17 @@
 
 An operator who sees that the later record is the bad one can still give its offset, which the message shows.
 
-**What stays.** A throw after a further shuffle names the later record, since that stage does not know of the pair. The manual says so.
+## After a further shuffle
 
-**Test.** `PoisonedPairsTest.theSkipThatAHeldPairNamesCostsNeitherRecordAnotherPair`.
+A later stage does not know of the pair, and at first still named the later record. Now it names the shuffled record, by its batch, edge, origin, path and value. The stage that sends it checks that name, and rejects the pair or record in hand.
+That costs a store and a branch for each shuffled record, which was not timed.
+
+| option | why not |
+| --- | --- |
+| Send the pair's hash along | Every pair would pay for hashing its JSON, and a word more. |
+| Check on arrival | Nine loops take shuffled records, and one class sends them. The pair would also keep its rows in the join's own stage. |
+| Put the key in the name | Before a look-up the key is a lane's address, so a replay on other lanes would miss the skip. |
+
+A stage does not know which of its streams have passed a join. So any record with a path gets such a name, in the stages after the first join. Its skip costs no more than its input record's would.
+
+**Tests.** In `PoisonedPairsTest`: `theSkipThatAHeldPairNamesCostsNeitherRecordAnotherPair` and the three after it.

@@ -250,7 +250,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N248 | a new job's rows reach Kafka later than on ef2796fd | [late start of a kafka sink](N248-late-start-of-a-kafka-sink.md) | none | open, and has no test |
 | N250 | an outage under sixteen wrappers was a reject | [outage under many wrappers](N250-outage-under-many-wrappers.md) | `RejectRuleTest` | fixed |
 | N251 | a replay waited for ever at a library's own `ZipException` | [replay waited at a namesake](N251-replay-waited-at-a-namesake.md) | `RejectRuleTest` | fixed |
-| N252 | the skip for a bad record that a join had kept rejected its sound partner | [skip of a sound partner](N252-skip-of-a-sound-partner.md) | `PoisonedPairsTest` | fixed; open for a throw in a later stage |
+| N252 | the skip for a bad record that a join had kept rejected its sound partner | [skip of a sound partner](N252-skip-of-a-sound-partner.md) | `PoisonedPairsTest` | fixed |
 | N253 | of two enums that were stored alike, the second replayed with other codes | [enums stored alike](N253-enums-stored-alike.md) | `EnumKeysTest` | fixed |
 | P55 | the upgrade from 721f7938 stops all nodes | [protocol 4](protocol-4.md) | `VersionsTest` | open |
 

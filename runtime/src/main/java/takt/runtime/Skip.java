@@ -34,7 +34,8 @@ public sealed interface Skip {
   /**
    * A timer, a window or a join's pair, in one batch. It may come again in another.
    *
-   * @param hash of its step, and of its time and key or its two records
+   * @param hash of its step, and of its time and key, its two records, or what a pair has led to in
+   *     a later stage
    */
   record Firing(long batch, long hash) implements Skip {
     private static final Pattern FORM = Pattern.compile("([0-9]{1,18})/([0-9a-f]{16})");

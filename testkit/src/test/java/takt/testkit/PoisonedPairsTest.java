@@ -22,7 +22,6 @@ import takt.api.Job;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
-import takt.knownbugs.KnownBug;
 import takt.runtime.ErrorBudget;
 import takt.runtime.GateBudget;
 import takt.runtime.LocalRun;
@@ -194,7 +193,6 @@ class PoisonedPairsTest {
   }
 
   @Test
-  @KnownBug(id = "N252", failsWith = "the pairs of sound records")
   void norDoesItIfALaterStageThrows() {
     UnaryOperator<Stream<Pair>> pricing =
         pairs ->
@@ -216,6 +214,64 @@ class PoisonedPairsTest {
     assertThat(run.runBatch().take("pairs", Pair.class))
         .as("the pairs of sound records")
         .containsExactly(new Pair(1000, 1003));
+  }
+
+  private static Pair priced(Pair pair) {
+    if (pair.paymentMs == 1002) {
+      throw new IllegalStateException("no price");
+    }
+    return pair;
+  }
+
+  private static Stream<Pair> after(String step, Stream<Pair> pairs) {
+    return switch (step) {
+      case "text key" ->
+          pairs
+              .keyBy(String.class, Pair::toString)
+              .map(StateSpec.of("text", Long.class), Pair.class, (pair, state, context) -> pair);
+      case "blocks" -> pairs.mapBlocks(4, Pair.class, (block, context) -> block);
+      case "look-up" ->
+          pairs.lookUp(
+              pairs.broadcast("table", Long.class, Pair::refundMs),
+              Pair.class,
+              (pair, rows) -> pair);
+      default -> after("text key", after("blocks", pairs));
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text key", "blocks", "look-up", "two shuffles"})
+  void whateverLiesBetweenTheJoinAndTheThrow(String step) {
+    Job job =
+        join(
+            PoisonedPairsTest::pair,
+            pairs -> after(step, pairs).map(Pair.class, PoisonedPairsTest::priced));
+    JobDriver<Event> run = JobDriver.start(job, Event.class).send(Jobs.at(1000, 1002)).runBatch();
+    run.send(Jobs.at(1003, 1004, 1005));
+    for (int i = 0; i < 2; i++) {
+      run.skip(catchThrowableOfType(JobDriver.HeldException.class, run::runBatch).record());
+    }
+
+    assertThat(run.runBatch().take("pairs", Pair.class))
+        .containsExactlyInAnyOrder(
+            new Pair(1000, 1003), new Pair(1004, 1003), new Pair(1000, 1005), new Pair(1004, 1005));
+    assertThat(run.takeRejects())
+        .hasSize(2)
+        .allMatch(reject -> reject.record().contains("1002"))
+        .allMatch(reject -> reject.reason().equals("skipped by an operator"));
+  }
+
+  @Test
+  void aPairsSkipDoesNotPassToThePairThatTakesItsNumber() {
+    Job job =
+        join(
+            PoisonedPairsTest::pair,
+            pairs -> after("blocks", pairs).map(Pair.class, PoisonedPairsTest::priced));
+    JobDriver<Event> run = JobDriver.start(job, Event.class).send(Jobs.at(1002, 1004, 1005));
+    run.skip(catchThrowableOfType(JobDriver.HeldException.class, run::runBatch).record());
+    run.skip("0:0");
+
+    assertThat(run.runBatch().take("pairs", Pair.class)).containsExactly(new Pair(1004, 1005));
   }
 
   /** Keeps the balances as a cluster's committer does. */

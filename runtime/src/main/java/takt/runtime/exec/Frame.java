@@ -36,6 +36,9 @@ public final class Frame implements Context {
   private int partition;
   private long offset;
 
+  /** The header with which the current record has come through a shuffle, or else 0. */
+  long arrivedHeader;
+
   Frame(List<Setting<?>> settings, Semantics semantics) {
     mayHaveTimeInPath = semantics.atLeastV4();
     this.settings = settings;
@@ -64,7 +67,12 @@ public final class Frame implements Context {
 
   /** Starts on a record with an empty path. What the one before did can no longer be taken back. */
   public void enter(int partition, long offset) {
+    enter(partition, offset, 0);
+  }
+
+  private void enter(int partition, long offset, long header) {
     serial++;
+    arrivedHeader = header;
     this.partition = partition;
     this.offset = offset;
     if (path.size != 0) {
@@ -78,7 +86,7 @@ public final class Frame implements Context {
   /** Starts on the shuffled record that lies here. */
   public void enter(long[] words, int start) {
     long header = words[start + 1];
-    enter(Envelope.partition(header), words[start]);
+    enter(Envelope.partition(header), words[start], header);
     if (Envelope.pathWords(header) > 0) {
       path.add(words, start + Envelope.HEADER_WORDS, Envelope.pathWords(header));
     }

@@ -25,7 +25,6 @@ import takt.runtime.Splitting;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.runtime.broadcast.LaneAddresses;
-import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 import takt.runtime.disk.StateRoom;
 import takt.runtime.scan.Handouts;
@@ -66,8 +65,7 @@ public final class JobLane implements Lane {
   /** Parcels that wait until the stage before their own has run here. */
   private final Map<Address, List<Parcel>> held = new HashMap<>();
 
-  /** See {@link SkipCheck#firesBehind}. */
-  final Map<Integer, Type> firingKeys = new HashMap<>();
+  final SkipCheck.Steps skippableSteps = new SkipCheck.Steps();
 
   @Nullable Tracker tracker;
 

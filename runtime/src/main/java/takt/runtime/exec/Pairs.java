@@ -77,6 +77,7 @@ public final class Pairs {
     this.gate = frame.newGate();
     this.join = join;
     this.next = next;
+    stage.skips.makesPairs();
   }
 
   /**

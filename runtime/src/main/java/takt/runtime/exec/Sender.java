@@ -8,7 +8,9 @@ import takt.runtime.shuffle.Envelope;
 /** Writes the envelopes of one edge. The caller writes the key and the value in between. */
 public class Sender {
   private final Frame frame;
+  private final SkipCheck skips;
   private final Tape tape;
+  private final Edge to;
   private final int edge;
   private final boolean variableKey;
   private int start;
@@ -22,7 +24,9 @@ public class Sender {
   public Sender(Stage stage, Edge edge, Tape tape) {
     stage.willSendTo(edge.stage());
     this.frame = stage.frame;
+    this.skips = stage.skips;
     this.tape = tape;
+    this.to = edge;
     this.edge = edge.id();
     this.variableKey = edge.fixedKeyWords() == Type.VARIABLE;
   }
@@ -52,5 +56,8 @@ public class Sender {
     Words.checkSize(words);
     out.array[start] = frame.originOffset();
     out.array[start + 1] = Envelope.header(frame.originPartition(), edge, frame.path.size, words);
+    if (skips.mayHavePairs()) {
+      skips.checkSent(to, out, start);
+    }
   }
 }

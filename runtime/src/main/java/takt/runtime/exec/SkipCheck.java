@@ -2,6 +2,7 @@ package takt.runtime.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,15 +17,23 @@ import takt.runtime.codec.Trees;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
 import takt.runtime.shuffle.Edge;
+import takt.runtime.shuffle.Envelope;
 import takt.runtime.time.FiringOrigins;
 
 /** Finds the {@link Skip} that would reject the origin of a stage's current record. */
 public final class SkipCheck {
+  /** What a lane's stages know of each other's steps. */
+  static final class Steps {
+    /** By the edge that leads to a step with timers or windows. */
+    private final Map<Integer, Type> keyTypes = new HashMap<>();
+
+    private int firstJoinDepth = Integer.MAX_VALUE;
+  }
+
   private final Frame frame;
   private final Semantics semantics;
-
-  /** By the edge that leads to a step with timers or windows. A lane's stages share it. */
-  private final Map<Integer, Type> keyTypes;
+  private final int depth;
+  private final Steps steps;
 
   private Map<String, String> parameters = Map.of();
   private Set<Skip> skips = Set.of();
@@ -33,15 +42,21 @@ public final class SkipCheck {
   private long[] offsetBits = {};
   private boolean hasFirings;
 
-  SkipCheck(Frame frame, Semantics semantics, Map<Integer, Type> keyTypes) {
+  SkipCheck(Frame frame, Semantics semantics, int depth, Steps steps) {
     this.semantics = semantics;
     this.frame = frame;
-    this.keyTypes = keyTypes;
+    this.depth = depth;
+    this.steps = steps;
   }
 
   /** Hears of a step that has timers or windows, while the lane is made. */
   public void firesBehind(Edge edge, Type key) {
-    keyTypes.put(edge.id(), key);
+    steps.keyTypes.put(edge.id(), key);
+  }
+
+  /** Likewise of a join. */
+  void makesPairs() {
+    steps.firstJoinDepth = Math.min(steps.firstJoinDepth, depth);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -104,6 +119,37 @@ public final class SkipCheck {
     return new Skip.Firing(frame.batch(), Hashes.of(originSeed(), bytes, 0, bytes.length));
   }
 
+  /**
+   * Names the current record, which has this value. After a join, an origin is that of a pair's
+   * later record, which may be sound and have other pairs. So the name is then of the shuffled
+   * record alone, and its sender {@linkplain #checkSent rejects} the pair or record that makes it.
+   */
+  Skip ofHeld(Words value) {
+    boolean mayBeOfPair =
+        depth > steps.firstJoinDepth && Envelope.pathWords(frame.arrivedHeader) > 0;
+    return mayBeOfPair ? ofShuffled(frame.arrivedHeader, value) : current();
+  }
+
+  /** Rejects the current record or pair, if a skip names what it has just written for an edge. */
+  void checkSent(Edge edge, Words out, int start) {
+    long header = out.array[start + 1];
+    int keyAt = edge.keyAt(start, header);
+    check(
+        ofShuffled(
+            header, new Words(out.array, keyAt + edge.keyWords(out.array, keyAt), out.size)));
+  }
+
+  /**
+   * The path tells equal values apart, and the value keeps the name from passing to a sound pair
+   * when another skip renumbers them. The key is left out, since it may be a lane's address.
+   */
+  private Skip ofShuffled(long header, Words value) {
+    long seed = Hashes.step(originSeed(), Envelope.edge(header));
+    long place = Hashes.of(seed, frame.path.array, 0, Envelope.pathWords(header));
+    return new Skip.Firing(
+        frame.batch(), Hashes.of(place, value.array, value.at, value.size - value.at));
+  }
+
   private long originSeed() {
     return Hashes.step(Hashes.step(0, frame.originPartition()), frame.offset());
   }
@@ -135,7 +181,8 @@ public final class SkipCheck {
 
   /** Empty if the path has only the key's start and its hash. */
   private Optional<String> readKey(Words view) {
-    Type type = Objects.requireNonNull(keyTypes.get(FiringOrigins.edgeOf(frame.originPartition())));
+    Type type =
+        Objects.requireNonNull(steps.keyTypes.get(FiringOrigins.edgeOf(frame.originPartition())));
     try {
       return Optional.of(Trees.toJson(Trees.read(type, view)));
     } catch (DamagedDataException cutShort) {

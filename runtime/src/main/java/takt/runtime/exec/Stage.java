@@ -150,7 +150,7 @@ public final class Stage {
     frame = new Frame(plan.settings(), semantics);
     rule = plan.rule();
     inputs = plan.inputs();
-    skips = new SkipCheck(frame, semantics, lane.firingKeys);
+    skips = new SkipCheck(frame, semantics, depth, lane.skippableSteps);
     recordsByGroup = new long[lane.state.keyGroups()];
     rejectWriter = new RowEncoder(plan.rejects(), plan.semantics());
     rejectTape = rowTape(rejectWriter);
@@ -337,14 +337,20 @@ public final class Stage {
    */
   public boolean retryOrReject(Throwable failure, int retries, Type type, Words value) {
     Words view = new Words(value.array, value.at, value.size);
-    return retryOrReject(failure, retries, false, Trees.toJson(Trees.read(type, view)));
+    String record = Trees.toJson(Trees.read(type, view));
+    return retryOrReject(failure, retries, false, record, () -> skips.ofHeld(value));
   }
 
   boolean retryOrReject(Throwable failure, int retries, boolean undecodable, String record) {
+    return retryOrReject(failure, retries, undecodable, record, skips::current);
+  }
+
+  private boolean retryOrReject(
+      Throwable failure, int retries, boolean undecodable, String record, Supplier<Skip> skip) {
     if (failure instanceof Judged judged) {
       UserCode.<RuntimeException>rethrow(judged.verdict);
     }
-    return judge(failure, retries, undecodable, record, false, skips::current) == Outcome.TRY_AGAIN;
+    return judge(failure, retries, undecodable, record, false, skip) == Outcome.TRY_AGAIN;
   }
 
   /**
