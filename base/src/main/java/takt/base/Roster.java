@@ -42,9 +42,13 @@ public record Roster(
    */
   public record Member(
       String id, String address, String host, int lanes, long incarnation, Standing standing) {
-    /** Names the machine whose cores it shares. A host may be a whole rack or zone. */
+    /** Names its machine as far as its options tell. A host may be a whole rack or zone. */
     public String machine() {
-      return host + "/" + address.substring(0, Math.max(0, address.lastIndexOf(':')));
+      return host + "/" + addressWithoutPort();
+    }
+
+    public String addressWithoutPort() {
+      return address.substring(0, Math.max(0, address.lastIndexOf(':')));
     }
 
     public Member with(Standing next) {

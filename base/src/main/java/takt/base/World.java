@@ -33,12 +33,9 @@ public interface World {
 
   ByteBufAllocator allocator();
 
-  /**
-   * How much of the CPU time that this machine lately wanted went to other guests of its host. For
-   * the loop's thread only.
-   */
-  default int stolenPercent() {
-    return 0;
+  /** For the loop's thread only. */
+  default CpuUse cpuUse() {
+    return CpuUse.UNKNOWN;
   }
 
   /** The CPU time that the loop's thread has had so far. For that thread only. */

@@ -21,7 +21,16 @@ final class CpuQuota {
    */
   static boolean canRunOut(Path root) {
     try {
-      int cores = allowedCores(root);
+      return inCores(root) < allowedCores(root);
+    } catch (IOException | RuntimeException notLinux) {
+      return false;
+    }
+  }
+
+  /** For how many cores this process has time; infinite without a quota. */
+  static double inCores(Path root) {
+    double least = Double.POSITIVE_INFINITY;
+    try {
       for (String line : Files.readAllLines(root.resolve("proc/self/cgroup"))) {
         String[] parts = line.split(":", 3);
         boolean unified = parts[1].isEmpty();
@@ -32,15 +41,13 @@ final class CpuQuota {
           for (Path group = own;
               group != null && group.startsWith(top);
               group = group.getParent()) {
-            if (quotaInCores(group) < cores) {
-              return true;
-            }
+            least = Math.min(least, quotaInCores(group));
           }
         }
       }
-      return false;
+      return least;
     } catch (IOException | RuntimeException notLinux) {
-      return false;
+      return least;
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import takt.base.ClusterId;
+import takt.base.CpuUse;
 import takt.base.Disk;
 import takt.base.EventLoop;
 import takt.base.Messenger;
@@ -55,8 +56,7 @@ public final class RealWorld implements World, AutoCloseable {
   private final ExecutorService blocking =
       Executors.newCachedThreadPool(NettyLoop.threads("blocking"));
 
-  private final StolenTime stolen =
-      new StolenTime(Path.of("/proc/stat"), Runtime.getRuntime().availableProcessors());
+  private @Nullable CpuMeter cpu;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private final Set<Strand> strands = ConcurrentHashMap.newKeySet();
@@ -234,8 +234,11 @@ public final class RealWorld implements World, AutoCloseable {
   }
 
   @Override
-  public int stolenPercent() {
-    return stolen.percent();
+  public CpuUse cpuUse() {
+    if (cpu == null) {
+      cpu = CpuMeter.ofThisProcess();
+    }
+    return cpu.use();
   }
 
   @Override

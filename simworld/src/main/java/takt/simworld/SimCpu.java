@@ -18,6 +18,8 @@ public final class SimCpu {
   private final PriorityQueue<Ready> ready =
       new PriorityQueue<>(Comparator.comparingLong(Ready::hadNanos).thenComparing(Ready::order));
   private int freeCores;
+  private long idleNanos;
+  private long idleCountedAtNanos;
   private long readied;
   private long leastHadNanos;
   private long untilStolenNanos;
@@ -42,6 +44,17 @@ public final class SimCpu {
     return stolenPercent;
   }
 
+  /** For how long its cores have had nothing to run, added up. */
+  long idleNanos() {
+    return idleNanos + freeCores * (sim.nanos() - idleCountedAtNanos);
+  }
+
+  private void addFreeCores(int count) {
+    idleNanos = idleNanos();
+    idleCountedAtNanos = sim.nanos();
+    freeCores += count;
+  }
+
   /** Has a thread wait for a core. Not for a running task. */
   void wake(SimThread thread) {
     enqueue(thread, Math.max(thread.hadNanos, leastHadNanos - costs.sliceNanos()));
@@ -55,7 +68,7 @@ public final class SimCpu {
 
   private void dispatch() {
     while (freeCores > 0 && !ready.isEmpty()) {
-      freeCores--;
+      addFreeCores(-1);
       if (stolenPercent > 0 && untilStolenNanos <= 0) {
         long burstNanos = 1 + (long) (random.nextExponential() * costs.stolenBurstNanos());
         untilStolenNanos += burstNanos * (100 - stolenPercent) / stolenPercent;
@@ -71,7 +84,7 @@ public final class SimCpu {
     long tookNanos = thread.play(costs.sliceNanos());
     untilStolenNanos -= tookNanos;
     if (tookNanos == 0) {
-      freeCores++;
+      addFreeCores(1);
       thread.rest();
       return;
     }
@@ -89,7 +102,7 @@ public final class SimCpu {
   }
 
   private void free() {
-    freeCores++;
+    addFreeCores(1);
     dispatch();
   }
 }

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import takt.base.CpuUse;
 import takt.base.Disk;
 import takt.base.EventLoop;
 import takt.base.LoopWitness;
@@ -47,6 +49,7 @@ public final class SimProcess implements World {
   private final List<Task> heldBack = new ArrayList<>();
   private final List<Runnable> frozenThreads = new ArrayList<>();
   private final long[] busyNanos = new long[Work.values().length];
+  private final SimCpuMeter cpuMeter = new SimCpuMeter();
   private boolean alive = true;
   private boolean frozen;
   private boolean isBuilt;
@@ -135,8 +138,8 @@ public final class SimProcess implements World {
   }
 
   @Override
-  public int stolenPercent() {
-    return machine.stolenPercent();
+  public CpuUse cpuUse() {
+    return cpuMeter.use(machine, sim.nanos(), Arrays.stream(busyNanos).sum());
   }
 
   @Override

@@ -43,7 +43,7 @@ class SimCpuTest {
 
     assertThat((double) doneAtMs.get(0)).isCloseTo(20_000, within(100.0));
     assertThat(process.busyNanos(Work.STAGES) / MS).isEqualTo(15_000);
-    assertThat(process.stolenPercent()).isEqualTo(25);
+    assertThat(process.cpuUse().stolenPercent()).isEqualTo(25);
   }
 
   @Test

@@ -8,28 +8,37 @@ public final class SpreadTuning {
   /** Beyond that, a light job gets so many workers that each has about this many jobs. */
   public static final int JOBS_A_WORKER = 2;
 
-  /** A job is light once its lanes would be less busy than this on its share of the workers. */
-  public static final double LIGHT = 0.1;
-
-  /** It is heavy above this. The gap between the two keeps it from moving back and forth. */
-  public static final double HEAVY = 0.3;
-
-  /** Lanes that are this busy get the spares' cores too, and keep them until they are light. */
-  public static final double SHORT_OF_CORES = 0.6;
-
-  /** Until an attempt has run this long, busy lanes may only mean cold code. */
-  public static final long COMPILED_MS = 10_000;
+  /**
+   * A light job's workers on a crowded machine. Each sends to all others, so their cost grows with
+   * the square of their number. journal/need-and-room.md has the measurements.
+   */
+  public static final int SHARE_OF_A_CROWD = 8;
 
   /**
-   * An iterative job whose lanes are less busy waits for the network, and is quicker on fewer
-   * workers.
+   * The part of their available time that a paced job's lanes should take. At twice that, catching
+   * up after a kill takes about 6 s, and at three times over 26 s.
    */
-  public static final double MOSTLY_WAITING = 0.2;
+  public static final double BUSY_AIM = 0.25;
 
-  /** One whose lanes are busier is quicker on more. */
-  public static final double MOSTLY_WORKING = 0.8;
+  /**
+   * A job's workers change only once their number is wrong by this factor, since each change is a
+   * pause. It is also what twins cost.
+   */
+  public static final int STEP = 2;
 
-  /** How long it first runs before it is given more. */
+  /**
+   * Lanes are taken to have at least this part of their time available. If they use little of a
+   * full machine they are not what fills it, and more workers would only add to that.
+   */
+  public static final double LEAST_AVAILABLE = 0.25;
+
+  /** Lanes that are this busy run flat out. */
+  public static final double SATURATED = BalanceTuning.SATURATED_MICROS_A_SECOND / 1e6;
+
+  /** Until a job has been on time for this long, busy lanes may only mean cold code. */
+  public static final long COMPILED_MS = 10_000;
+
+  /** How long an iterative job first runs before it is given more workers. */
   public static final long FIRST_WIDENING_MS = 1000;
 
   /** The largest factor of one such step, since a short measurement may be far off. */
@@ -44,13 +53,8 @@ public final class SpreadTuning {
   /** What an iterative job's lane takes on. Even records of kilobytes then fit a small heap. */
   public static final long RECORDS_A_LANE = 150_000;
 
-  /**
-   * The part of a heap that state may take before all workers are needed, and twins are given up.
-   */
+  /** The part of a heap that all jobs' state may take. A change aims for half of that. */
   public static final double HEAP_TIGHT = 0.3;
-
-  /** The part that it may take after a change to fewer workers, which leaves room to grow. */
-  public static final double HEAP_ROOMY = 0.15;
 
   /** A job's key groups are fixed, so even a small cluster's job gets enough to grow on. */
   public static final int MIN_KEY_GROUPS = 256;
@@ -59,7 +63,8 @@ public final class SpreadTuning {
   public static final int MIN_KEY_GROUPS_AMONG_MANY = 32;
 
   /**
-   * However crowded their machines are, at least so many workers hold copies, so that one may fail.
+   * However crowded their machines are, at least so many workers hold copies, on as many hosts if
+   * there are, so that one may fail.
    */
   public static final int FEWEST_HOLDERS = 4;
 

@@ -8,18 +8,9 @@ public final class TwinTuning {
   /** The largest ratio between the halves' sizes. Three zones of about one size pass. */
   public static final double MOST_UNEVEN = 2.5;
 
-  /** Twins are given up once lanes are this busy, since a twin must be able to catch up. */
-  public static final double BUSY_TIGHT = 0.5;
-
   /**
-   * Twins are tried while lanes and heaps are less full than this on all workers. Halving the
-   * workers doubles both.
-   */
-  public static final double ROOMY = 0.1;
-
-  /**
-   * After that, or after the job has lost ground, they are not tried for this long, since each
-   * change costs a rebuild.
+   * After a job has needed its twin's workers, or has lost ground, twins are not tried for this
+   * long, since each change costs a rebuild.
    */
   public static final long RETRY_MS = 600_000;
 

@@ -2,6 +2,7 @@ package takt.engine.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.base.CpuUse;
 import takt.base.Fence;
 import takt.base.Message;
 import takt.base.Roster;
@@ -20,7 +21,6 @@ import takt.store.BlockId;
  * @param lease how far it has seen the metastore come; see {@link takt.engine.identity.LeaseNote}
  * @param earlierBlocksPlaced whether all holders have confirmed the blocks that it had when it
  *     learned of that roster
- * @param stolenPercent see {@link takt.base.World#stolenPercent}
  * @param storedJobs the jobs that it holds blocks of; listed only now and then
  * @param missingBlocks blocks that it waits for and no worker in reach has
  * @param reasons what its parts have long been waiting for
@@ -39,7 +39,7 @@ public record Heartbeat(
     LeaseRecord.@Nullable Mark lease,
     DiskState disk,
     boolean earlierBlocksPlaced,
-    int stolenPercent,
+    CpuUse cpu,
     List<Job> jobs,
     long[] storedJobs,
     List<BlockId> missingBlocks,

@@ -8,6 +8,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.base.CpuUse;
 import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.base.Messenger;
@@ -66,7 +67,7 @@ public final class CoordinatorLink {
   private int seat = -1;
   private long sequence;
   private long listStoredAtMs = Long.MIN_VALUE;
-  private int stolenPercent;
+  private CpuUse cpu = CpuUse.UNKNOWN;
   private boolean begun;
   private boolean opened;
   private boolean reporting;
@@ -288,7 +289,7 @@ public final class CoordinatorLink {
   }
 
   private void beat() {
-    stolenPercent = scope.world().stolenPercent();
+    cpu = scope.world().cpuUse();
     tellAll();
     scope.after(Heartbeat.intervalMs(roster.members().size()), this::beat);
   }
@@ -327,7 +328,7 @@ public final class CoordinatorLink {
         identity.lease().latest(),
         disk,
         store.hasPlacedEarlierBlocks(),
-        stolenPercent,
+        cpu,
         jobs.get(),
         stored,
         toldMissing,

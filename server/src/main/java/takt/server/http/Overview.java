@@ -109,7 +109,7 @@ record Overview(
         member.standing(),
         member.lanes(),
         micros / 1e6 / member.lanes(),
-        beat == null ? 0 : beat.stolenPercent() / 100.0,
+        beat == null ? 0 : beat.cpu().stolenPercent() / 100.0,
         stateBytes,
         tableBytes,
         beat == null ? NO_DISK : beat.disk(),

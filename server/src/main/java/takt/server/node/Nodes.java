@@ -21,6 +21,7 @@ import takt.platform.Cores;
 import takt.platform.Daemons;
 import takt.platform.HostAndPort;
 import takt.platform.JobEnds;
+import takt.platform.Kernels;
 import takt.platform.RealWorld;
 import takt.platform.Termination;
 import takt.platform.metastore.MemberProbe;
@@ -106,7 +107,7 @@ public final class Nodes {
     RealWorld world = place.open();
     // The rest is for frames in flight, blocks on their way to disk, and a second job.
     long keptBytes = Math.min(KEPT_BYTES_A_LANE * lanes, PlatformDependent.maxDirectMemory() / 3);
-    Machine machine = new Machine(Cores.allowed(), Runtime.getRuntime().maxMemory());
+    Machine machine = new Machine(Cores.allowed(), Runtime.getRuntime().maxMemory(), Kernels.own());
     NodeFolder folder = new NodeFolder(place.dir);
     WorkerConfig config =
         new WorkerConfig(place.id, host, lanes, keptBytes, machine).after(folder.incarnation());

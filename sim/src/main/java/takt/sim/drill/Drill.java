@@ -172,7 +172,7 @@ public final class Drill {
               "h" + i / options.perHost,
               options.cores,
               usual.keptBytes() * options.cores / scale,
-              usual.machine(),
+              Hardware.machine(options),
               Math.max(1, Splitting.USUAL_RECORDS_PER_MS / scale),
               usual.wholeFrameBytes() / scale);
       node.machine().kill();

@@ -1,7 +1,10 @@
 package takt.sim.drill;
 
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import takt.base.Kernel;
+import takt.engine.protocol.Machine;
 import takt.simworld.Costs;
 import takt.simworld.SimCpu;
 import takt.simworld.Simulation;
@@ -44,6 +47,15 @@ final class Hardware {
 
   static boolean isOneMachine(DrillOptions options) {
     return options.sharedCores > 0;
+  }
+
+  /** What each worker finds out about its machine. */
+  static Machine machine(DrillOptions options) {
+    BitSet cores = new BitSet();
+    cores.set(0, options.sharedCores);
+    return isOneMachine(options)
+        ? new Machine(cores, Long.MAX_VALUE, new Kernel(1, 1, 1))
+        : Machine.UNKNOWN;
   }
 
   static Costs costs(DrillOptions options) {

@@ -16,7 +16,7 @@ class OverloadTest {
 
   @Test
   void manyWorkersKeepUpFromKafkaToKafka() {
-    requireSinkOnTime(FROM_KAFKA + " --kafka 24");
+    requireSinkOnTime(FROM_KAFKA + " --kafka 24 --spread all --twin on");
   }
 
   @Test
@@ -26,7 +26,16 @@ class OverloadTest {
 
   @Test
   void allOfThemKeepUpWithFewPublishers() {
-    requireSinkOnTime(FROM_KAFKA + " --kafka 2");
+    requireSinkOnTime(FROM_KAFKA + " --kafka 2 --spread all --twin on");
+  }
+
+  @Test
+  void aCrowdsJobTakesItsSparesBeforeItIsLate() {
+    Stretch calm =
+        Drills.run(
+            1, 16, "--one-machine 12 --rate 4500000 --cards 5000000 --drill calm --seconds 30");
+    assertThat(calm.events()).anyMatch(event -> event.contains("on 12 workers, moving"));
+    assertThat(calm.latency().worst()).isLessThan(400);
   }
 
   @Test

@@ -8,11 +8,14 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import takt.base.Fence;
 import takt.base.Grid;
+import takt.base.Kernel;
 import takt.base.Roster;
 import takt.engine.job.Settings;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Machine;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -103,6 +106,44 @@ class SpreadTest {
     Run run = paced(crowded(10_000), Settings.DEFAULT, 150).until(140);
     assertThat(computing(run)).hasSize(15);
     run.finish();
+  }
+
+  @Test
+  void aJobThatStartsAnewOnACrowdHasAsManyWorkersAsItsCheckpointNeeds() {
+    Trial trial = crowded(10_000);
+    Run run = paced(trial, Settings.DEFAULT, 400).until(250);
+    Fence before = run.ledger().record().fence();
+    trial.cluster().nodes().forEach(node -> node.machine().kill());
+    trial.cluster().nodes().forEach(SimNode::start);
+    run.until(255);
+    assertThat(run.ledger().record().fence()).isNotEqualTo(before);
+    assertThat(computing(run)).hasSizeGreaterThan(6);
+    run.finish();
+  }
+
+  @Test
+  void workersOnOneKernelShareItsCoresWhateverHostsTheyName() {
+    Trial trial = new Trial(new Simulation(1), Shape.of(30).on(oneKernel(20)));
+    Run run = paced(trial, Settings.DEFAULT, 80).until(60);
+    assertThat(Runs.clusterView(trial).roster().placed()).hasSize(10);
+    assertThat(computing(run)).hasSize(8);
+    assertThat(run.ledger().record().twin()).isNull();
+    run.finish();
+  }
+
+  @Test
+  void anUnpacedJobTakesAllOfThoseCores() {
+    Trial trial = new Trial(new Simulation(1), Shape.of(12).on(oneKernel(8)));
+    Traffic traffic = Traffic.steady(8, 2000, 2);
+    Run run = Runs.submit(trial, new Fraud(500), SimLog.Kind.UNPACED, traffic, Settings.DEFAULT);
+    run.until(1);
+    assertThat(Runs.clusterView(trial).jobs().get(0).workers()).isEqualTo(8);
+  }
+
+  private static Machine oneKernel(int cores) {
+    BitSet allowed = new BitSet();
+    allowed.set(0, cores);
+    return new Machine(allowed, Long.MAX_VALUE, new Kernel(1, 1, 1));
   }
 
   @Test

@@ -236,16 +236,8 @@ public final class Balancer {
             - Heartbeat.intervalMs(term.roster().members().size());
     if (measuredMs >= 0 && moment.nowMs() >= measureAtMs) {
       measureAtMs = moment.nowMs() + BalanceTuning.MEASURED_MS / 2;
-      long micros =
-          Arrays.stream(layout.seats())
-              .mapToLong(seat -> Arrays.stream(readyWorkers.loadOn(seat).microsPerSecond()).sum())
-              .sum();
       BitSet holders = layout.holders();
-      int lanes = holders.stream().map(seat -> term.roster().member(seat).lanes()).sum();
-      readyWorkers.spread().review(holders, micros / 1e6, measuredMs);
-      readyWorkers
-          .halves()
-          .review(holders, micros / 1e6 / lanes, readyWorkers.spread().heapShare(holders));
+      readyWorkers.halves().review(holders, readyWorkers.spread().review(holders, measuredMs));
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.WaitCause;
@@ -36,7 +37,11 @@ public final class MemoryNeed {
   private int readyBefore;
   private long grewAtMs;
 
-  public MemoryNeed(LeaderTerm term, Scope scope, long job, JobMode mode) {
+  /**
+   * @param onCheckpointBytes hears the size of the checkpoint that the job has now
+   */
+  public MemoryNeed(
+      LeaderTerm term, Scope scope, long job, JobMode mode, LongConsumer onCheckpointBytes) {
     this.mode = mode;
     this.term = term;
     this.job = job;
@@ -46,6 +51,7 @@ public final class MemoryNeed {
             found -> {
               Head head = found == null ? Head.EMPTY : Head.FORMAT.decode(found.data());
               checkpointBytes = head.checkpoint().wholeBytes();
+              onCheckpointBytes.accept(checkpointBytes);
             });
   }
 

@@ -3,9 +3,7 @@ package takt.engine.coordinator.balance;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import takt.base.Grid;
@@ -15,30 +13,35 @@ import takt.engine.coordinator.LedJob;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.policy.SpreadTuning;
-import takt.engine.protocol.Heartbeat;
 
 /**
- * Chooses the workers that compute a job. Every hop of a batch waits for each of them, and each
- * costs messages and wake-ups before it has done any work, so more are not always quicker. The
- * others only store blocks.
+ * Chooses the workers that compute a job: its share of the cluster or its {@link Need} for CPU
+ * time, whichever is more, as far as there is {@link Room}, and in any case as many as its state
+ * needs. Every hop of a batch waits for each of them, and each costs messages and a compiler's time
+ * before it has done any work, so more are not always quicker.
  */
 public final class Spread {
-  private static final int ALL = Integer.MAX_VALUE;
-
   private final LeaderTerm term;
   private final Supplier<JobRecord> job;
-  private boolean measured;
-  private boolean heavy;
+  private final Lag lag;
+  private final Need need = new Need();
+
+  /** The workers in reserve that the job needs, and that had room when it first did. */
+  private final BitSet invited = new BitSet();
+
   private boolean needsMemory;
-  private boolean needsCores;
   private boolean replaysLong;
   private long longReplaySinceMs;
-  private int iteratingWorkers = ALL;
-  private long wideningMs = SpreadTuning.FIRST_WIDENING_MS;
 
-  public Spread(LeaderTerm term, Supplier<JobRecord> job) {
+  /** Until the job is measured, these two stand for its need. */
+  private int estimatedWorkers = Need.ALL;
+
+  private long storedBytes;
+
+  public Spread(LeaderTerm term, Supplier<JobRecord> job, Lag lag) {
     this.term = term;
     this.job = job;
+    this.lag = lag;
   }
 
   /**
@@ -47,35 +50,46 @@ public final class Spread {
    * @param holders the seats that have key groups, which stay if they can
    */
   public BitSet choose(BitSet candidates, BitSet holders) {
-    return choose(candidates, holders, 1, 1);
+    return choose(candidates, holders, new BitSet());
   }
 
   /**
-   * Like {@link #choose(BitSet, BitSet)}, for one of two twins.
+   * The same for one of two twins.
    *
-   * @param sharesHost whether the other twin needs half of the same host's cores
+   * @param rivals the other twin's candidates
    */
-  BitSet chooseHalf(BitSet candidates, BitSet holders, boolean sharesHost) {
-    return choose(candidates, holders, 2, sharesHost ? 2 : 1);
+  BitSet choose(BitSet candidates, BitSet holders, BitSet rivals) {
+    int asked = job.get().spec().settings().spread();
+    if (asked == Settings.ALL_WORKERS) {
+      return candidates;
+    }
+    if (asked != Settings.AUTOMATIC) {
+      return first(Math.max(1, rivals.isEmpty() ? asked : asked / 2), candidates, holders);
+    }
+    Room room = room();
+    BitSet able = room.withOwnCores(inOrder(open(candidates, holders), holders, 0), rivals);
+    int forCpu = Math.min(able.cardinality(), forCpu(candidates, holders));
+    int forMemory =
+        need.isMeasured()
+            ? need.forMemory()
+            : Math.max(holders.cardinality(), room.workersFor(storedBytes, candidates));
+    return forMemory > forCpu
+        ? first(forMemory, candidates, holders)
+        : first(forCpu, able, holders);
   }
 
   /**
-   * Those of the workers that should load the job. One without a core of its own waits until a core
-   * comes free, since loading would take time from the others. Among many jobs, only the workers
-   * that compute it load it.
+   * Those of the workers that should load the job. The others wait until it needs them, since
+   * loading takes time from those that compute.
    *
    * @param loaded those that have it, and keep it
    */
   BitSet loaders(BitSet workers, BitSet loaded) {
     Settings settings = job.get().spec().settings();
-    if (settings.spread() != Settings.AUTOMATIC
-        || settings.twin() == Settings.Twin.ON
-        || needsMemory) {
+    if (settings.spread() != Settings.AUTOMATIC || settings.twin() == Settings.Twin.ON) {
       return workers;
     }
-    int count = hasFewJobs() ? ALL : automaticCount(loaded);
-    BitSet loaders =
-        first(count, withOwnCores(inOrder(withoutSpares(workers), loaded, 0), loaded, 1));
+    BitSet loaders = choose(workers, loaded);
     loaders.or(loaded);
     return loaders;
   }
@@ -83,7 +97,12 @@ public final class Spread {
   /** Has an iterative job begin on workers with about this many lanes. */
   public void startWith(int lanes) {
     int lanesEach = term.roster().members().stream().mapToInt(Roster.Member::lanes).min().orElse(1);
-    iteratingWorkers = Math.max(SpreadTuning.FEWEST_AT_FIRST, (lanes + lanesEach - 1) / lanesEach);
+    estimatedWorkers = Math.max(SpreadTuning.FEWEST_AT_FIRST, (lanes + lanesEach - 1) / lanesEach);
+  }
+
+  /** Has the job begin on enough workers for a checkpoint of this size. */
+  public void startWithState(long sizeBytes) {
+    storedBytes = sizeBytes;
   }
 
   /** Says that the job has a long replay to do, and returns how long that has been known. */
@@ -102,172 +121,118 @@ public final class Spread {
     return replaysLong;
   }
 
+  /** Whether the job's share is the whole cluster. */
   boolean hasFewJobs() {
-    return fairShare() == ALL;
+    return activeJobs(term).size() <= SpreadTuning.FEW_JOBS;
   }
 
-  /** The largest share of a heap that state takes on these workers. */
-  double heapShare(BitSet seats) {
-    return seats.stream().mapToDouble(seat -> heapShare(seat, 1)).max().orElse(0);
-  }
-
-  private BitSet choose(BitSet candidates, BitSet holders, int twins, int twinsAHost) {
-    int wanted = job.get().spec().settings().spread();
-    if (wanted == Settings.ALL_WORKERS || (wanted == Settings.AUTOMATIC && needsMemory)) {
-      return candidates;
-    }
-    if (wanted == Settings.AUTOMATIC) {
-      return first(
-          automaticCount(holders),
-          withOwnCores(inOrder(withoutSpares(candidates), holders, 0), holders, twinsAHost));
-    }
-    int count = Math.max(1, wanted / twins);
-    return first(count, inOrder(candidates, holders, count));
-  }
-
-  /** Whether the job has more workers than their cores call for, because its state needs them. */
+  /** Whether the job's state is too large for the workers that have it. */
   boolean needsMemory() {
     return needsMemory;
   }
 
   /**
-   * Takes a running attempt's load.
+   * Measures a running attempt.
    *
-   * @param busyLanes the lanes' time, in cores
-   * @param calmMs how long the attempt has run since that load could first be measured
+   * @param calmMs how long it has run since it could first be measured
    */
-  void review(BitSet holders, double busyLanes, long calmMs) {
-    Roster roster = term.roster();
-    int workers = holders.cardinality();
-    double lanesEach =
-        holders.stream().map(seat -> roster.member(seat).lanes()).average().orElse(1);
-    measured = true;
-    double busy = busyLanes / (workers * lanesEach);
-    needsCores =
-        needsCores
-            ? busy > SpreadTuning.LIGHT
-            : busy > SpreadTuning.SHORT_OF_CORES && calmMs >= SpreadTuning.COMPILED_MS;
-    // A job that has all workers keeps them until it is known to be light.
-    heavy =
-        hasFewJobs()
-            || busyLanes / (fairShare() * lanesEach)
-                > (heavy ? SpreadTuning.LIGHT : SpreadTuning.HEAVY);
+  Need.Sample review(BitSet holders, long calmMs) {
+    Need.Sample sample = room().sample(job.get().id(), holders);
     if (job.get().mode().iterates()) {
-      reviewIterations(workers, busy, calmMs);
+      need.reviewIterations(sample, calmMs);
+    } else {
+      need.review(sample);
     }
-    reviewMemory(holders);
+    needsMemory = Need.isShort(sample.memoryFactor());
+    invite(holders);
+    return sample;
   }
 
-  /**
-   * Finds the best number of workers for an iterative job. On n workers an iteration takes W / n +
-   * c × n, for work W and a cost c for each worker. If the lanes are busy for the part b of that
-   * time, the minimum is at n × sqrt(b / (1 - b)) workers. The wait doubles with each widening, so
-   * that a wrong c cannot keep the job moving.
-   */
-  private void reviewIterations(int workers, double busy, long calmMs) {
-    double factor = Math.sqrt(busy / Math.max(1e-9, 1 - busy));
-    int best = (int) Math.ceil(workers * Math.min(SpreadTuning.MOST_WIDENING, factor));
-    if (busy < SpreadTuning.MOSTLY_WAITING) {
-      iteratingWorkers = Math.min(iteratingWorkers, Math.max(1, best));
-    } else if (busy > SpreadTuning.MOSTLY_WORKING
-        && iteratingWorkers <= workers
-        && calmMs >= wideningMs) {
-      iteratingWorkers = best;
-      wideningMs *= 2;
-    }
-  }
-
-  private void reviewMemory(BitSet holders) {
-    Roster roster = term.roster();
-    needsMemory = false;
-    BitSet up = new BitSet();
-    Arrays.stream(roster.seats(standing -> standing == Roster.Standing.UP)).forEach(up::set);
-    int fewer = Math.max(1, choose(up, holders).cardinality());
-    double growth = Math.max(1, (double) holders.cardinality() / fewer);
-    double limit = growth > 1 ? SpreadTuning.HEAP_ROOMY : SpreadTuning.HEAP_TIGHT;
-    needsMemory =
-        fewer < up.cardinality()
-            && holders.stream().anyMatch(seat -> heapShare(seat, growth) > limit);
-  }
-
-  /** What all jobs' state would take of a worker's heap, if this job's grew by a factor. */
-  private double heapShare(int seat, double growth) {
-    Heartbeat heartbeat = term.context().heartbeatTable().of(term.roster().member(seat));
-    if (heartbeat == null) {
-      return 0;
-    }
-    double sizeBytes = 0;
-    for (Heartbeat.Job each : heartbeat.jobs()) {
-      sizeBytes +=
-          Arrays.stream(each.load().stateBytes()).sum()
-              * (each.id() == job.get().id() ? growth : 1);
-    }
-    return sizeBytes / heartbeat.machine().heapBytes();
-  }
-
-  private int automaticCount(BitSet holders) {
-    JobRecord.Traits traits = job.get().traits();
-    if (traits.mode().iterates()) {
-      return iteratingWorkers;
-    }
-    int share = fairShare();
-    int held = holders.cardinality();
-    if (!traits.mode().paced() || heavy || replaysLong || share == ALL) {
-      return ALL;
-    }
-    // A job is not moved for a small change in the number of jobs, or before its load is known.
-    return held < 2 * share || !measured ? Math.max(share, held) : share;
-  }
-
-  private int fairShare() {
-    int jobs = activeJobs(term).size();
-    int workers = term.roster().seats(standing -> standing == Roster.Standing.UP).length;
-    return jobs <= SpreadTuning.FEW_JOBS
-        ? ALL
-        : Math.max(1, SpreadTuning.JOBS_A_WORKER * workers / jobs);
+  Room room() {
+    return new Room(term.roster(), term.context().heartbeatTable());
   }
 
   public static List<JobRecord> activeJobs(LeaderTerm term) {
     return term.jobs().stream().map(LedJob::record).filter(j -> j.state().isActive()).toList();
   }
 
-  /** Drops the workers whose machine has no core left. Holders claim theirs first. */
-  private int[] withOwnCores(int[] seats, BitSet holders, int sharers) {
-    Roster roster = term.roster();
-    Map<String, BitSet> cores = new HashMap<>();
-    for (int seat : seats) {
-      cores
-          .computeIfAbsent(roster.member(seat).machine(), unused -> new BitSet())
-          .or(term.context().heartbeatTable().machineOf(roster.member(seat)).cores());
+  /**
+   * A worker in reserve has cold code, so it first takes more time than it gives. It is not asked
+   * while the lanes are busy only with their own cold code, or with a backlog that shrinks.
+   */
+  private void invite(BitSet holders) {
+    BitSet up = new BitSet();
+    Arrays.stream(term.roster().seats(s -> s == Roster.Standing.UP)).forEach(up::set);
+    BitSet others = reserve(up, holders);
+    others.andNot(holders);
+    int lacking = Math.max(0, need.forCpu() - (up.cardinality() - others.cardinality()));
+    invited.and(others);
+    BitSet fitting = (BitSet) invited.clone();
+    if (lag.steadyMs() >= SpreadTuning.COMPILED_MS || lag.isOverloaded()) {
+      fitting.or(room().withTimeLeft(inOrder(others, invited, 0), holders));
     }
-    Map<String, Integer> taken = new HashMap<>();
-    BitSet kept = new BitSet();
-    for (int seat : seats) {
-      Roster.Member member = roster.member(seat);
-      int lanesBefore =
-          taken.merge(member.machine(), member.lanes(), Integer::sum) - member.lanes();
-      int all = cores.getOrDefault(member.machine(), new BitSet()).cardinality();
-      kept.set(seat, all == 0 || lanesBefore * sharers < all);
-    }
-    return inOrder(kept, holders, automaticCount(holders));
+    BitSet next = first(lacking, fitting, invited);
+    invited.clear();
+    invited.or(next);
   }
 
-  /** Drops the roster's spares, unless the job has work for every core or nobody else. */
-  private BitSet withoutSpares(BitSet seats) {
-    JobRecord record = job.get();
-    BitSet placed = (BitSet) seats.clone();
-    placed.andNot(term.roster().spares());
-    boolean wantsAllCores =
-        needsCores
-            || !record.mode().onSchedule()
-            || record.spec().settings().twin() == Settings.Twin.ON;
-    return wantsAllCores || placed.isEmpty() ? seats : placed;
+  private int forCpu(BitSet candidates, BitSet holders) {
+    if (job.get().mode().iterates()) {
+      return need.isMeasured() ? need.forCpu() : estimatedWorkers;
+    }
+    return job.get().mode().paced() && !replaysLong
+        ? Math.max(share(candidates, holders), need.forCpu())
+        : Need.ALL;
   }
 
   /**
-   * Orders seats by preference: holders first, and then the others in the grid's order, so that the
-   * chosen ones already have links to each other. Jobs that take only a few workers each begin at
-   * different places.
+   * What a paced job has however light it is. No measurement foretells a surge, and workers that
+   * come only then are cold and cost a pause.
+   */
+  private int share(BitSet candidates, BitSet holders) {
+    int workers = term.roster().seats(standing -> standing == Roster.Standing.UP).length;
+    return hasFewJobs()
+        ? Math.max(1, candidates.cardinality() - reserve(candidates, holders).cardinality())
+        : Math.max(1, SpreadTuning.JOBS_A_WORKER * workers / activeJobs(term).size());
+  }
+
+  /** Drops the workers in reserve that are not asked, unless the job has nobody else. */
+  private BitSet open(BitSet seats, BitSet holders) {
+    BitSet unasked = reserve(seats, holders);
+    unasked.andNot(invited);
+    unasked.andNot(holders);
+    BitSet open = (BitSet) seats.clone();
+    open.andNot(unasked);
+    return open.isEmpty() ? seats : open;
+  }
+
+  /**
+   * Those of the workers that the job gets only by its need, since they share cores with others.
+   * None if it has work for every core.
+   */
+  private BitSet reserve(BitSet seats, BitSet holders) {
+    JobRecord record = job.get();
+    if (!record.mode().onSchedule() || record.spec().settings().twin() == Settings.Twin.ON) {
+      return new BitSet();
+    }
+    BitSet reserve = (BitSet) term.roster().spares().clone();
+    if (!reserve.isEmpty() && hasFewJobs()) {
+      reserve.or(room().crowding(inOrder(seats, holders, 0)));
+    }
+    reserve.and(seats);
+    return reserve;
+  }
+
+  private BitSet first(int count, BitSet seats, BitSet holders) {
+    BitSet chosen = new BitSet();
+    Arrays.stream(inOrder(seats, holders, count)).limit(count).forEach(chosen::set);
+    return chosen;
+  }
+
+  /**
+   * Orders seats by preference: holders first, spares last, and otherwise in the grid's order, so
+   * that the chosen ones already have links to each other. Jobs that take only a few workers each
+   * begin at different places.
    */
   private int[] inOrder(BitSet seats, BitSet holders, int count) {
     Roster roster = term.roster();
@@ -283,17 +248,12 @@ public final class Spread {
     long submittedAtMs = job.get().traits().submittedAtMs();
     long earlier =
         activeJobs(term).stream().filter(j -> j.traits().submittedAtMs() < submittedAtMs).count();
-    long first = count < placed.size() ? earlier * count : 0;
+    long turning = placed.stream().filter(seat -> !roster.isSpare(seat)).count();
+    long first = count < turning ? earlier * count : 0;
     return IntStream.range(0, placed.size())
-        .mapToObj(i -> placed.get((int) ((first + i) % placed.size())))
+        .mapToObj(i -> placed.get(i < turning ? (int) ((first + i) % turning) : i))
         .sorted(Comparator.comparing(seat -> !holders.get(seat)))
         .mapToInt(seat -> seat)
         .toArray();
-  }
-
-  private static BitSet first(int count, int[] seats) {
-    BitSet chosen = new BitSet();
-    Arrays.stream(seats).limit(count).forEach(chosen::set);
-    return chosen;
   }
 }

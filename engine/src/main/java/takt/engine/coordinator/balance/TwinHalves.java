@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import takt.base.Grid;
@@ -13,7 +12,6 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.policy.BalanceTuning;
-import takt.engine.policy.SpreadTuning;
 import takt.engine.policy.TwinTuning;
 import takt.engine.protocol.Heartbeat;
 
@@ -25,7 +23,6 @@ public final class TwinHalves {
   private final Lag lag;
   private long rosterVersion = -1;
   private BitSet odd = new BitSet();
-  private boolean oneHost;
   private boolean roomy;
   private long retryAtMs = Long.MIN_VALUE;
 
@@ -65,7 +62,7 @@ public final class TwinHalves {
             && spread.hasFewJobs()
             && term.scope().millis() >= retryAtMs
             && (roomy || isInOneHalf(holders))
-            && count(candidates, Roster.Member::machine) >= TwinTuning.AUTOMATIC_MACHINES);
+            && spread.room().machinesOf(candidates) >= TwinTuning.AUTOMATIC_MACHINES);
   }
 
   /** The candidates that should compute the twin which these holders belong to. */
@@ -84,30 +81,27 @@ public final class TwinHalves {
   }
 
   /**
-   * Takes the load of the job's first attempt.
-   *
-   * @param busy the mean lane's share of its time
-   * @param heap the largest share of a heap that state takes
+   * Takes a sample of the job's first attempt. Twins are given up once the job needs twice the
+   * workers of one, and tried again once half of all would do.
    */
-  void review(BitSet holders, double busy, double heap) {
+  void review(BitSet holders, Need.Sample sample) {
     roomy =
         !isInOneHalf(holders)
-            && busy < TwinTuning.ROOMY
-            && heap < TwinTuning.ROOMY
+            && Need.fitsInHalf(sample.cpuFactor())
+            && Need.fitsInHalf(sample.memoryFactor())
             && lag.isOnTime();
     long heardMs = Heartbeat.intervalMs(term.roster().members().size());
     boolean isUsual = lag.steadyMs() >= BalanceTuning.MEASURED_MS + heardMs;
     if (lag.isOverloaded()) {
       overloadedUntilMs = term.scope().millis() + TwinTuning.RETRY_MS;
     }
-    if ((isUsual && busy > TwinTuning.BUSY_TIGHT) || heap > SpreadTuning.HEAP_TIGHT) {
+    if ((isUsual && Need.isShort(sample.cpuFactor())) || Need.isShort(sample.memoryFactor())) {
       retryAtMs = term.scope().millis() + TwinTuning.RETRY_MS;
     }
   }
 
   private BitSet choose(BitSet candidates, boolean isOdd, BitSet holders) {
-    BitSet half = half(candidates, isOdd);
-    return spread.chooseHalf(half, holders, oneHost);
+    return spread.choose(half(candidates, isOdd), holders, half(candidates, !isOdd));
   }
 
   private boolean isInOneHalf(BitSet holders) {
@@ -141,11 +135,12 @@ public final class TwinHalves {
     }
     rosterVersion = roster.version();
     Grid grid = Grid.of(roster);
-    BitSet seats = new BitSet();
-    for (int seat : roster.seats(standing -> standing != Roster.Standing.GONE)) {
-      seats.set(seat);
-    }
-    oneHost = count(seats, Roster.Member::host) == 1;
+    boolean oneHost =
+        Arrays.stream(roster.seats(standing -> standing != Roster.Standing.GONE))
+                .mapToObj(seat -> roster.member(seat).host())
+                .distinct()
+                .count()
+            == 1;
     Map<String, Integer> sizes = new HashMap<>();
     Arrays.stream(roster.placed())
         .forEach(seat -> sizes.merge(roster.member(seat).host(), 1, Integer::sum));
@@ -161,9 +156,5 @@ public final class TwinHalves {
       int turn = byRows ? grid.row(seat) : oneHost ? seat : turns.size();
       odd.set(seat, (oneHost ? turn : turns.computeIfAbsent(host, first -> turn)) % 2 == 1);
     }
-  }
-
-  private long count(BitSet seats, Function<Roster.Member, String> name) {
-    return seats.stream().mapToObj(term.roster()::member).map(name).distinct().count();
   }
 }

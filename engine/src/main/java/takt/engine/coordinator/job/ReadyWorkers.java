@@ -45,10 +45,10 @@ public record ReadyWorkers(
     MemoryNeed memory,
     Lag lag) {
   static ReadyWorkers of(LeaderTerm term, Scope scope, Supplier<JobRecord> job) {
-    Spread spread = new Spread(term, job);
+    Lag lag = new Lag(scope.millis(), job.get().spec().settings().intervalMs());
+    Spread spread = new Spread(term, job, lag);
     Exclusions exclusions = new Exclusions();
     SpareLoaders spares = new SpareLoaders(term, job.get().id(), spread, exclusions);
-    Lag lag = new Lag(scope.millis(), job.get().spec().settings().intervalMs());
     return new ReadyWorkers(
         term,
         () -> job.get().spec(),
@@ -56,7 +56,7 @@ public record ReadyWorkers(
         spread,
         spares,
         new TwinHalves(term, job, spread, lag),
-        new MemoryNeed(term, scope, job.get().id(), job.get().mode()),
+        new MemoryNeed(term, scope, job.get().id(), job.get().mode(), spread::startWithState),
         lag);
   }
 

@@ -21,6 +21,11 @@ public final class HeartbeatTable {
   /** The few workers whose latest heartbeat gives a reason. */
   private final Set<String> waiting = new TreeSet<>();
 
+  /** Kept until the roster changes, or a new process is heard. */
+  private @Nullable Machines machines;
+
+  private long machinesVersion;
+
   public HeartbeatTable(Scope scope) {
     this.scope = scope;
   }
@@ -42,6 +47,9 @@ public final class HeartbeatTable {
       return false;
     } else {
       next = new Sighting(heartbeat, nowMs, last.heartbeat().self().incarnation());
+    }
+    if (last == null || last.heartbeat().self().incarnation() != incarnation) {
+      machines = null;
     }
     byWorker.put(heartbeat.self().id(), next);
     if (heartbeat.reasons().isEmpty()) {
@@ -66,7 +74,7 @@ public final class HeartbeatTable {
 
   public int stolenPercent(Roster.Member member) {
     Heartbeat heartbeat = of(member);
-    return heartbeat == null ? 0 : heartbeat.stolenPercent();
+    return heartbeat == null ? 0 : heartbeat.cpu().stolenPercent();
   }
 
   public long silentMs(String worker) {
@@ -87,6 +95,14 @@ public final class HeartbeatTable {
     Map<String, Heartbeat> all = new TreeMap<>();
     byWorker.forEach((id, sighting) -> all.put(id, sighting.heartbeat()));
     return all;
+  }
+
+  public Machines machines(Roster roster) {
+    if (machines == null || machinesVersion != roster.version()) {
+      machines = new Machines(roster.members(), this::machineOf);
+      machinesVersion = roster.version();
+    }
+    return machines;
   }
 
   public Machine machineOf(Roster.Member member) {

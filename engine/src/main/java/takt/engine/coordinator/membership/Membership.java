@@ -484,9 +484,7 @@ public final class Membership {
 
   private void store() {
     boolean jobsRun = jobs.stream().anyMatch(job -> job.record().state().isActive());
-    BitSet spares =
-        new SpareChoice(roster, wanted, member -> heartbeatTable.machineOf(member).cores(), jobsRun)
-            .spares();
+    BitSet spares = new SpareChoice(roster, wanted, heartbeatTable::machineOf, jobsRun).spares();
     Roster next =
         new Roster(
             roster.version() + 1,
