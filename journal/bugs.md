@@ -302,3 +302,4 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N450 | the wait for producers ran out while their backlog was coming in | [on starved cores](W16-faults-move-records.md#on-starved-cores) | `ProducerPatienceTest` | fixed |
 | N451 | on starved cores, records were in batches before those of their timestamps | [records before their turn](N451-records-before-their-turn.md) | none; `checker/check` showed it once | open |
 | N380 | producers that were slowed for 2.5 s stayed slow for over 40 s | [muted producers](N380-slowed-producers-stayed-muted.md) | `ProducerQuotaTest` | fixed |
+| N420 | after a restart, a crowd's job began on too few workers for its state | [large state on a crowd](N420-large-state-on-a-crowd.md) | `SpreadTest` | fixed |
