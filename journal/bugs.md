@@ -305,3 +305,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | S3 | the batch that closes millions of windows is late | [closing windows](S3-closing-windows-delays-a-batch.md) | none; only a timing shows it | narrowed, and open |
 | N380 | producers that were slowed for 2.5 s stayed slow for over 40 s | [muted producers](N380-slowed-producers-stayed-muted.md) | `ProducerQuotaTest` | fixed |
 | N420 | after a restart, a crowd's job began on too few workers for its state | [large state on a crowd](N420-large-state-on-a-crowd.md) | `SpreadTest` | fixed |
+| N440 | a pause of the process counted as a hung disk | [checkpoint put off](N441-checkpoint-put-off.md) | `BacklogTest` | fixed |
+| N441 | a lost twin put the checkpoint off, so the next fault cost over 10 s | [checkpoint put off](N441-checkpoint-put-off.md) | `BacklogTest` | fixed |
+| N442 | ten frozen workers of 100 can cost a job with twins over 10 s | [checkpoint put off](N441-checkpoint-put-off.md) | none; a drill showed it once | open |
+| N443 | on crowded cores, a planned change makes a batch or two late | [planned changes](planned-changes.md) | none; `benchmarks/planned-changes` shows it | open |
