@@ -39,3 +39,11 @@ Our guess was that the owners' and readers' own work fills their cores. It does 
 - **The first 10 s of a Kafka job had commits 4.5 s late,** even in the second job on the same processes.
 - Rank 0 read, owned a partition and led the publishers, and was the only worker with no idle time.
 - At 5 million a second a worker sends 12 MB a second, or 230 bytes for each of its records. Its lane takes 5%, its loop 11%, of which TLS is 7, and the tunnel about 20%.
+
+## The second question
+
+Since then batches are [fused](fused-batches.md), [small parcels](small-parcels.md) are packed, publishers sort columns, producers are [slowed by degrees](N380-slowed-producers-stayed-muted.md), and a busy worker is [told from a dead one](N354-busy-or-dead.md).
+One machine cannot run a hundred workers at these rates, and the simulator has no compiler and no tunnel.
+
+**Do the same three jobs now stay under 400 ms, and does a backlog fall through faults?** If so, 600 are worth a run. Two more things show only on separate machines: whether cloned ones are taken
+for [one kernel](need-and-room.md), and whether a loss of power loses anything.
