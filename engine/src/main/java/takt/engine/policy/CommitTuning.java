@@ -15,7 +15,7 @@ public final class CommitTuning {
    * The most work of the busiest lanes that a widened window may hold, since a checkpoint is taken
    * only at its far end.
    */
-  public static final long WINDOW_WORK_MS = 300;
+  public static final long WINDOW_WORK_MS = 1000;
 
   /** No widened window reaches batches that close later than this from now. */
   public static final long WINDOW_AHEAD_MS = 1000;
@@ -59,7 +59,7 @@ public final class CommitTuning {
    * A lane's stage is at most so many full tasks ahead of the last stage. More would only push
    * records out of the cache.
    */
-  public static final int TASKS_AHEAD = 4;
+  public static final int TASKS_AHEAD = 8;
 
   /**
    * A checkpoint is due after so many manifests, however light, since a recovery holds all of them
