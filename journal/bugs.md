@@ -282,6 +282,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K16 | a broker that answered no fetch in time was never read (N78) | [large batch begun anew](N78-large-batch-begun-anew.md#brokers-that-are-always-slow) | `FetchesTest`, `SlowBrokerTest`, `SlowAnswersTest` | fixed |
 | O1 | from Kafka to Kafka, publishers overload on many workers | [the simulator's costs](simulator-costs.md#the-two-tests) | `OverloadTest` | [fixed](publishing-stage.md) |
 | O2 | overload feeds itself through evictions and new twins | [one measure of lag](lag.md) | `OverloadTest`, `BacklogTest`, `LagTest` | fixed |
+| S1 | history cost a whole batch for each record | [sparse history](S1-sparse-history.md) | `FusingTest` | fixed |
 | K2 | a keyed sink scrambled one key's rows | [rows in the order of their content](K2-rows-in-the-order-of-their-content.md) | `SinkOrderTest`, `PlacesTest`, `OwnSinkTest` | fixed; a `Sink` of several shards keeps the order within each |
 | K12 | a keyed sink's keys moved after `submit --from` | [keys moved](K12-keys-moved-after-an-export.md) | `KeyedPartitionsTest` | fixed; open for exports that say nothing of their sinks |
 | N310 | an export had a digest of a decoder's unmarked password | [password digest in an export](N310-password-digest-in-an-export.md) | `TopicReadingTest` | fixed before any release |

@@ -48,6 +48,8 @@ That one mark serves two users: a stretch's shared block, and a gateway that wan
 
 ## Fused batches
 
+[It is built](fused-batches.md) otherwise, and changes no stored format. This was the plan.
+
 A *stretch* is some consecutive batches that share their shuffles, their block and their commit. Replays have had that from the start (`StretchRun`), so live batches should take that code and `BatchRun` should go: a batch alone is a stretch of one.
 
 | question | answer | rejected |
