@@ -16,3 +16,5 @@ At first a disk that hung held up the publisher for good, which the simulator fo
 The two reproductions, each run once on 4 crowded cores, stopped in 16 s.
 
 **Tests.** `LargePublishingTest`.
+
+**Later.** [Packed pages in memory](publishing-on-columns.md#batches-that-do-not-fit) replaced the runs on the disk.

@@ -9,3 +9,5 @@ By count that is about 600 MB, in a worker that means to spend 8 MiB on a split.
 A sink with more columns in all gets smaller blocks in its sections. If those pass 8 MiB, the owners read the blocks themselves.
 
 **Test.** `RowSplitterTest.aWideRowInEachOfManySectionsDoesNotWaitUnpacked`.
+
+**Later.** [Publishing on columns](publishing-on-columns.md) removed the splitter and that test. A section now has no open columns: it is packed at once from one `RowTable`.

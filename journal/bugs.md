@@ -287,7 +287,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | K12 | a keyed sink's keys moved after `submit --from` | [keys moved](K12-keys-moved-after-an-export.md) | `KeyedPartitionsTest` | fixed; open for exports that say nothing of their sinks |
 | N310 | an export had a digest of a decoder's unmarked password | [password digest in an export](N310-password-digest-in-an-export.md) | `TopicReadingTest` | fixed before any release |
 | N311 | with accepted gaps, records that only one copy lacks are passed over | [one copy's gap](N311-one-copys-gap-is-passed-over.md) | `FetchesTest` | fixed |
-| N330 | a gatherer's memory grew with logs times columns | [splitter of wide rows](N330-splitter-of-wide-rows.md) | `RowSplitterTest` | fixed before any release |
+| N330 | a gatherer's memory grew with logs times columns | [splitter of wide rows](N330-splitter-of-wide-rows.md) | `RowTableTest` | fixed before any release |
 | N331 | a sink that was wider than it had logs lost its gatherers | [sink wider than its logs](N331-sink-wider-than-its-logs.md) | `PublishingStageTest` | fixed before any release |
 | N270 | a block that lost both its copies held up every later checkpoint | [lost block held up checkpoints](N270-lost-block-held-up-checkpoints.md) | `LaggingHolderTest`, `PutAndGetTest` | fixed |
 | N271 | a block that is lost everywhere holds up retirements | [lost block holds up retirements](N271-lost-block-holds-up-retirements.md) | `RetireTest` | open |

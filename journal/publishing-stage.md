@@ -81,7 +81,9 @@ The commits themselves were up to 29 s late there, and on time again at the end 
 - **That a publisher asks for news only when it is late.** It counted from the last whole batch, which is always over 50 ms ago at an interval of 100. Each such ask also opened a detour for 5 s.
 - **That the stage would replace `RowPile`, `Spills` and `EarlyEncoding`.** One log's rows of a huge batch still need a sort within a memory bound, and encoding ahead of the commit is still a guess. They now get sections in place of blocks.
 
-## What is left
+## What was left
+
+[Publishing on columns](publishing-on-columns.md) takes up the first two.
 
 - A block over 4 MiB, a refill's count backwards, and rows in a manifest are still read by each owner that needs them.
 - Rows are still sorted as objects. Sections are in no order, though they could be merged.

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import takt.runtime.OutputSchema;
@@ -52,6 +53,7 @@ public final class JsonText {
 
   private final Column[] columns;
   private byte[] bytes = new byte[FIRST_BYTES];
+  private ByteBuffer lent = ByteBuffer.wrap(bytes);
   private int size;
 
   public JsonText(OutputSchema schema) {
@@ -98,6 +100,15 @@ public final class JsonText {
   /** Gives away what was added, and starts again. */
   public byte[] take() {
     byte[] text = Arrays.copyOf(bytes, size);
+    clear();
+    return text;
+  }
+
+  /** Likewise, without a copy. The buffer is good until the next row is added. */
+  public ByteBuffer lend() {
+    ByteBuffer text = lent.capacity() == bytes.length ? lent : ByteBuffer.wrap(bytes);
+    text.clear().limit(size);
+    lent = text;
     clear();
     return text;
   }
@@ -192,6 +203,7 @@ public final class JsonText {
     size = 0;
     if (bytes.length > KEPT_BYTES) {
       bytes = new byte[FIRST_BYTES];
+      lent = ByteBuffer.wrap(bytes);
     }
   }
 }

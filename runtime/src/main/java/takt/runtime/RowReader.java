@@ -175,6 +175,37 @@ public final class RowReader {
     return columns[index];
   }
 
+  /** Shows a row of columns that a {@link RowTable} has filled. */
+  void show(int index, int writtenColumns, @Nullable Places its) {
+    row = index;
+    written = writtenColumns;
+    hasPlaces = its != null;
+    if (its != null && !its.equals(places)) {
+      places = its;
+    }
+  }
+
+  /** Unpacks the output's next block, and returns its rows; 0 at the end. */
+  int nextBlock() {
+    row = rows;
+    return next() ? rows : 0;
+  }
+
+  /** Passes over whole blocks with up to so many of the output's rows, and returns how many. */
+  long skipBlocks(long mostRows) {
+    long skipped = 0;
+    while (skipped < mostRows && nextBlock < end) {
+      int after = loadBlock(input, nextBlock, end, block);
+      int count = Arrays.equals(block.getBytes(), name) ? block.getCount(RowFormat.MAX_ROWS) : 0;
+      if (skipped + count > mostRows) {
+        break;
+      }
+      skipped += count;
+      nextBlock = after;
+    }
+    return skipped;
+  }
+
   /** Loads what follows the header of the block at an index, and returns the index after it. */
   static int loadBlock(ByteBuf input, int at, int end, ByteReader block) {
     block.load(input, at, Math.min(RowFormat.HEADER_BYTES, end - at));

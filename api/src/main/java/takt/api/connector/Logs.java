@@ -1,5 +1,6 @@
 package takt.api.connector;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,14 @@ public interface Logs extends AutoCloseable {
 
     /** About what it takes in memory. */
     long sizeBytes();
+  }
+
+  /** Makes chunks of consecutive rows of one log. For one thread, which has one at a time. */
+  interface Packing {
+    /** Takes the cursor's row. */
+    void add(int output, Rows row);
+
+    List<Chunk> finish();
   }
 
   /** A chunk that has not been {@linkplain #pack packed}. */
@@ -122,6 +131,25 @@ public interface Logs extends AutoCloseable {
   /** Does ahead of their turn what a write of these entries would have to, such as to compress. */
   default List<Chunk> pack(int log, List<Entry> entries) {
     return List.of(new Loose(entries));
+  }
+
+  /**
+   * Encodes and packs a batch's rows in one go, so that a sink need not make an {@link Entry} of
+   * each. The log must come to hold what {@link #encode} would have given.
+   */
+  default Packing packing(int log, long batch) {
+    List<Entry> entries = new ArrayList<>();
+    return new Packing() {
+      @Override
+      public void add(int output, Rows row) {
+        entries.add(encode(batch, output, row));
+      }
+
+      @Override
+      public List<Chunk> finish() {
+        return pack(log, entries);
+      }
+    };
   }
 
   /**

@@ -1,5 +1,6 @@
 package takt.api.connector;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
 /** A cursor over some rows of one output. It starts before the first. */
@@ -34,6 +35,11 @@ public interface Rows {
 
   /** The row as a JSON object in UTF-8, with its columns' names as keys. */
   byte[] json();
+
+  /** The same in a buffer with an array, which the cursor may use again at its next call. */
+  default ByteBuffer jsonBuffer() {
+    return ByteBuffer.wrap(json());
+  }
 
   /**
    * The row as {@code takt read} prints it, in UTF-8, without a line end. It is empty if the row is

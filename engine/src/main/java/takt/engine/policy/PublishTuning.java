@@ -3,10 +3,13 @@ package takt.engine.policy;
 /** How output is written to an outside sink. */
 public final class PublishTuning {
   /**
-   * The most that a gatherer makes of one set of blocks, which may have half as much. Sections
-   * share their links with the shuffle, as pushed blocks of this size do.
+   * The sections of one instalment. Blocks are split together while they have half as much.
+   * Sections share their links with the shuffle, as pushed blocks of this size do.
    */
   public static final long MOST_SPLIT_BYTES = 8 << 20;
+
+  /** An instalment costs a round trip, so it is not smaller than this. */
+  public static final long LEAST_SPLIT_BYTES = 64 << 10;
 
   /** A gatherer holds so many times that, and so does an owner, of sections before their turn. */
   public static final int SPLITS_HELD = 4;
@@ -21,10 +24,13 @@ public final class PublishTuning {
   public static final long GATHERER_LOOK_MS = 100;
 
   /**
-   * After so many looks it asks another gatherer, and after twice as many more it reads the blocks
-   * itself. That comes late because all owners then do the work that one gatherer would.
+   * After so many looks it asks a stand-in, and the next after twice as many. That is late enough
+   * for a fetch from a second holder.
    */
   public static final int GATHERER_LOOKS = 3;
+
+  /** A gatherer gets one more look for each so many bytes that it must fetch and split. */
+  public static final long BYTES_A_LOOK = 1 << 20;
 
   /** A gatherer that has not answered is passed over for this long, or until it is heard from. */
   public static final long GATHERER_SHUNNED_MS = 2_000;
@@ -59,17 +65,17 @@ public final class PublishTuning {
   /** The most bytes in those pieces. */
   public static final long MOST_PIECE_BYTES = 16 << 20;
 
-  /** A pass takes one more thread for each so many bytes. Less is not worth a thread. */
-  public static final long BYTES_A_BENCH = 32 << 10;
+  /** A gatherer unpacks rows of this weight at a time, which stay in its core's cache. */
+  public static final long DEALT_BYTES = 4 << 20;
 
-  /** So many sorted runs on the disk are merged into one. Reading each takes 32 KiB and a row. */
-  public static final int RUNS_A_MERGE = 64;
+  /**
+   * A page of a large batch weighs this part of an owner's memory. A merge holds one of each sorted
+   * run, and about 80 runs fit.
+   */
+  public static final int PAGES = 1_024;
 
-  /** A publisher sorts without a disk that has answered none of its calls for this long. */
-  public static final long DISK_PATIENCE_MS = 3_000;
-
-  /** Sorting leaves this much of a disk to the store, or a quarter of a smaller one. */
-  public static final long SPARED_DISK_BYTES = 8L << 30;
+  /** Below this weight, a page's header would take more than its rows. */
+  public static final long LEAST_PAGE_BYTES = 8 << 10;
 
   /** From this many rows on, a batch gets a write of its own. */
   public static final int ROWS_A_WRITE = 20_000;

@@ -8,15 +8,18 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Logs;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
 import takt.engine.publish.CommittedBatch.Piece;
+import takt.engine.publish.PreparedAppend.Rest;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
  * Gets the rows of one batch for a {@link BatchEncoder}, and makes a {@link PreparedAppend}. They
- * come as sections from the gatherers. What those cannot give, the pass reads and sifts itself.
+ * come as sections from the gatherers. The pass itself splits only rows in a manifest, those that a
+ * sink of version 1 has left half written, and those that a refill counts.
  */
 final class BatchPass {
   /** What every pass of a publisher has in common. */
@@ -24,15 +27,14 @@ final class BatchPass {
 
   /** An encoder, and the pieces of its batch that it has not been given. */
   record Start(BatchEncoder encoder, List<Piece> lacking) {
-    static Start fresh(
-        Context context, CommittedBatch output, IntPredicate isOwn, @Nullable SortedRow after) {
-      return new Start(
-          new BatchEncoder(context, output.whole().batch(), output, isOwn, after), output.pieces());
+    static Start fresh(Context context, CommittedBatch output, Rest.@Nullable After after) {
+      return new Start(new BatchEncoder(context, output.whole().batch(), after), output.pieces());
     }
   }
 
   private final Context context;
   private final BatchEncoder encoder;
+  private final IntPredicate isOwn;
   private final Deque<Piece> waiting = new ArrayDeque<>();
   private final List<BlockRef> asked = new ArrayList<>();
   private final @Nullable SectionRequests requests;
@@ -40,7 +42,7 @@ final class BatchPass {
   private long openBytes;
   private long movedAtMs;
 
-  /** Without gatherers, it reads every block itself. */
+  /** Without gatherers, it reads every block itself, and only counts the rows. */
   BatchPass(
       Context context,
       CommittedBatch output,
@@ -49,6 +51,7 @@ final class BatchPass {
       Consumer<PreparedAppend> done) {
     this.context = context;
     encoder = start.encoder();
+    isOwn = gatherers == null ? log -> false : gatherers.stage().slot()::owns;
     movedAtMs = context.scope().millis();
     encoder.whenEncoded(encoded -> done.accept(encoded.of(output)));
     if (gatherers == null) {
@@ -74,9 +77,7 @@ final class BatchPass {
     if (requests != null) {
       requests.askWithin(PublishTuning.MOST_PIECE_BYTES - openBytes);
     }
-    if (waiting.isEmpty()
-        && asked.isEmpty()
-        && (requests == null || requests.anyLacking() == null)) {
+    if (waiting.isEmpty() && open == 0 && (requests == null || requests.anyLacking() == null)) {
       encoder.seal();
     }
     while (!waiting.isEmpty()
@@ -86,7 +87,7 @@ final class BatchPass {
       Runnable sifted = opening(piece.sizeBytes());
       BlockRef block = piece.block();
       if (block == null) {
-        encoder.add(piece.rows(), piece.spread(), sifted);
+        split(piece.spread(), piece.rows(), 0, sifted);
       } else {
         asked.add(block);
         context
@@ -96,14 +97,32 @@ final class BatchPass {
                 block,
                 bytes -> {
                   asked.remove(block);
-                  encoder.add(ByteBufUtil.getBytes(bytes), piece.spread(), sifted);
+                  split(piece.spread(), ByteBufUtil.getBytes(bytes), 0, sifted);
                 });
       }
     }
   }
 
+  /** Without a spread, the rows are left out. */
+  private void split(Logs.@Nullable Spread spread, byte[] rows, long from, Runnable done) {
+    if (spread == null || from == Stage.END) {
+      context.scope().execute(done);
+      return;
+    }
+    Bench bench = context.openLogs().nextBench();
+    bench.run(
+        context.scope(),
+        () -> bench.split(spread, List.of(rows), from),
+        split ->
+            encoder.add(
+                split.counts(),
+                split.sections().stream().filter(each -> isOwn.test(each.log())).toList(),
+                () -> split(spread, rows, split.next(), done)),
+        context.failed());
+  }
+
   private void take(Stage.Sections sections) {
-    encoder.add(sections, opening(sections.sizeBytes()));
+    encoder.add(sections.counts(), sections.own(), opening(sections.sizeBytes()));
   }
 
   /** Counts some rows as being under way, and returns what ends that. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Logs.Spread;
 import takt.base.Fence;
@@ -17,7 +16,7 @@ import takt.store.BlockRef;
 
 /**
  * Encodes the sections that come ahead of their commit. It guesses that a batch has as many blocks
- * as the last committed one. The work is used only if the commit names every one of those very
+ * as the last that had any. The work is used only if the commit names every one of those very
  * blocks, and gives them the spread by which they were split. Used on the loop.
  */
 final class EarlyEncoding {
@@ -32,12 +31,12 @@ final class EarlyEncoding {
     long sizeBytes;
     boolean committed;
 
-    Guess(Stage.Blocks first, CommittedBatch like) {
+    Guess(Stage.Blocks first) {
       fence = first.refs().get(0).id().fence();
       spread = first.spread();
-      pieces = like.pieces().size();
+      pieces = usualPieces;
       var own = new BatchPass.Context(scope, context.blocks(), context.openLogs(), this::failed);
-      encoder = new BatchEncoder(own, first.batch(), like, isOwn, null);
+      encoder = new BatchEncoder(own, first.batch(), null);
     }
 
     void offer(Stage.Sections sections) {
@@ -50,7 +49,7 @@ final class EarlyEncoding {
           && refs.stream().noneMatch(blocks::contains)) {
         blocks.addAll(refs);
         sizeBytes += sections.sizeBytes();
-        encoder.add(sections, () -> {});
+        encoder.add(sections.counts(), sections.own(), () -> {});
         if (blocks.size() == pieces) {
           encoder.seal();
         }
@@ -81,13 +80,13 @@ final class EarlyEncoding {
   }
 
   private final BatchPass.Context context;
-  private final IntPredicate isOwn;
+
   private final NavigableMap<Long, Guess> guesses = new TreeMap<>();
   private @Nullable CommittedBatch last;
+  private int usualPieces;
 
-  EarlyEncoding(BatchPass.Context context, IntPredicate isOwn) {
+  EarlyEncoding(BatchPass.Context context) {
     this.context = context;
-    this.isOwn = isOwn;
   }
 
   /** Takes rows of a batch that may never be committed, or not with these blocks. */
@@ -98,7 +97,7 @@ final class EarlyEncoding {
         && batch <= last.whole().lastBatch() + PublishTuning.MOST_PASSES
         && !guesses.containsKey(batch)
         && hasRoom()) {
-      guesses.put(batch, new Guess(sections.of(), last));
+      guesses.put(batch, new Guess(sections.of()));
     }
     Guess guess = guesses.get(batch);
     if (guess != null) {
@@ -109,6 +108,7 @@ final class EarlyEncoding {
   /** Must hear of each output in turn. Returns what has been done for it, if that is of use. */
   BatchPass.@Nullable Start committed(CommittedBatch output) {
     last = output;
+    usualPieces = output.pieces().isEmpty() ? usualPieces : output.pieces().size();
     Guess guess = guesses.get(output.whole().batch());
     BatchPass.Start start = guess == null ? null : guess.startOf(output);
     var over = guesses.headMap(output.whole().lastBatch(), true).values();

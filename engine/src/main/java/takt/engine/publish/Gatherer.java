@@ -2,22 +2,21 @@ package takt.engine.publish;
 
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.api.connector.Logs.Spread;
 import takt.base.Messenger.Route;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.PublishTuning;
-import takt.engine.publish.OpenLogs.Split;
+import takt.engine.publish.Splitter.Split;
 import takt.engine.publish.Stage.Sections;
 import takt.engine.worker.host.LogFollowers.Host;
 import takt.store.BlockRef;
@@ -25,79 +24,116 @@ import takt.store.Blocks;
 
 /**
  * Splits blocks by log, once for all of a sink's owners, and sends each its sections. It does so
- * unasked for the blocks of its group, as they are pushed here ahead of their commit, and for any
- * committed blocks that an owner asks about. It follows no log, and keeps nothing that cannot be
- * made again. Used on the loop.
+ * unasked for the blocks of its group, if it has one, as they are pushed here ahead of their
+ * commit, and for any committed blocks that an owner asks about. It follows no log, and keeps
+ * nothing that cannot be made again. Used on the loop.
  */
 final class Gatherer {
   private static final Logger LOG = LoggerFactory.getLogger(Gatherer.class);
 
-  private record Key(long batch, Spread spread, Set<BlockRef> refs) {}
+  private record Key(Stage.Blocks of, long from) {}
 
-  /** One set of blocks, and those who want its sections. */
+  /** Blocks that take several instalments, and their checksum. */
+  private record Large(Stage.Blocks of, List<byte[]> rows, long content) {}
+
+  private record Made(Split split, Stage.Instalment part) {}
+
+  /** One instalment of a set of blocks, and those who want its sections. */
   private final class Gathering {
     final Scope lifetime = scope.child();
     final Stage.Blocks of;
+    final long from;
     final Map<Route, Integer> waiting = new LinkedHashMap<>();
     final Map<Route, Long> sentAtMs = new LinkedHashMap<>();
     long wantedAtMs;
-    @Nullable Split split;
+    @Nullable Made result;
 
-    Gathering(Stage.Blocks of) {
-      this.of = of;
+    Gathering(Key key) {
+      of = key.of();
+      from = key.from();
     }
 
     long sizeBytes() {
-      return split == null ? of.sizeBytes() : split.sizeBytes();
+      if (result != null) {
+        return result.split().sizeBytes();
+      }
+      return from == 0 ? of.sizeBytes() : openLogs.mostSplitBytes();
     }
 
     void serve(Route to, int share) {
       wantedAtMs = scope.millis();
-      Split made = split;
+      Made made = result;
       Long sentAt = sentAtMs.get(to);
       if (made == null) {
         waiting.put(to, share);
       } else if (sentAt == null || scope.millis() - sentAt >= PublishTuning.CROSSING_MS) {
         sentAtMs.put(to, scope.millis());
         List<Stage.Section> own =
-            made.sections().stream()
+            made.split().sections().stream()
                 .filter(each -> stage.slot().shareOf(each.log()) == share)
                 .toList();
         host.messenger()
-            .send(to, new Sections(stage.sink(), stage.terms(), share, of, made.counts(), own));
+            .send(
+                to,
+                new Sections(
+                    stage.sink(),
+                    stage.terms(),
+                    share,
+                    of,
+                    made.part(),
+                    made.split().counts(),
+                    own));
       }
     }
 
     void fetch() {
-      List<byte[]> rows = new ArrayList<>();
-      Runnable one = Countdown.of(of.refs().size(), () -> split(rows));
-      for (BlockRef block : of.refs()) {
+      Large held = large;
+      if (held != null && held.of().equals(of)) {
+        split(held.rows(), held::content);
+        return;
+      }
+      byte[][] rows = new byte[of.refs().size()][];
+      Runnable one = Countdown.of(rows.length, () -> split(List.of(rows)));
+      for (int i = 0; i < rows.length; i++) {
+        int index = i;
         lifetime.fetch(
             host.blocks(),
-            block,
+            of.refs().get(i),
             bytes -> {
-              rows.add(ByteBufUtil.getBytes(bytes));
+              rows[index] = ByteBufUtil.getBytes(bytes);
               one.run();
             });
       }
     }
 
-    /** What cannot be split is left to the owners, who report it if it is ever committed. */
     void split(List<byte[]> rows) {
-      OpenLogs.Bench bench = openLogs.benches(1).get(0);
+      split(rows, () -> checksum(rows));
+    }
+
+    /** What cannot be split is left to the owners, who report it if it is ever committed. */
+    void split(List<byte[]> rows, LongSupplier content) {
+      Bench bench = openLogs.nextBench();
       bench.run(
           lifetime,
-          () -> bench.split(of.spread(), rows),
-          this::finish,
+          () -> {
+            Split split = bench.split(of.spread(), rows, from);
+            boolean isAll = from == 0 && split.next() == Stage.END;
+            return new Made(
+                split, new Stage.Instalment(from, split.next(), isAll ? 0 : content.getAsLong()));
+          },
+          made -> {
+            large = made.part().isAll() ? large : new Large(of, rows, made.part().content());
+            finish(made);
+          },
           cause -> {
             LOG.debug("Blocks of batch {} were not split", of.batch(), cause);
-            finish(Split.NONE);
+            finish(new Made(Split.NONE, new Stage.Instalment(from, Stage.END, 0)));
           });
     }
 
-    void finish(Split made) {
+    void finish(Made made) {
       heldBytes -= sizeBytes();
-      split = made;
+      result = made;
       heldBytes += sizeBytes();
       waiting.forEach(this::serve);
       waiting.clear();
@@ -116,13 +152,25 @@ final class Gatherer {
 
   private long heldBytes;
 
+  /** The last such blocks, so that they are fetched once. */
+  private @Nullable Large large;
+
+  /** The batch that an owner last asked about, and when. */
+  private long askedBatch = Long.MAX_VALUE;
+
+  private long askedAtMs;
+
   Gatherer(Scope parent, Host host, JobRecord job, OpenLogs openLogs, Stage stage) {
     scope = parent.child();
     this.host = host;
     this.openLogs = openLogs;
     this.stage = stage;
     pushed = new PushedGroups(openLogs.mostSplitBytes() / 2, this::gatherEarly);
+    scope.every(Intervals.SLOW_LOOK_MS, this::forgetUnwanted);
     int group = stage.ownGroup();
+    if (group < 0) {
+      return;
+    }
     subscriptions.add(host.blocks().expect(job.id(), seat -> stage.groupOfSeat(seat) == group));
     // An iterative job's blocks number batches otherwise than its outputs do.
     if (!job.mode().iterates()) {
@@ -136,7 +184,6 @@ final class Gatherer {
                     }
                   }));
     }
-    scope.every(Intervals.SLOW_LOOK_MS, this::forgetUnwanted);
   }
 
   void heard(Route from, Stage.Ask ask) {
@@ -146,8 +193,11 @@ final class Gatherer {
     if (stage.groupOf(ask.of().refs().get(0)) == stage.ownGroup()) {
       pushed.learn(ask);
     }
-    Gathering gathering = gatherings.get(keyOf(ask.of()));
-    if (gathering == null && (gathering = begin(ask.of())) != null) {
+    askedBatch = ask.of().batch();
+    askedAtMs = scope.millis();
+    Key key = new Key(ask.of(), ask.from());
+    Gathering gathering = gatherings.get(key);
+    if (gathering == null && (gathering = begin(key)) != null) {
       gathering.fetch();
     }
     if (gathering != null) {
@@ -161,11 +211,16 @@ final class Gatherer {
   }
 
   private void gatherEarly(long batch, long records, Map<BlockRef, byte[]> blocks) {
+    if (batch - PublishTuning.MOST_STEPS > askedBatch
+        && scope.millis() - askedAtMs < PublishTuning.SPLIT_KEPT_MS) {
+      return; // The owners are too far behind to keep these sections until their turn.
+    }
     var of =
         new Stage.Blocks(batch, openLogs.usualSpread(batch, records), List.copyOf(blocks.keySet()));
-    Gathering gathering = gatherings.get(keyOf(of));
-    if (gathering == null && (gathering = begin(of)) != null) {
-      gathering.split(List.copyOf(blocks.values()));
+    Key key = new Key(of, 0);
+    Gathering gathering = gatherings.get(key);
+    if (gathering == null && (gathering = begin(key)) != null) {
+      gathering.split(of.refs().stream().map(blocks::get).toList());
     }
     for (int share = 0; gathering != null && share < stage.slot().shares(); share++) {
       gathering.serve(Route.to(stage.workers().get(share)), share);
@@ -173,11 +228,11 @@ final class Gatherer {
   }
 
   /** Null if those under way take all the room. An owner then asks again. */
-  private @Nullable Gathering begin(Stage.Blocks of) {
+  private @Nullable Gathering begin(Key key) {
     long limitBytes = PublishTuning.SPLITS_HELD * openLogs.mostSplitBytes();
     for (var all = gatherings.values().iterator(); all.hasNext() && heldBytes > limitBytes; ) {
       Gathering oldest = all.next();
-      if (oldest.split != null) {
+      if (oldest.result != null) {
         heldBytes -= oldest.sizeBytes();
         all.remove();
       }
@@ -185,8 +240,8 @@ final class Gatherer {
     if (heldBytes > limitBytes) {
       return null;
     }
-    Gathering gathering = new Gathering(of);
-    gatherings.put(keyOf(of), gathering);
+    Gathering gathering = new Gathering(key);
+    gatherings.put(key, gathering);
     heldBytes += gathering.sizeBytes();
     return gathering;
   }
@@ -200,9 +255,15 @@ final class Gatherer {
         all.remove();
       }
     }
+    Large held = large;
+    if (held != null && gatherings.keySet().stream().noneMatch(key -> key.of().equals(held.of()))) {
+      large = null;
+    }
   }
 
-  private static Key keyOf(Stage.Blocks blocks) {
-    return new Key(blocks.batch(), blocks.spread(), new HashSet<>(blocks.refs()));
+  private static long checksum(List<byte[]> blocks) {
+    CRC32C crc = new CRC32C();
+    blocks.forEach(crc::update);
+    return crc.getValue();
   }
 }

@@ -27,6 +27,7 @@ final class Gatherers {
   private final Map<Long, Consumer<Sections>> passes = new HashMap<>();
   private final NavigableMap<Long, List<Sections>> kept = new TreeMap<>();
   private final Map<String, Long> silentUntilMs = new HashMap<>();
+  private final Map<String, Long> answers = new HashMap<>();
   private long keptBytes;
   private long firstWanted;
 
@@ -51,6 +52,7 @@ final class Gatherers {
     silentUntilMs.remove(from);
     Consumer<Sections> pass = passes.get(batch);
     if (pass != null) {
+      answers.merge(from, 1L, Long::sum);
       pass.accept(sections);
       return false;
     }
@@ -86,14 +88,21 @@ final class Gatherers {
   /**
    * @param again whether the direct way has given no answer
    */
-  void ask(String gatherer, Stage.Blocks of, long records, int groupSize, boolean again) {
+  void ask(
+      String gatherer, Stage.Blocks of, long from, long records, int groupSize, boolean again) {
     Stage now = stage();
-    var ask = new Stage.Ask(now.sink(), now.terms(), now.slot().share(), of, records, groupSize);
+    var ask =
+        new Stage.Ask(now.sink(), now.terms(), now.slot().share(), of, from, records, groupSize);
     if (again && !gatherer.equals(messenger.address())) {
       relays.sendBothWays(gatherer, ask);
     } else {
       messenger.send(gatherer, ask);
     }
+  }
+
+  /** How often a gatherer has sent sections that a pass was waiting for. */
+  long answersFrom(String gatherer) {
+    return answers.getOrDefault(gatherer, 0L);
   }
 
   void gaveUpOn(String gatherer) {

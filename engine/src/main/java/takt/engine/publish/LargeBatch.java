@@ -1,64 +1,181 @@
 package takt.engine.publish;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.Logs.Entry;
+import takt.engine.policy.PublishTuning;
+import takt.engine.publish.PreparedAppend.Rest;
 
 /**
- * Hands out, in steps that fit a publisher's memory, the rows of a pass whose {@link RowPile}s have
- * overflowed. For one thread at a time.
+ * One pass over a batch whose rows, unpacked, do not fit an owner's memory. It sorts as many as
+ * fit, and packs them again as pages, which take about a twentieth. It then merges the lowest
+ * pages, step by step. If even the pages do not fit, it drops the highest, and a further pass takes
+ * their rows. For one bench at a time.
  */
 final class LargeBatch {
-  private final OpenLogs openLogs;
-  private final long[] counts;
-  private final RowMerge rows;
-  private final @Nullable SortedRow through;
-  private @Nullable SortedRow next;
-
-  LargeBatch(OpenLogs openLogs, long[] counts, List<RowPile> piles) throws IOException {
-    this.openLogs = openLogs;
-    this.counts = counts;
-    through =
-        piles.stream()
-            .map(RowPile::through)
-            .filter(Objects::nonNull)
-            .min(Comparator.naturalOrder())
-            .orElse(null);
-    rows = new RowMerge(piles.stream().flatMap(pile -> pile.runs().stream()).toList());
-    advance();
+  /** Rows of one log, of which none comes before {@code first}. */
+  private record Page(RowOrder first, long serial, byte[] rows) {
+    long sizeBytes() {
+      return first.sizeBytes() + rows.length;
+    }
   }
 
-  /** Packs the next rows. */
-  BatchEncoder.Encoded step() throws IOException {
-    Map<Integer, List<Entry>> entries = new TreeMap<>();
-    long bytes = 0;
-    for (SortedRow row = next; row != null && bytes <= openLogs.memoryBytes / 4; row = next) {
-      entries.computeIfAbsent(row.rank().log(), log -> new ArrayList<>()).add(row.entry());
-      bytes += row.sizeBytes();
-      if (row.copies() > 1) {
-        next = row.times(row.copies() - 1);
-      } else {
-        advance();
+  private final long batch;
+  private final long memoryBytes;
+  private final Rest.@Nullable After after;
+  private final NavigableSet<Page> pages =
+      new TreeSet<>(Comparator.comparing(Page::first).thenComparingLong(Page::serial));
+
+  /** The lowest rank of which it has dropped a row. */
+  private @Nullable RowOrder cut;
+
+  /** Where the rows end that this and earlier passes have handed out. */
+  private Rest.@Nullable After reached;
+
+  private long copiesToSkip;
+  private long pageBytes;
+  private long serial;
+
+  /** Takes the rows that come after some, or all if that is null. */
+  LargeBatch(long batch, long memoryBytes, Rest.@Nullable After after) {
+    this.batch = batch;
+    this.memoryBytes = memoryBytes;
+    this.after = after;
+    reached = after;
+    copiesToSkip = after == null ? 0 : after.copies();
+  }
+
+  void add(LogRows rows, int log, List<byte[]> sections) {
+    if ((after != null && log < after.rank().log()) || (cut != null && log > cut.log())) {
+      return;
+    }
+    rows.clear();
+    sections.forEach(section -> rows.add(section, memoryBytes / 4, () -> keepNew(rows, log)));
+    keepNew(rows, log);
+    rows.clear();
+  }
+
+  long sizeBytes() {
+    return pageBytes;
+  }
+
+  /** Packs the next rows, once all are added. */
+  BatchEncoder.Encoded step(LogRows rows, long[] counts) {
+    Map<Integer, List<SizedChunk>> chunks = new TreeMap<>();
+    for (long room = memoryBytes / 4; room > memoryBytes / 8 && !pages.isEmpty(); ) {
+      room -= merge(rows, room, chunks);
+    }
+    rows.clear();
+    Rest rest = !pages.isEmpty() ? new Rest.Sorted(this, counts) : cut == null ? null : reached;
+    return new BatchEncoder.Encoded(counts, chunks, rest);
+  }
+
+  /** Packs the lowest rows of the lowest log, and returns their weight. */
+  private long merge(LogRows rows, long room, Map<Integer, List<SizedChunk>> chunks) {
+    RowOrder lowest = pages.first().first();
+    rows.clear();
+    do {
+      rows.add(remove(pages.first()).rows());
+    } while (!pages.isEmpty()
+        && pages.first().first().log() == lowest.log()
+        && (rows.weight() < room || belongTogether(lowest, pages.first().first())));
+    int size = rows.sort(lowest.log(), batch);
+    int kept = endBefore(rows, size, cut);
+    int due = pages.isEmpty() ? kept : endBefore(rows, kept, pages.first().first());
+    int end = 0;
+    long weight = 0;
+    while (end < due && weight < room) {
+      weight += rows.weight(end++);
+    }
+    RowOrder last = rows.rank(end - 1);
+    long earlier = reached != null && reached.rank().compareTo(last) == 0 ? reached.copies() : 0;
+    reached = new Rest.After(last, earlier + end - search(rows, end, last, false));
+    chunks.computeIfAbsent(lowest.log(), log -> new ArrayList<>()).addAll(rows.pack(0, end));
+    keep(rows, end, kept);
+    return weight;
+  }
+
+  private void keepNew(LogRows rows, int log) {
+    int size = rows.sort(log, batch);
+    int from = 0;
+    if (after != null) {
+      from = search(rows, size, after.rank(), false);
+      int copies = (int) Math.min(copiesToSkip, search(rows, size, after.rank(), true) - from);
+      copiesToSkip -= copies;
+      from += copies;
+    }
+    for (int to = endBefore(rows, size, cut); from < to; ) {
+      from = keepPage(rows, from, to);
+      to = makeRoom() ? endBefore(rows, to, cut) : to;
+    }
+  }
+
+  private void keep(LogRows rows, int from, int to) {
+    while (from < to) {
+      from = keepPage(rows, from, to);
+    }
+  }
+
+  /** Makes a page of the first of some rows, and returns where it ends. */
+  private int keepPage(LogRows rows, int from, int to) {
+    long room = Math.max(PublishTuning.LEAST_PAGE_BYTES, memoryBytes / PublishTuning.PAGES);
+    int end = from;
+    while (end < to && room > 0) {
+      room -= rows.weight(end++);
+    }
+    Page page = new Page(rows.rank(from), serial++, rows.write(from, end));
+    pages.add(page);
+    pageBytes += page.sizeBytes();
+    return end;
+  }
+
+  /** Returns whether it has dropped pages. The lowest row always stays, so each pass gains. */
+  private boolean makeRoom() {
+    int before = pages.size();
+    while (pageBytes > memoryBytes
+        && pages.size() > 1
+        && !belongTogether(pages.first().first(), pages.last().first())) {
+      RowOrder highest = remove(pages.last()).first();
+      cut = highest;
+      while (belongTogether(pages.last().first(), highest)) {
+        remove(pages.last());
       }
     }
-    Map<Integer, List<SizedChunk>> chunks = new TreeMap<>();
-    entries.forEach((log, its) -> chunks.put(log, openLogs.pack(log, its)));
-    if (next != null) {
-      return new BatchEncoder.Encoded(counts, chunks, new PreparedAppend.Rest.Sorted(this));
-    }
-    rows.close();
-    return new BatchEncoder.Encoded(
-        counts, chunks, through == null ? null : new PreparedAppend.Rest.After(through));
+    return pages.size() < before;
   }
 
-  private void advance() throws IOException {
-    SortedRow row = rows.next();
-    next = row != null && (through == null || row.compareTo(through) <= 0) ? row : null;
+  private Page remove(Page page) {
+    pages.remove(page);
+    pageBytes -= page.sizeBytes();
+    return page;
+  }
+
+  /** Rows of one place may differ, and so must be sorted together. Those of one content do not. */
+  private static boolean belongTogether(RowOrder one, RowOrder other) {
+    return !one.isOfContent() && one.compareTo(other) == 0;
+  }
+
+  /** How many of the sorted rows may be written before any row of a rank. */
+  private static int endBefore(LogRows rows, int size, @Nullable RowOrder rank) {
+    return rank == null ? size : search(rows, size, rank, rank.isOfContent());
+  }
+
+  /** How many of the sorted rows come before a rank. */
+  private static int search(LogRows rows, int size, RowOrder rank, boolean withEquals) {
+    int low = 0;
+    for (int high = size; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (rows.rank(middle).compareTo(rank) < (withEquals ? 1 : 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

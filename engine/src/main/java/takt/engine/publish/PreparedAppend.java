@@ -19,10 +19,10 @@ record PreparedAppend(
   /** Where the next step of the same batch gets its rows. */
   sealed interface Rest {
     /** They are sorted already. */
-    record Sorted(LargeBatch rows) implements Rest {}
+    record Sorted(LargeBatch rows, long[] counts) implements Rest {}
 
-    /** A new pass takes those after this one. */
-    record After(SortedRow row) implements Rest {}
+    /** A new pass takes those after so many rows of this rank. */
+    record After(RowOrder rank, long copies) implements Rest {}
   }
 
   boolean endsBatch() {

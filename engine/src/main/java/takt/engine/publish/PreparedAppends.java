@@ -1,8 +1,10 @@
 package takt.engine.publish;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.engine.policy.PublishTuning;
 import takt.engine.publish.PreparedAppend.Rest;
@@ -16,7 +18,7 @@ final class PreparedAppends {
   private static final class Slot {
     final CommittedBatch output;
     final @Nullable Rest rest;
-    final long guessedBytes;
+    final long storedBytes;
     boolean begun;
     @Nullable BatchPass pass;
     @Nullable PreparedAppend step;
@@ -24,7 +26,7 @@ final class PreparedAppends {
     Slot(CommittedBatch output, @Nullable Rest rest) {
       this.output = output;
       this.rest = rest;
-      guessedBytes = output.sizeBytes() * PublishTuning.GROWTH;
+      storedBytes = output.sizeBytes();
     }
   }
 
@@ -37,6 +39,9 @@ final class PreparedAppends {
   private final List<Slot> slots = new ArrayList<>();
   private long nextBatch;
   private boolean reading;
+
+  /** How much of the last batch with rows was for this publisher. */
+  private double ownPart = 1;
 
   PreparedAppends(
       BatchPass.Context context,
@@ -51,7 +56,7 @@ final class PreparedAppends {
     this.isOwn = isOwn;
     this.changed = changed;
     nextBatch = fromBatch;
-    early = new EarlyEncoding(context, isOwn);
+    early = new EarlyEncoding(context);
     gatherers.forgetBefore(fromBatch);
     advance();
   }
@@ -60,6 +65,7 @@ final class PreparedAppends {
     // In a backlog, the threads and the memory are for the batches that are due.
     if (gatherers.heard(from, sections)
         && !sections.isRefusal()
+        && sections.part().isAll()
         && slots.size() <= PublishTuning.MOST_STEPS_ON_TIME) {
       early.offer(sections);
     }
@@ -97,8 +103,9 @@ final class PreparedAppends {
       if (!slot.begun) {
         begin(slot);
       }
-      bytes += step == null ? slot.guessedBytes : step.sizeBytes();
-      openBytes += step == null ? slot.guessedBytes : 0;
+      long guessedBytes = (long) (slot.storedBytes * ownPart * PublishTuning.GROWTH);
+      bytes += step == null ? guessedBytes : step.sizeBytes();
+      openBytes += step == null ? guessedBytes : 0;
       passes += step == null ? 1 : 0;
     }
     if (!reading && slots.size() < PublishTuning.MOST_STEPS) {
@@ -130,18 +137,15 @@ final class PreparedAppends {
   private void begin(Slot slot) {
     if (slot.rest instanceof Rest.Sorted sorted) {
       slot.begun = true;
-      context
-          .openLogs()
-          .benches(1)
-          .get(0)
-          .run(
-              context.scope(),
-              sorted.rows()::step,
-              made -> ready(slot, made.of(slot.output)),
-              context.failed());
+      Bench bench = context.openLogs().nextBench();
+      bench.run(
+          context.scope(),
+          () -> sorted.rows().step(bench.rows, sorted.counts()),
+          made -> ready(slot, made.of(slot.output)),
+          context.failed());
     } else {
-      SortedRow after = slot.rest instanceof Rest.After last ? last.row() : null;
-      begin(slot, BatchPass.Start.fresh(context, slot.output, isOwn, after));
+      Rest.After after = slot.rest instanceof Rest.After last ? last : null;
+      begin(slot, BatchPass.Start.fresh(context, slot.output, after));
     }
   }
 
@@ -153,6 +157,13 @@ final class PreparedAppends {
   private void ready(Slot slot, PreparedAppend step) {
     slot.pass = null;
     slot.step = step;
+    long[] counts = step.counts();
+    double all = Arrays.stream(counts).sum();
+    if (all > 0) {
+      long own =
+          IntStream.range(0, counts.length).filter(isOwn).mapToLong(each -> counts[each]).sum();
+      ownPart = Math.max(own / all, 1.0 / gatherers.stage().slot().shares());
+    }
     if (!step.endsBatch()) {
       slots.add(slots.indexOf(slot) + 1, new Slot(slot.output, step.rest()));
     }

@@ -27,7 +27,8 @@ import takt.store.BlockRef;
 /**
  * One worker's part in filling one sink's logs. The first workers of its {@link Seating} each run a
  * {@link LogsPublisher}, which carries on through a recovery if its {@link PublisherSlot} stays the
- * same. The next each run a {@link Gatherer}. Used on the loop.
+ * same. The next each gather a group, and all can stand in for a {@link Gatherer}. Used on the
+ * loop.
  */
 public final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
@@ -44,7 +45,6 @@ public final class Publisher {
 
   private final SinkAccess reach;
   private final Relays relays;
-  private final WatchedDisk disk;
 
   /** Null in a second twin, after whose start the first commits too. */
   private final AppendProgress.@Nullable Start ownStart;
@@ -102,8 +102,6 @@ public final class Publisher {
             shard -> publisherContext.sink().reach(),
             strand);
     relays = new Relays(scope, host.messenger());
-    disk = new WatchedDisk(scope);
-    scope.every(Intervals.SLOW_LOOK_MS, this::lookAfterDisk);
     place(place);
   }
 
@@ -142,7 +140,7 @@ public final class Publisher {
     if (open != null && attempt.isOpen()) {
       Stage now = open.stageAmong(place.workers(), place.rank());
       stage = now;
-      gatherer = now.ownGroup() < 0 ? null : new Gatherer(attempt, host, job, open, now);
+      gatherer = new Gatherer(attempt, host, job, open, now);
     }
   }
 
@@ -263,24 +261,6 @@ public final class Publisher {
     stopGathering();
   }
 
-  /** Threads that hang in the disk are left behind, with the logs that they belong to. */
-  private void lookAfterDisk() {
-    boolean begins = disk.hasBegunToHang();
-    OpenLogs open = openLogs;
-    if (open == null || isClosed) {
-      return;
-    }
-    if (begins) {
-      LOG.warn("Job '{}' is published without the disk, which hangs", job.spec().name());
-      openLogs = null;
-      restage();
-      startAfter(0);
-      open.close(() -> {});
-    } else if (!disk.hangs()) {
-      open.sweepSpills();
-    }
-  }
-
   private void endRun() {
     run.close();
     if (log != null) {
@@ -342,8 +322,7 @@ public final class Publisher {
             strand.execute(opened::close);
             return;
           }
-          OpenLogs made =
-              new OpenLogs(world, job, publisherContext, opened, stored.tips().size(), disk);
+          OpenLogs made = new OpenLogs(world, job, publisherContext, opened, stored.tips().size());
           openLogs = made;
           restage();
           asking.run(() -> startAt(made, stored));

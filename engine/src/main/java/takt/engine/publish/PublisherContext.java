@@ -10,8 +10,8 @@ import takt.runtime.OutputSchema;
  * One of a job's sinks, and what a worker lends to fill it.
  *
  * @param threads how many may encode rows
- * @param memoryBytes about what one batch's encoded rows may take; a larger batch is sorted on the
- *     disk
+ * @param memoryBytes about what one batch's encoded rows may take; a larger batch is published in
+ *     steps
  * @param wholeBefore hears, on the loop of the worker of rank 0, how far the sink is whole
  */
 public record PublisherContext(

@@ -1,8 +1,12 @@
 package takt.engine.publish;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import takt.base.Disk;
 import takt.base.Messenger.Route;
 import takt.base.Strand;
 import takt.base.World;
@@ -15,6 +19,8 @@ import takt.engine.worker.host.LogFollowers.Place;
 public final class Publishing {
   /** Starts the names of files for sorting, which a worker deletes when it starts. */
   public static final String SORTING_PREFIX = "sorting-";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Publishing.class);
 
   private final World world;
   private final Host host;
@@ -36,7 +42,7 @@ public final class Publishing {
     host.messenger().on(SinkAccess.Question.class, this::asked);
     host.messenger().on(RollCall.Call.class, this::called);
     Strand once = world.strand("sorting-leftovers");
-    once.execute(() -> Spills.deleteLeftovers(world.disk()));
+    once.execute(() -> deleteLeftovers(world.disk()));
     once.close();
   }
 
@@ -82,5 +88,18 @@ public final class Publishing {
 
   private void tell(long sink, Consumer<Publisher> message) {
     publishers.stream().filter(each -> each.sinkId() == sink).forEach(each -> each.handle(message));
+  }
+
+  /** Deletes the files whose deletion a crash has prevented or undone. */
+  private static void deleteLeftovers(Disk disk) {
+    try {
+      for (String name : disk.list()) {
+        if (name.startsWith(SORTING_PREFIX)) {
+          disk.delete(name);
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Files for sorting are left until the next start", e);
+    }
   }
 }

@@ -34,6 +34,7 @@ final class PushedGroups {
 
   private long learnedOf = -1;
   private long records;
+  private long heldBytes;
 
   /** A batch's blocks are given up once they take over {@code mostBytes}. */
   PushedGroups(long mostBytes, Listener listener) {
@@ -47,7 +48,9 @@ final class PushedGroups {
     }
     learnedOf = ask.of().batch();
     records = ask.records();
-    batches.headMap(learnedOf).clear();
+    while (!batches.isEmpty() && batches.firstKey() < learnedOf) {
+      dropFirst();
+    }
     Fence fence = ask.of().refs().get(0).id().fence();
     sizes.remove(fence);
     sizes.put(fence, ask.groupSize());
@@ -67,16 +70,25 @@ final class PushedGroups {
           open.byAttempt.computeIfAbsent(block.id().fence(), fence -> new LinkedHashMap<>());
       blocks.put(block, rows);
       open.sizeBytes += rows.length;
+      heldBytes += rows.length;
       open.isOver = blocks.size() >= size || open.sizeBytes > mostBytes;
       if (open.isOver) {
         open.byAttempt.clear();
+        heldBytes -= open.sizeBytes;
       }
       if (open.isOver && open.sizeBytes <= mostBytes) {
         listener.complete(block.id().batch(), records, blocks);
       }
     }
-    if (batches.size() > PublishTuning.MOST_PASSES) {
-      batches.pollFirstEntry();
+    // Fused batches come in bursts, from one worker after the other.
+    while (batches.size() > PublishTuning.MOST_STEPS
+        || heldBytes > PublishTuning.MOST_PASSES * mostBytes) {
+      dropFirst();
     }
+  }
+
+  private void dropFirst() {
+    Open first = batches.pollFirstEntry().getValue();
+    heldBytes -= first.isOver ? 0 : first.sizeBytes;
   }
 }

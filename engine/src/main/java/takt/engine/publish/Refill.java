@@ -65,7 +65,7 @@ final class Refill {
           new BatchPass(
               context,
               read.get(0),
-              BatchPass.Start.fresh(context, read.get(0), any -> false, null),
+              BatchPass.Start.fresh(context, read.get(0), null),
               null,
               step -> rewind(from.at(from.mark().before(step))));
         });

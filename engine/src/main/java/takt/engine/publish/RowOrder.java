@@ -3,7 +3,10 @@ package takt.engine.publish;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Logs.Entry;
 import takt.api.connector.Rows;
 import takt.api.connector.SinkContext.Column;
 import takt.api.connector.SinkContext.Output;
@@ -18,22 +21,48 @@ import takt.runtime.rows.Places;
  *
  * @param rest bytes that sort as the path does, or the columns' values
  * @param output decides between equal places, in a log that takes several outputs
+ * @param entry decides between equal contents; null for a place
  */
-record RowOrder(int log, long part, long partition, long offset, byte[] rest, int output)
+record RowOrder(
+    int log, long part, long partition, long offset, byte[] rest, int output, @Nullable Entry entry)
     implements Comparable<RowOrder> {
   static final byte[] NO_BYTES = {};
+  static final Comparator<Entry> BY_BYTES =
+      Comparator.nullsFirst(
+          Comparator.<Entry, byte[]>comparing(Entry::value, Arrays::compareUnsigned)
+              .thenComparing((one, other) -> Arrays.compareUnsigned(one.key(), other.key())));
+  private static final int OBJECT_BYTES = 128;
 
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
   static RowOrder byPlace(int log, int output, Places places, int row) {
     return new RowOrder(
-        log, places.part(), places.partition(row), places.offset(row), path(places, row), output);
+        log,
+        places.part(),
+        places.partition(row),
+        places.offset(row),
+        path(places, row),
+        output,
+        null);
   }
 
   static RowOrder byContent(int log, Output shape, Rows row) {
     return shape.hasOrigin()
-        ? new RowOrder(log, 0, row.getLong(1), row.getLong(2), NO_BYTES, 0)
-        : new RowOrder(log, 0, 0, 0, spell(shape.columns(), row), 0);
+        ? new RowOrder(log, 0, row.getLong(1), row.getLong(2), NO_BYTES, 0, null)
+        : new RowOrder(log, 0, 0, 0, spell(shape.columns(), row), 0, null);
+  }
+
+  RowOrder with(Entry encoded) {
+    return new RowOrder(log, part, partition, offset, rest, output, encoded);
+  }
+
+  /** Whether all rows of this rank are alike in every byte. */
+  boolean isOfContent() {
+    return entry != null;
+  }
+
+  long sizeBytes() {
+    return (long) OBJECT_BYTES + rest.length + (entry == null ? 0 : entry.value().length);
   }
 
   /** The hash of a row that is ranked {@link #byContent}. */
@@ -106,7 +135,8 @@ record RowOrder(int log, long part, long partition, long offset, byte[] rest, in
       return Long.compare(offset, other.offset);
     }
     int order = Arrays.compareUnsigned(rest, other.rest);
-    return order != 0 ? order : Integer.compare(output, other.output);
+    order = order != 0 ? order : Integer.compare(output, other.output);
+    return order != 0 ? order : BY_BYTES.compare(entry, other.entry);
   }
 
   private static byte[] path(Places places, int row) {

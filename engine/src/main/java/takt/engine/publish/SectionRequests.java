@@ -1,9 +1,13 @@
 package takt.engine.publish;
 
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +20,9 @@ import takt.store.BlockRef;
 
 /**
  * Sees to it that each block which a {@link BatchPass} lacks is accounted for exactly once: by
- * sections, or by being left to the pass. It asks a group's own gatherer, then the next group's,
- * and then gives up. So the stage decides how fast a batch is published, and never whether.
+ * sections, or by being left to the pass. A gatherer that falls silent has a {@linkplain
+ * Stage#standIn stand-in}, at last this worker itself. So the stage decides how fast a batch is
+ * published, and never whether.
  */
 final class SectionRequests {
   /** Blocks of one group that a gatherer has been asked about. */
@@ -26,9 +31,20 @@ final class SectionRequests {
     int gatherersTried;
     String gatherer = "";
     int looks;
+    long answers;
+
+    /** Whether its next instalment has yet to be asked for. */
+    boolean isDue;
+
+    /** The last that was taken; null before the first. */
+    Stage.@Nullable Instalment taken;
 
     Request(Stage.Blocks of) {
       this.of = of;
+    }
+
+    long from() {
+      return taken == null ? 0 : taken.next();
     }
   }
 
@@ -40,6 +56,7 @@ final class SectionRequests {
   private final Consumer<Sections> taken;
   private final Consumer<Piece> left;
   private final Runnable changed;
+  private final Consumer<Throwable> failed;
   private final Map<BlockRef, Piece> lacking = new LinkedHashMap<>();
 
   /** At most one for each group. */
@@ -61,15 +78,14 @@ final class SectionRequests {
     this.taken = taken;
     this.left = left;
     this.changed = changed;
+    failed = context.failed();
     spread = context.openLogs().usualSpread(output.whole().batch(), output.whole().records());
     mostBytes = context.openLogs().mostSplitBytes() / 2;
   }
 
   void begin(List<Piece> pieces) {
     for (Piece piece : pieces) {
-      if (piece.block() != null
-          && spread.equals(piece.spread())
-          && piece.sizeBytes() <= mostBytes) {
+      if (piece.block() != null && spread.equals(piece.spread())) {
         lacking.put(piece.block(), piece);
       } else {
         left.accept(piece);
@@ -85,11 +101,21 @@ final class SectionRequests {
 
   /** Asks for what is lacking and not yet asked for, while less than this much is on its way. */
   void askWithin(long limitBytes) {
-    long roomBytes = limitBytes - requests.values().stream().mapToLong(r -> r.of.sizeBytes()).sum();
+    long roomBytes = limitBytes - requests.values().stream().mapToLong(this::bytesOnTheWay).sum();
+    Set<BlockRef> asked = new HashSet<>();
+    for (Request request : requests.values()) {
+      asked.addAll(request.of.refs());
+      if (request.isDue && roomBytes > 0) {
+        request.isDue = false;
+        request.looks = 0;
+        roomBytes -= bytesOnTheWay(request);
+        ask(request, false);
+      }
+    }
     Stage stage = gatherers.stage();
     Map<Integer, List<BlockRef>> unasked = new TreeMap<>();
     for (BlockRef block : lacking.keySet()) {
-      if (!requests.containsKey(stage.groupOf(block))) {
+      if (!asked.contains(block) && !requests.containsKey(stage.groupOf(block))) {
         unasked.computeIfAbsent(stage.groupOf(block), group -> new ArrayList<>()).add(block);
       }
     }
@@ -97,7 +123,7 @@ final class SectionRequests {
       if (roomBytes > 0) {
         Request request = new Request(firstOf(group.getValue()));
         requests.put(group.getKey(), request);
-        roomBytes -= request.of.sizeBytes();
+        roomBytes -= bytesOnTheWay(request);
         askNextGatherer(request);
       }
     }
@@ -107,10 +133,14 @@ final class SectionRequests {
     }
   }
 
+  private long bytesOnTheWay(Request request) {
+    return request.isDue ? 0 : Math.min(request.of.sizeBytes(), 2 * mostBytes);
+  }
+
   /** Every owner cuts a large group alike, so that a gatherer splits each part once. */
   private Stage.Blocks firstOf(List<BlockRef> group) {
-    int count = 0;
-    for (long bytes = 0;
+    int count = 1;
+    for (long bytes = group.get(0).sizeBytes();
         count < group.size() && bytes + group.get(count).sizeBytes() <= mostBytes;
         count++) {
       bytes += group.get(count).sizeBytes();
@@ -123,6 +153,25 @@ final class SectionRequests {
     if (!sections.of().spread().equals(spread) || !lacking.keySet().containsAll(refs)) {
       return;
     }
+    Stage.Instalment part = sections.part();
+    Request request =
+        requests.values().stream()
+            .filter(each -> each.of.equals(sections.of()))
+            .findAny()
+            .orElse(null);
+    if (part.isAll()) {
+      takeAll(sections);
+    } else if (request != null && request.from() == part.from()) {
+      takeNext(request, sections);
+    }
+  }
+
+  private void takeAll(Sections sections) {
+    List<BlockRef> refs = sections.of().refs();
+    if (requests.values().stream()
+        .anyMatch(each -> each.taken != null && !Collections.disjoint(each.of.refs(), refs))) {
+      return;
+    }
     if (sections.isRefusal()) {
       leave(refs);
       scope.execute(changed);
@@ -131,6 +180,26 @@ final class SectionRequests {
       dropAnswered();
       taken.accept(sections);
     }
+  }
+
+  private void takeNext(Request request, Sections sections) {
+    Stage.Instalment part = sections.part();
+    if (sections.isRefusal()
+        || (request.taken != null && request.taken.content() != part.content())) {
+      failed.accept(
+          new IOException(
+              "the rest of block "
+                  + request.of.refs().get(0).id()
+                  + " could not be split, or it was made again"));
+      return;
+    }
+    request.taken = part;
+    request.isDue = true;
+    if (part.next() == Stage.END) {
+      request.of.refs().forEach(lacking::remove);
+      dropAnswered();
+    }
+    taken.accept(sections);
   }
 
   private void leave(List<BlockRef> refs) {
@@ -143,11 +212,22 @@ final class SectionRequests {
     requests.values().removeIf(request -> !lacking.keySet().containsAll(request.of.refs()));
   }
 
-  /** Looks are counted, and not the time, so that a slow owner does not blame its gatherers. */
+  /**
+   * Looks are counted, and not the time, so that a slow owner does not blame its gatherers. One
+   * that answers other requests is only busy, and asking again or elsewhere would add to an
+   * overload.
+   */
   private void look() {
-    for (Request request : List.copyOf(requests.values())) {
-      request.looks++;
-      if (request.looks >= PublishTuning.GATHERER_LOOKS * request.gatherersTried) {
+    for (Request request : requests.values()) {
+      long answers = gatherers.answersFrom(request.gatherer);
+      if (request.isDue || answers != request.answers) {
+        request.answers = answers;
+        continue;
+      }
+      long patience =
+          (PublishTuning.GATHERER_LOOKS + request.of.sizeBytes() / PublishTuning.BYTES_A_LOOK)
+              * Math.min(request.gatherersTried, 2);
+      if (++request.looks >= patience) {
         gatherers.gaveUpOn(request.gatherer);
         askNextGatherer(request);
       } else {
@@ -160,15 +240,12 @@ final class SectionRequests {
   private void askNextGatherer(Request request) {
     Stage stage = gatherers.stage();
     int group = stage.groupOf(request.of.refs().get(0));
-    while (request.gatherersTried < Math.min(2, stage.groups())) {
-      request.gatherer = stage.gatherer((group + request.gatherersTried++) % stage.groups());
-      request.looks = 0;
-      if (!gatherers.isSilent(request.gatherer)) {
-        ask(request, false);
-        return;
-      }
-    }
-    leave(request.of.refs());
+    int untried = stage.standIns();
+    do {
+      request.gatherer = stage.standIn(group, request.gatherersTried++);
+    } while (gatherers.isSilent(request.gatherer) && untried-- > 0);
+    request.looks = 0;
+    ask(request, false);
   }
 
   private void ask(Request request, boolean again) {
@@ -178,6 +255,8 @@ final class SectionRequests {
     for (Piece piece : output.pieces()) {
       groupSize += piece.block() != null && stage.groupOf(piece.block()) == group ? 1 : 0;
     }
-    gatherers.ask(request.gatherer, request.of, output.whole().records(), groupSize, again);
+    request.answers = gatherers.answersFrom(request.gatherer);
+    gatherers.ask(
+        request.gatherer, request.of, request.from(), output.whole().records(), groupSize, again);
   }
 }

@@ -1,5 +1,6 @@
 package takt.engine.publish;
 
+import java.util.Comparator;
 import java.util.List;
 import takt.api.connector.Logs.Spread;
 import takt.base.Message;
@@ -14,33 +15,66 @@ import takt.store.BlockRef;
  * @param workers their addresses, as the {@link Seating} has them
  */
 record Stage(long sink, long terms, List<String> workers, PublisherSlot slot) {
-  /** Some blocks of one batch, and how their rows are spread. */
+  /** Stands for the next instalment after the last. */
+  static final long END = -1;
+
+  /** Some blocks of one batch, in the order of their makers, and how their rows are spread. */
   record Blocks(long batch, Spread spread, List<BlockRef> refs) {
+    Blocks {
+      refs = refs.stream().sorted(Comparator.comparingInt(ref -> ref.id().index())).toList();
+    }
+
     long sizeBytes() {
       return refs.stream().mapToLong(BlockRef::sizeBytes).sum();
     }
   }
 
-  /** The rows of one log, in no order. */
-  record Section(int log, byte[] rows) {}
+  /**
+   * Rows of one log, in no order.
+   *
+   * @param weight see {@link takt.runtime.RowTable#weight()}
+   */
+  record Section(int log, long weight, byte[] rows) {}
+
+  /**
+   * Which of some blocks' rows a message covers. Nearly always that is all of them.
+   *
+   * @param from how many rows come before
+   * @param next the same for the next instalment, or {@link #END}
+   * @param content a checksum of the bytes that were split, unless it covers all. A block that was
+   *     made again has its rows in another order, so its instalments do not fit the original's.
+   */
+  record Instalment(long from, long next, long content) {
+    boolean isAll() {
+      return from == 0 && next == END;
+    }
+  }
 
   /**
    * An owner lacks its rows of some committed blocks.
    *
+   * @param from see {@link Instalment}
    * @param records the batch's input
    * @param groupSize how many of the batch's blocks are in the group of these
    */
   @Message(tag = 202)
-  record Ask(long sink, long terms, int share, Blocks of, long records, int groupSize) {}
+  record Ask(long sink, long terms, int share, Blocks of, long from, long records, int groupSize) {}
 
   /**
-   * All rows that some blocks have for one share's logs. It follows from those blocks alone, so it
+   * The rows that some blocks have for one share's logs. It follows from those blocks alone, so it
    * is true whoever sends it and whenever it comes. It counts only if a manifest names them all.
    *
-   * @param counts those blocks' rows for each of the sink's logs; none if they were not split
+   * @param counts the instalment's rows for each of the sink's logs; none if they were not split
    */
   @Message(tag = 203)
-  record Sections(long sink, long terms, int share, Blocks of, long[] counts, List<Section> own) {
+  record Sections(
+      long sink,
+      long terms,
+      int share,
+      Blocks of,
+      Instalment part,
+      long[] counts,
+      List<Section> own) {
     /** What the objects of a message take, beside its rows and counts. */
     private static final int OVERHEAD_BYTES = 128;
 
@@ -80,6 +114,21 @@ record Stage(long sink, long terms, List<String> workers, PublisherSlot slot) {
 
   String gatherer(int group) {
     return workers.get(positionOf(group));
+  }
+
+  /**
+   * Whom an owner asks about a group after so many have not answered: its gatherer, the next
+   * group's, and then each owner. All owners choose alike, so a block is still split only once.
+   */
+  String standIn(int group, int tried) {
+    int turn = tried % standIns();
+    return turn < 2
+        ? gatherer((group + turn) % groups())
+        : workers.get((group + turn) % slot.shares());
+  }
+
+  int standIns() {
+    return 2 + slot.shares();
   }
 
   /** The group that this worker gathers, or -1. */

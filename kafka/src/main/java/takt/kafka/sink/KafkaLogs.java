@@ -3,6 +3,7 @@ package takt.kafka.sink;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -111,7 +112,29 @@ final class KafkaLogs implements Logs {
 
   @Override
   public List<Chunk> pack(int log, List<Entry> entries) {
-    return topicOfLog.get(log).pack(entries);
+    return topicOfLog.get(log).packer.pack(entries);
+  }
+
+  @Override
+  public Packing packing(int log, long batch) {
+    RecordBatchPacker.Run run = topicOfLog.get(log).packer.new Run();
+    ByteBuffer digits = OutputRows.roomForDigits();
+    return new Packing() {
+      @Override
+      public void add(int output, Rows row) {
+        OutputRows rows = outputs.get(output);
+        if (rows.fits(row)) {
+          rows.addTo(run, batch, row, digits);
+        } else {
+          run.add(null, ByteBuffer.wrap(encode(batch, output, row).value()), -1);
+        }
+      }
+
+      @Override
+      public List<Chunk> finish() {
+        return run.finish();
+      }
+    };
   }
 
   @Override

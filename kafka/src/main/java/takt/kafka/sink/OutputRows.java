@@ -3,6 +3,7 @@ package takt.kafka.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,6 +28,7 @@ final class OutputRows {
   private final int maxBatchBytes;
   private final boolean hasOrigin;
   private final int keyColumn;
+  private final boolean hasNumberForKey;
   private final int[] textColumns;
   private final long mostFixedBytes;
 
@@ -39,6 +41,7 @@ final class OutputRows {
     List<Column> columns = output.columns();
     hasOrigin = output.hasOrigin();
     keyColumn = key == null ? -1 : columns.stream().map(Column::name).toList().indexOf(key);
+    hasNumberForKey = keyColumn >= 0 && columns.get(keyColumn).type() == SinkContext.Type.INTEGER;
     textColumns =
         IntStream.range(0, columns.size())
             .filter(
@@ -79,6 +82,25 @@ final class OutputRows {
     return new Entry(key(row), encoding.encode(row), hasOrigin ? -1 : batch);
   }
 
+  static ByteBuffer roomForDigits() {
+    return ByteBuffer.allocate(MOST_DIGITS);
+  }
+
+  /** Adds what {@link #encode} would give. A row in JSON makes no object on its way. */
+  void addTo(RecordBatchPacker.Run run, long batch, Rows row, ByteBuffer digits) {
+    ByteBuffer key;
+    if (hasNumberForKey && !row.isNull(keyColumn)) {
+      key =
+          digits.limit(
+              NumberOutput.outputLong(
+                  row.getLong(keyColumn), digits.array(), digits.arrayOffset()));
+    } else {
+      byte[] text = key(row);
+      key = text == null ? null : ByteBuffer.wrap(text);
+    }
+    run.add(key, encoding.lend(row), hasOrigin ? -1 : batch);
+  }
+
   /** The row of {@code rejects} that stands for one which the brokers would refuse. */
   Entry reject(long batch, Rows row, OutputRows rejects) {
     byte[] json = row.json();
@@ -105,8 +127,8 @@ final class OutputRows {
   }
 
   /**
-   * Writes a number's digits without a String, which would take twice as long. Every publisher does
-   * this for every row's key.
+   * Writes a number's digits without a String, which would take twice as long. A gatherer does this
+   * for every row's key.
    */
   private static byte[] digits(long number) {
     byte[] text = new byte[MOST_DIGITS];

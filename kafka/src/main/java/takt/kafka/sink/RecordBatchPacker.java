@@ -1,25 +1,19 @@
 package takt.kafka.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
 
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Logs.Chunk;
 import takt.api.connector.Logs.Entry;
@@ -30,15 +24,7 @@ import takt.api.connector.Logs.Entry;
  */
 final class RecordBatchPacker {
   private static final short EPOCH = 0;
-  private static final String BATCH_HEADER = "batch";
-
-  /** About what a record takes beside its key and value. */
-  private static final int FRAME_BYTES = 32;
-
   private static final int MOST_RAW_BYTES = 8 << 20;
-
-  /** Records are put together here on their way to the codec, unless one is larger. */
-  private static final ThreadLocal<byte[]> RAW = ThreadLocal.withInitial(() -> new byte[16 << 10]);
 
   /** One record batch. */
   record Packed(int count, MemoryRecords records) implements Chunk {
@@ -56,7 +42,7 @@ final class RecordBatchPacker {
       for (var record : records.records()) {
         Header[] headers = record.headers();
         long batch =
-            headers.length > 0 && headers[0].key().equals(BATCH_HEADER)
+            headers.length > 0 && headers[0].key().equals(RecordBatchWriter.BATCH_HEADER)
                 ? Long.parseLong(new String(headers[0].value(), UTF_8))
                 : -1;
         entries.add(
@@ -85,7 +71,7 @@ final class RecordBatchPacker {
         topic.compression().equals("zstd")
             ? Compression.zstd().level(1).build()
             : Compression.of(topic.compression()).build();
-    plainHeaders = spell(header);
+    plainHeaders = RecordBatchWriter.spell(header);
     rawBytes = maxBatchBytes;
   }
 
@@ -123,14 +109,65 @@ final class RecordBatchPacker {
       MemoryRecords records = compress(entries.subList(0, count), compression);
       boolean fits = records.sizeInBytes() <= mostBytes;
       if (!fits || count < entries.size()) {
-        limitBytes =
-            rounded(Math.min(MOST_RAW_BYTES, bytes * mostBytes / records.sizeInBytes() * 9 / 10));
-        rawBytes = limitBytes;
+        limitBytes = learn(bytes, records);
       }
       if (fits || count == 1) {
         return fits ? new Packed(count, records) : tightest(entries.get(0), records);
       }
     }
+  }
+
+  List<Chunk> pack(List<Entry> entries) {
+    List<Chunk> chunks = new ArrayList<>();
+    for (int from = 0; from < entries.size(); from += chunks.get(chunks.size() - 1).count()) {
+      chunks.add(packFirst(entries.subList(from, entries.size())));
+    }
+    return chunks;
+  }
+
+  /** Packs records as they come, and ends each record batch where {@link #pack} would. */
+  final class Run {
+    private final List<Chunk> chunks = new ArrayList<>();
+    private RecordBatchWriter writer = new RecordBatchWriter(compression, plainHeaders);
+    private long limitBytes = rawBytes;
+    private long bytes;
+
+    /** See {@link Entry}. The caller keeps the buffers. */
+    void add(@Nullable ByteBuffer key, ByteBuffer value, long batch) {
+      int size =
+          RecordBatchWriter.FRAME_BYTES + value.remaining() + (key == null ? 0 : key.remaining());
+      if (bytes > 0 && bytes + size > limitBytes) {
+        endBatch(true);
+        writer = new RecordBatchWriter(compression, plainHeaders);
+        limitBytes = rawBytes;
+        bytes = 0;
+      }
+      writer.add(key, value, batch);
+      bytes += size;
+    }
+
+    List<Chunk> finish() {
+      if (bytes > 0) {
+        endBatch(false);
+      }
+      return chunks;
+    }
+
+    private void endBatch(boolean isFull) {
+      Packed packed = new Packed(writer.count(), writer.finish());
+      if (isFull || !fits(packed)) {
+        learn(bytes, packed.records());
+      }
+      chunks.addAll(fits(packed) ? List.of(packed) : pack(packed.entries()));
+    }
+  }
+
+  /** Returns how many bytes are now expected to fit, after so many have become these records. */
+  private long learn(long bytes, MemoryRecords records) {
+    long expected =
+        rounded(Math.min(MOST_RAW_BYTES, bytes * maxBatchBytes / records.sizeInBytes() * 9 / 10));
+    rawBytes = expected;
+    return expected;
   }
 
   private Packed tightest(Entry entry, MemoryRecords usual) {
@@ -144,98 +181,13 @@ final class RecordBatchPacker {
     return withHeader(bytes, packed.compression(), packed.count(), producerId, sequence, timeMs);
   }
 
-  /**
-   * Writes the records itself, since Kafka's own builder passes each number through several
-   * streams, byte by byte.
-   */
-  private MemoryRecords compress(List<Entry> entries, Compression compression) {
-    var out = new ByteBufferOutputStream(Math.min(MOST_RAW_BYTES, 1024 + 32 * entries.size()));
-    out.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
-    byte[] raw = RAW.get();
-    int used = 0;
-    try (OutputStream stream =
-        compression.type() == CompressionType.LZ4
-            ? new Lz4Frame(out)
-            : compression.wrapForOutput(out, RecordBatch.CURRENT_MAGIC_VALUE)) {
-      byte[] headers = plainHeaders;
-      long batch = -1;
-      for (int index = 0; index < entries.size(); index++) {
-        Entry entry = entries.get(index);
-        if (entry.batch() != batch) {
-          batch = entry.batch();
-          headers =
-              batch < 0
-                  ? plainHeaders
-                  : spell(new RecordHeader(BATCH_HEADER, Long.toString(batch).getBytes(UTF_8)));
-        }
-        int mostBytes = (int) sizeOf(entry) + headers.length;
-        if (raw.length - used < mostBytes) {
-          stream.write(raw, 0, used);
-          used = 0;
-          raw = raw.length < mostBytes ? new byte[mostBytes] : raw;
-        }
-        used = putRecord(raw, used, index, entry, headers);
-      }
-      stream.write(raw, 0, used);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return withHeader(
-        out.buffer().flip(), compression.type(), entries.size(), RecordBatch.NO_PRODUCER_ID, 0, 0);
+  private MemoryRecords compress(List<Entry> entries, Compression with) {
+    RecordBatchWriter writer = new RecordBatchWriter(with, plainHeaders);
+    entries.forEach(writer::add);
+    return writer.finish();
   }
 
-  /** Returns the position after the record, as the methods below do. */
-  private static int putRecord(byte[] to, int start, int index, Entry entry, byte[] headers) {
-    int bodyBytes = 2 + sizeOfVarint(index) + sizeOf(entry.key()) + sizeOf(entry.value());
-    int at = putVarint(to, start, bodyBytes + headers.length);
-    to[at++] = 0; // Its attributes.
-    to[at++] = 0; // Its time less the batch's.
-    at = putVarint(to, at, index);
-    at = put(to, at, entry.key());
-    at = put(to, at, entry.value());
-    for (byte next : headers) {
-      to[at++] = next;
-    }
-    return at;
-  }
-
-  /** Encodes a record's list of headers, which is this one alone or empty. */
-  private static byte[] spell(@Nullable Header header) {
-    if (header == null) {
-      return new byte[] {0};
-    }
-    byte[] name = header.key().getBytes(UTF_8);
-    byte[] bytes = new byte[1 + sizeOf(name) + sizeOf(header.value())];
-    int at = putVarint(bytes, 0, 1);
-    at = put(bytes, at, name);
-    put(bytes, at, header.value());
-    return bytes;
-  }
-
-  private static int put(byte[] to, int start, byte @Nullable [] bytes) {
-    if (bytes == null) {
-      return putVarint(to, start, -1);
-    }
-    int at = putVarint(to, start, bytes.length);
-    System.arraycopy(bytes, 0, to, at, bytes.length);
-    return at + bytes.length;
-  }
-
-  private static int putVarint(byte[] to, int start, int value) {
-    int at = start;
-    int rest = (value << 1) ^ (value >> 31);
-    for (; (rest & ~0x7F) != 0; rest >>>= 7) {
-      to[at++] = (byte) (rest | 0x80);
-    }
-    to[at] = (byte) rest;
-    return at + 1;
-  }
-
-  private static int sizeOf(byte @Nullable [] bytes) {
-    return bytes == null ? 1 : sizeOfVarint(bytes.length) + bytes.length;
-  }
-
-  private static MemoryRecords withHeader(
+  static MemoryRecords withHeader(
       ByteBuffer bytes,
       CompressionType compression,
       int count,
@@ -274,6 +226,8 @@ final class RecordBatchPacker {
 
   private static long sizeOf(Entry entry) {
     byte[] key = entry.key();
-    return (long) FRAME_BYTES + entry.value().length + (key == null ? 0 : key.length);
+    return (long) RecordBatchWriter.FRAME_BYTES
+        + entry.value().length
+        + (key == null ? 0 : key.length);
   }
 }

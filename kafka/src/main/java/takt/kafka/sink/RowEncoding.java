@@ -57,6 +57,11 @@ final class RowEncoding {
     };
   }
 
+  /** The same in a buffer that is good until the cursor is next used. */
+  ByteBuffer lend(Rows row) {
+    return format == Format.JSON ? row.jsonBuffer() : ByteBuffer.wrap(encode(row));
+  }
+
   /** The narrowest schema that holds the row. Later ones are all wider, so this never changes. */
   private FramedRows framedFor(Rows row) {
     for (FramedRows narrower : earlier) {

@@ -32,9 +32,10 @@ final class SinkTopic implements AutoCloseable {
   final SinkPlan.Topic plan;
   final int firstLog;
   final TopicLink link;
+  final RecordBatchPacker packer;
   private final Writers writers;
   private final GapWatch gaps;
-  private final RecordBatchPacker packer;
+
   private final UntouchedPartitions untouched;
   private final BrokerTime time = new BrokerTime();
 
@@ -59,14 +60,6 @@ final class SinkTopic implements AutoCloseable {
 
   CompletableFuture<Listed> listedAfter(Tip known) {
     return ListingReading.after(partition(firstLog), writers, known);
-  }
-
-  List<Chunk> pack(List<Entry> entries) {
-    List<Chunk> chunks = new ArrayList<>();
-    for (int from = 0; from < entries.size(); from += chunks.get(chunks.size() - 1).count()) {
-      chunks.add(packer.packFirst(entries.subList(from, entries.size())));
-    }
-    return chunks;
   }
 
   /** A write is one record batch. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -37,6 +38,30 @@ class RecordBatchPackerTest {
         assertAsBuilt(packer, codec, List.of(new Entry(null, bytes(length, 3), -1)));
       }
     }
+  }
+
+  /** The rows stop compressing halfway, so a record batch turns out too large. */
+  @Test
+  void recordsThatArePackedAsTheyComeStayInOrderAndWithinTheLimit() {
+    var packer = new RecordBatchPacker(new SinkPlan.Topic("t", 1, 300_000, "lz4", null), null);
+    List<Entry> entries =
+        IntStream.range(0, 8_000).mapToObj(i -> entry(i < 4_000 ? 3 : 256)).toList();
+    RecordBatchPacker.Run run = packer.new Run();
+    for (Entry entry : entries) {
+      byte[] key = entry.key();
+      run.add(
+          key == null ? null : ByteBuffer.wrap(key), ByteBuffer.wrap(entry.value()), entry.batch());
+    }
+
+    var chunks = run.finish().stream().map(RecordBatchPacker.Packed.class::cast).toList();
+
+    assertThat(chunks).hasSizeBetween(2, 100).allMatch(packer::fits);
+    assertThat(
+            chunks.stream()
+                .flatMap(chunk -> chunk.entries().stream())
+                .map(RecordBatchPackerTest::record)
+                .toList())
+        .isEqualTo(entries.stream().map(RecordBatchPackerTest::record).toList());
   }
 
   private static void assertAsBuilt(RecordBatchPacker packer, String codec, List<Entry> entries) {

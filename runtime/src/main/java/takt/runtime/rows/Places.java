@@ -1,6 +1,7 @@
 package takt.runtime.rows;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.ColumnPacker;
@@ -37,6 +38,7 @@ public final class Places {
   /** Starts on a block without rows. */
   public void clear(long nextPart) {
     part = nextPart;
+    flags = 0;
     count = 0;
     longest = 0;
     paths.clearAndTrim();
@@ -107,6 +109,34 @@ public final class Places {
   }
 
   /**
+   * Adds all rows of a block that was read, and returns the words of their paths.
+   *
+   * @param from null if the block has no places; its rows then get empty paths
+   */
+  public int addAll(@Nullable Places from, int rows) {
+    reserve(count + rows);
+    int before = paths.size;
+    if (from == null) {
+      Arrays.fill(starts, count + 1, count + rows + 1, before);
+    } else {
+      flags |= from.flags;
+      System.arraycopy(from.partitions, 0, partitions, count, rows);
+      System.arraycopy(from.offsets, 0, offsets, count, rows);
+      for (int row = 1; row <= rows; row++) {
+        starts[count + row] = before + from.starts[row];
+      }
+      paths.extend(from.paths.size);
+      System.arraycopy(from.paths.array, 0, paths.array, before, from.paths.size);
+    }
+    count += rows;
+    return paths.size - before;
+  }
+
+  public void setPart(long part) {
+    this.part = part;
+  }
+
+  /**
    * Rises with the batches that readers see as one: an iterative job's load, and its iteration 0.
    */
   public long part() {
@@ -153,6 +183,11 @@ public final class Places {
   /** Writes all of the places, for a caller that does not know what the block's columns say. */
   public void write(ColumnPacker packer, ByteWriter out) {
     write(PARTITIONS | OFFSETS, packer, out);
+  }
+
+  /** Writes the places of rows whose columns say as much as in the blocks that they came from. */
+  public void writeLike(Places read, ColumnPacker packer, ByteWriter out) {
+    write(read.flags & (PARTITIONS | OFFSETS), packer, out);
   }
 
   /**

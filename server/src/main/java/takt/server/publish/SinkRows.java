@@ -3,6 +3,7 @@ package takt.server.publish;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import takt.client.CsvRows;
 import takt.client.JsonText;
@@ -37,6 +38,11 @@ final class SinkRows extends RowCursor {
   @Override
   public byte[] json() {
     return spelling().json().add(row).take();
+  }
+
+  @Override
+  public ByteBuffer jsonBuffer() {
+    return spelling().json().add(row).lend();
   }
 
   @Override

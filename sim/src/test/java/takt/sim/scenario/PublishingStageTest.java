@@ -79,7 +79,7 @@ class PublishingStageTest {
   }
 
   @Test
-  void ownersReadTheBlocksThemselvesIfNoGathererAnswers() {
+  void ownersShareTheBlocksIfNoGathererAnswers() {
     submit(10, 3, 60);
     run.until(10);
     hang(gatherers());
@@ -88,6 +88,24 @@ class PublishingStageTest {
     assertThat(sink.nextListed()).isGreaterThan(40);
     assertThat(sink.sifted().keySet()).containsAll(sink.lastWriters().values());
     run.finish();
+    assertThat(sifted()).isLessThan(rows() * 3 / 2);
+  }
+
+  @Test
+  void blocksThatTakeSeveralInstalmentsAreSiftedOnce() {
+    trial = Runs.cluster(1, 8);
+    run =
+        Runs.paced(
+            trial,
+            new LargePublishingTest.Fan(Long.MAX_VALUE),
+            Traffic.steady(1, 2, 150),
+            SETTINGS);
+    sink = Sinks.add(trial, run.owner(), new SimSink.Layout(8, true, 1_000, 1, 256 << 10));
+
+    run.finish();
+
+    assertThat(rows()).isGreaterThan(100_000);
+    assertThat(sifted()).isBetween(rows(), rows() * 5 / 4);
   }
 
   private List<String> gatherers() {

@@ -20,7 +20,7 @@ import takt.runtime.codec.ColumnPacker;
 import takt.runtime.rows.Places;
 import takt.runtime.rows.RowFormat;
 
-class RowSplitterTest {
+class RowTableTest {
   private static final OutputSchema SCHEMA =
       new OutputSchema(
           "out",
@@ -33,70 +33,79 @@ class RowSplitterTest {
   private final ColumnPacker packer = new ColumnPacker();
   private final ByteWriter input = new ByteWriter();
 
+  private final RowReader view = RowReader.withPlaces(SCHEMA);
+  private final RowTable table = new RowTable(SCHEMA, view);
+
   @ParameterizedTest
   @ValueSource(ints = {1, 7, 300})
   void eachSectionHasItsRowsWithTheirPlacesAndColumns(int sections) {
     for (int i = 0; i < 60; i++) {
       addBlock(i >= 10, i / 40, i < 25 ? 2 : 3, 1 + random.nextInt(RowFormat.MAX_ROWS));
     }
-    RowSplitter splitter = new RowSplitter(sections);
-    Map<Integer, List<String>> dealt = new TreeMap<>();
-    RowReader row = RowReader.withPlaces(SCHEMA).open(input.toArray());
-    while (row.next()) {
-      int section = random.nextInt(sections);
-      dealt.computeIfAbsent(section, first -> new ArrayList<>()).add(describe(row));
-      splitter.add(section, row);
+    List<String> all = describeAll(input.toArray());
+    fill();
+    Map<Integer, List<Integer>> dealt = new TreeMap<>();
+    List<String> shown = new ArrayList<>();
+    for (int row = 0; row < table.size(); row++) {
+      table.show(row);
+      shown.add(describe(view));
+      dealt.computeIfAbsent(random.nextInt(sections), first -> new ArrayList<>()).add(row);
     }
 
-    Map<Integer, byte[]> made = splitter.finish();
-
-    Map<Integer, List<String>> found = new TreeMap<>();
-    made.forEach(
-        (section, bytes) -> {
-          for (row.open(bytes); row.next(); ) {
-            found.computeIfAbsent(section, first -> new ArrayList<>()).add(describe(row));
-          }
-        });
-    assertThat(found).isEqualTo(dealt);
-    assertThat(splitter.sizeBytes())
-        .isEqualTo(made.values().stream().mapToLong(bytes -> bytes.length).sum());
+    assertThat(shown).isEqualTo(all);
+    for (List<Integer> rows : dealt.values()) {
+      assertThat(describeAll(written(rows.stream().mapToInt(row -> row))))
+          .isEqualTo(rows.stream().map(all::get).toList());
+    }
   }
 
   @Test
-  void rowsOfManySmallBlocksLeaveInOne() {
-    IntStream.range(0, 100).forEach(i -> addBlock(true, 0, 3, 5));
-    RowSplitter splitter = new RowSplitter(2);
-    for (RowReader row = RowReader.withPlaces(SCHEMA).open(input.toArray()); row.next(); ) {
-      splitter.add(1, row);
-    }
+  void rowsOfManySmallBlocksLeaveInOneAndNothingStaysOfEarlierOnes() {
+    for (int round = 0; round < 3; round++) {
+      input.clear();
+      IntStream.range(0, 100).forEach(i -> addBlock(true, 0, 3, 5));
+      fill();
 
-    assertThat(splitter.finish()).containsOnlyKeys(1);
-    assertThat(RowBlock.all(splitter.finish().get(1)))
-        .extracting(RowBlock::count)
-        .containsExactly(500);
+      byte[] bytes = written(IntStream.range(0, table.size()));
+
+      assertThat(RowBlock.all(bytes)).extracting(RowBlock::count).containsExactly(500);
+      assertThat(describeAll(bytes)).isEqualTo(describeAll(input.toArray()));
+      assertThat(table.weight()).isEqualTo(IntStream.range(0, 500).mapToLong(table::weight).sum());
+    }
   }
 
-  /** Each column of each section is an object, which weighs more than the few values in it. */
   @Test
-  void aWideRowInEachOfManySectionsDoesNotWaitUnpacked() {
-    int sections = 20_000;
-    int columns = 50;
-    OutputSchema wide =
-        new OutputSchema(
-            "out",
-            IntStream.range(0, columns)
-                .mapToObj(i -> new Column("c" + i, SCHEMA.columns().get(i == 1 ? 1 : 0).type()))
-                .toList());
-    addBlock(true, 0, columns, 1);
-    RowReader row = RowReader.withPlaces(wide).open(input.toArray());
-    assertThat(row.next()).isTrue();
-    RowSplitter splitter = new RowSplitter(sections);
+  void onlyWholeBlocksAreSkipped() {
+    IntStream.range(0, 10).forEach(i -> addBlock(true, 0, 3, 5));
+    table.open(input.toArray());
 
-    IntStream.range(0, sections).forEach(section -> splitter.add(section, row));
+    assertThat(table.skip(23)).isEqualTo(20);
+    assertThat(table.addBlock()).isTrue();
+    table.show(0);
+    assertThat(describe(view)).isEqualTo(describeAll(input.toArray()).get(20));
+  }
 
-    long packedBytes = splitter.sizeBytes();
-    assertThat(splitter.finish()).hasSize(sections);
-    assertThat(packedBytes).isGreaterThan(splitter.sizeBytes() * 9 / 10);
+  private void fill() {
+    table.clear();
+    table.open(input.toArray());
+    while (table.addBlock()) {
+      assertThat(table.size()).isPositive();
+    }
+  }
+
+  private byte[] written(IntStream rows) {
+    int[] all = rows.toArray();
+    ByteWriter out = new ByteWriter();
+    table.write(all, 0, all.length, out);
+    return out.toArray();
+  }
+
+  private static List<String> describeAll(byte[] blocks) {
+    List<String> all = new ArrayList<>();
+    for (RowReader row = RowReader.withPlaces(SCHEMA).open(blocks); row.next(); ) {
+      all.add(describe(row));
+    }
+    return all;
   }
 
   private void addBlock(boolean hasPlaces, int part, int columns, int rows) {

@@ -1,0 +1,120 @@
+package takt.engine.publish;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import takt.api.connector.Logs.Spread;
+import takt.engine.policy.PublishTuning;
+import takt.runtime.RowTable;
+import takt.runtime.codec.ByteWriter;
+
+/**
+ * Deals the rows of some blocks out to sections by log, until those are large enough for one
+ * instalment. Rows that came in many small blocks leave in few large ones. For a bench's thread.
+ */
+final class Splitter {
+  /**
+   * One instalment.
+   *
+   * @param counts its rows for each of the sink's logs
+   * @param next how many rows come before the next instalment, or {@link Stage#END}
+   */
+  record Split(long[] counts, List<Stage.Section> sections, long next, long sizeBytes) {
+    static final Split NONE = new Split(new long[0], List.of(), Stage.END, 0);
+  }
+
+  private final Bench bench;
+  private final Spread spread;
+  private final long mostBytes;
+  private final long[] counts;
+  private final long[] weights;
+  private final Map<Integer, ByteWriter> sections = new TreeMap<>();
+  private long sizeBytes;
+
+  /** The rows that it has passed or dealt out. */
+  private long position;
+
+  Splitter(Bench bench, Spread spread, int logCount, long mostBytes) {
+    this.bench = bench;
+    this.spread = spread;
+    this.mostBytes = mostBytes;
+    counts = new long[logCount];
+    weights = new long[logCount];
+  }
+
+  /** Begins after so many rows. It counts one output's rows in all blocks, and then the next's. */
+  Split split(List<byte[]> blocks, long from) {
+    long mostWeight = Math.min(PublishTuning.DEALT_BYTES, mostBytes);
+    bench.rows.clear();
+    for (int output = 0; output < bench.rows.outputs(); output++) {
+      RowTable table = bench.rows.table(output);
+      for (byte[] block : blocks) {
+        table.open(block);
+        position += table.size() == 0 ? table.skip(from - position) : 0;
+        while (table.addBlock()) {
+          if (table.weight() >= mostWeight && !deal(output, from, mostWeight)) {
+            return finish(position);
+          }
+        }
+      }
+      if (!deal(output, from, mostWeight)) {
+        return finish(position);
+      }
+    }
+    return finish(Stage.END);
+  }
+
+  /** Empties an output's table. Returns false if the instalment had no room for all of it. */
+  private boolean deal(int output, long from, long mostWeight) {
+    RowTable table = bench.rows.table(output);
+    int size = table.size();
+    int[] logs = new int[size];
+    int row = (int) Math.max(0, Math.min(size, from - position));
+    while (row < size && sizeBytes < mostBytes) {
+      int first = row;
+      // A text that a block holds once is repeated in each section, so a block may be too much.
+      for (long weight = 0; row < size && weight < 2 * mostWeight; row++) {
+        int log = bench.logOf(output, row, spread);
+        long its = table.weight(row);
+        logs[row] = log;
+        weights[log] += its;
+        weight += its;
+      }
+      write(table, logs, first, row);
+    }
+    position += row;
+    table.clear();
+    return row == size;
+  }
+
+  private void write(RowTable table, int[] logs, int from, int to) {
+    int[] ends = new int[counts.length + 1];
+    for (int row = from; row < to; row++) {
+      ends[logs[row] + 1]++;
+    }
+    for (int log = 0; log < counts.length; log++) {
+      ends[log + 1] += ends[log];
+    }
+    int[] byLog = new int[to - from];
+    for (int row = from; row < to; row++) {
+      byLog[ends[logs[row]]++] = row;
+    }
+    for (int log = 0, start = 0; log < counts.length; start = ends[log++]) {
+      if (start < ends[log]) {
+        ByteWriter out = sections.computeIfAbsent(log, first -> new ByteWriter());
+        sizeBytes -= out.size();
+        table.write(byLog, start, ends[log], out);
+        sizeBytes += out.size();
+        counts[log] += ends[log] - start;
+      }
+    }
+  }
+
+  private Split finish(long next) {
+    bench.rows.clear();
+    List<Stage.Section> made = new ArrayList<>();
+    sections.forEach((log, out) -> made.add(new Stage.Section(log, weights[log], out.toArray())));
+    return new Split(counts, made, next, sizeBytes + (long) Long.BYTES * counts.length);
+  }
+}
