@@ -57,7 +57,7 @@ public record Heartbeat(
   /**
    * A worker's share of the block store.
    *
-   * @param stalledMs the age of its oldest write that is not synced
+   * @param stalledMs the age of its oldest write that is not synced, or of a lane's wait for state
    * @param blocksShort blocks that it has not seen on all their holders
    */
   public record DiskState(

@@ -3,6 +3,7 @@ package takt.engine.worker;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class CoordinatorLink {
   private final BlockServer store;
   private final Roster.Member self;
   private final Machine machine;
+  private final LongSupplier stateStalledMs;
   private final Supplier<List<Heartbeat.Job>> jobs;
   private final WaitReasons reasons;
   private final Trails trails;
@@ -84,10 +86,12 @@ public final class CoordinatorLink {
       Messenger messenger,
       ClusterClock clock,
       Blocks blocks,
+      LongSupplier stateStalledMs,
       Supplier<List<Heartbeat.Job>> jobs) {
     this.messenger = messenger;
     this.clock = clock;
     this.blocks = blocks;
+    this.stateStalledMs = stateStalledMs;
     this.jobs = jobs;
     scope = new Scope(world);
     reasons = new WaitReasons(world.loop(), clock);
@@ -309,12 +313,13 @@ public final class CoordinatorLink {
     }
     notePause();
     BlockServer.Health health = store.health();
+    long stalledMs = Math.max(health.stalledMs(), stateStalledMs.getAsLong());
     Heartbeat.DiskState disk =
         new Heartbeat.DiskState(
             health.storedBytes(),
             health.space().freeBytes(),
             health.space().totalBytes(),
-            Math.min(health.stalledMs(), FailureTuning.DISK_WELL_MS + scope.millis() - wokeAtMs),
+            Math.min(stalledMs, FailureTuning.DISK_WELL_MS + scope.millis() - wokeAtMs),
             health.blocksShort());
     toldReasons = reasons.lasting();
     toldMissing = missingBlocks();

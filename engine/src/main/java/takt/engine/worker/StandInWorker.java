@@ -44,6 +44,7 @@ public final class StandInWorker {
             messenger,
             clock,
             new BlockClient(world, messenger),
+            () -> 0,
             this::jobs);
     link.on(Control.Load.class, Control.Load::epoch, m -> become(m.spec()));
     link.on(

@@ -7,12 +7,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.Disk;
 import takt.base.DiskSpace;
+import takt.base.EventLoop;
+import takt.engine.policy.FailureTuning;
 import takt.engine.policy.StateTuning;
 import takt.engine.protocol.Machine;
 import takt.engine.publish.Publishing;
@@ -26,17 +29,37 @@ public final class StateFiles implements StateDisk {
 
   private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
 
+  /** The time of a spinning disk, so that many reads at once do not seem to hang. */
+  private static final long SLOWEST_READ_MS = 10;
+
   private interface Access {
     void run() throws IOException;
   }
 
+  private static final class Call {
+    final long dueMs;
+
+    Call(long dueMs) {
+      this.dueMs = dueMs;
+    }
+  }
+
   private final Disk disk;
+  private final EventLoop loop;
+  private final Set<Call> underWay = ConcurrentHashMap.newKeySet();
   private final Map<Long, Disk.File> open = new ConcurrentHashMap<>();
   private final AtomicLong unmeasuredBytes = new AtomicLong();
   private long lastNumber;
 
-  public StateFiles(Disk disk) {
+  StateFiles(Disk disk, EventLoop loop) {
     this.disk = disk;
+    this.loop = loop;
+  }
+
+  /** How long the disk has kept a lane waiting, or 0. */
+  long stalledMs() {
+    long nowMs = loop.millis();
+    return underWay.stream().mapToLong(call -> nowMs - call.dueMs).reduce(0, Math::max);
   }
 
   StateRoom roomOn(Machine machine) {
@@ -46,19 +69,19 @@ public final class StateFiles implements StateDisk {
 
   @Override
   public synchronized long create() throws IOException {
-    requireRoom();
+    access(this::requireRoom);
     long number = ++lastNumber;
-    disk.delete(PREFIX + number);
-    uninterrupted(() -> open.put(number, disk.open(PREFIX + number)));
+    access(() -> disk.delete(PREFIX + number));
+    access(() -> open.put(number, disk.open(PREFIX + number)));
     return number;
   }
 
   @Override
   public void append(long file, ByteBuf bytes) throws IOException {
     if (unmeasuredBytes.addAndGet(bytes.readableBytes()) > StateTuning.UNMEASURED_BYTES) {
-      requireRoom();
+      access(this::requireRoom);
     }
-    uninterrupted(() -> file(file).append(bytes));
+    access(() -> file(file).append(bytes));
   }
 
   private void requireRoom() throws IOException {
@@ -76,14 +99,14 @@ public final class StateFiles implements StateDisk {
     for (Read read : reads) {
       all.add(new Disk.Read(file(read.file()), read.position(), read.length(), read.into()));
     }
-    uninterrupted(() -> disk.readAll(all));
+    access(SLOWEST_READ_MS * all.size(), () -> disk.readAll(all));
   }
 
   @Override
   public void delete(long file) {
     try {
-      requireNonNull(open.remove(file)).close();
-      disk.delete(PREFIX + file);
+      access(requireNonNull(open.remove(file))::close);
+      access(() -> disk.delete(PREFIX + file));
     } catch (IOException e) {
       LOG.warn("A file of state is left until the next start: {}", e.toString());
     }
@@ -93,12 +116,24 @@ public final class StateFiles implements StateDisk {
     return requireNonNull(open.get(number));
   }
 
-  /** A job's code may have left its thread interrupted, which would close the file. */
-  private static void uninterrupted(Access access) throws IOException {
+  private void access(Access access) throws IOException {
+    access(0, access);
+  }
+
+  private void access(long allowedMs, Access access) throws IOException {
+    Call call = new Call(loop.millis() + allowedMs);
+    underWay.add(call);
+    // A job's code may have left its thread interrupted, which would close the file.
     boolean interrupted = Thread.interrupted();
     try {
       access.run();
     } finally {
+      if (loop.millis() - call.dueMs < FailureTuning.DISK_WELL_MS) {
+        underWay.remove(call);
+      } else {
+        // A simulated lane runs ahead of the loop, which would otherwise never see the stall.
+        loop.execute(() -> underWay.remove(call));
+      }
       if (interrupted) {
         Thread.currentThread().interrupt();
       }

@@ -57,6 +57,7 @@ public final class Worker {
     ClusterClock clock = new ClusterClock(world, messenger);
     Blocks blocks = new BlockClient(world, messenger);
     JobLoader loader = new FileLoader(plain, world, messenger, blocks);
+    StateFiles stateFiles = new StateFiles(world.disk(), world.loop());
     CoordinatorLink link =
         new CoordinatorLink(
             world,
@@ -64,8 +65,9 @@ public final class Worker {
             messenger,
             clock,
             blocks,
+            stateFiles::stalledMs,
             () -> jobs.values().stream().map(JobHost::state).toList());
-    StateRoom stateRoom = new StateFiles(world.disk()).roomOn(config.machine());
+    StateRoom stateRoom = stateFiles.roomOn(config.machine());
     node =
         new WorkerContext(
             world,

@@ -66,6 +66,19 @@ class StateOnDiskTest {
     trial.cleanUp();
   }
 
+  /** Between batches no block is being written, so only the lanes meet the disk. */
+  @Test
+  void aWorkerWhoseLanesHangInItsDiskIsLeftOut() {
+    Trial own = new Trial(new Simulation(1), Shape.of(4).on(MACHINE));
+    Settings rareCheckpoints = Runs.settings(10, 60_000, Settings.Shuffling.DIRECT);
+    Run job =
+        Runs.paced(own, new Fraud(5_000), Traffic.steady(4, 200, 20), rareCheckpoints).until(20);
+    own.sim().runFor(60);
+    long hungAtMs = own.sim().unixMs();
+    own.cluster().workers().get(1).machine().disk().hang(600_000);
+    assertThat(job.finish().catchUpMs(hungAtMs)).isLessThan(10_000);
+  }
+
   @Test
   void stateOnDiskMovesToANewWorker() {
     SimDisk its = trial.addWorker().machine().disk();
