@@ -25,6 +25,10 @@ public final class ClusterClock {
   private static final long QUICK_MS = 150;
   private static final long STEADY_MS = 30_000;
   private static final long UNCONFIRMED_MS = 1000;
+
+  /** While every recent answer took longer, the clock may be that far behind. */
+  private static final long SLOW_ANSWER_MICROS = 100_000;
+
   private static final long SLEW_MICROS = 1000;
   private static final long DRIFT_MICROS = 10_000;
   private static final long UNCONFIRMED = Long.MAX_VALUE;
@@ -230,7 +234,10 @@ public final class ClusterClock {
     // Until the first answer this is the machine's own time, which may be anything.
     boolean unanswered = samples.isEmpty() && !address.equals(messenger.address());
     boolean settling = unanswered || (samples.size() < SAMPLES && count < 4 * SAMPLES);
-    long steadyMs = isConfirmed() && !isGuess ? STEADY_MS : UNCONFIRMED_MS;
+    boolean rough =
+        !samples.isEmpty()
+            && samples.stream().allMatch(sample -> sample.roundTripMicros() > SLOW_ANSWER_MICROS);
+    long steadyMs = isConfirmed() && !isGuess && !rough ? STEADY_MS : UNCONFIRMED_MS;
     next = loop.schedule(settling ? QUICK_MS : steadyMs, () -> tick(address, count + 1));
   }
 

@@ -57,14 +57,22 @@ final class ClockCheck {
   static LongSupplier ofSubmit(Topics topics, Timestamps timestamps, LongSupplier clockMs)
       throws IOException {
     OptionalLong brokersMs = OptionalLong.empty();
+    long askedAtMs = clockMs.getAsLong();
     try {
       brokersMs = timestamps == Timestamps.BROKERS ? brokersTimeMs(topics) : brokersMs;
     } catch (KafkaFailure e) {
       LOG.debug("The brokers' time is not known: {}", e.getMessage());
     }
-    long ownMs = clockMs.getAsLong();
-    long aheadMs = ownMs - brokersMs.orElse(ownMs);
-    return aheadMs > TOLERANCE_MS ? () -> clockMs.getAsLong() - aheadMs : clockMs;
+    if (!wasAhead(askedAtMs, brokersMs)) {
+      return clockMs;
+    }
+    long aheadMs = clockMs.getAsLong() - brokersMs.orElseThrow();
+    return () -> clockMs.getAsLong() - aheadMs;
+  }
+
+  /** Goes by the time of the question, since a pause after the answer makes any clock look fast. */
+  private static boolean wasAhead(long askedAtMs, OptionalLong brokersMs) {
+    return askedAtMs - brokersMs.orElse(askedAtMs) > TOLERANCE_MS;
   }
 
   /** The clock by which readers close batches. */
@@ -106,9 +114,10 @@ final class ClockCheck {
   private OptionalLong find(long ownOffsetMs, long reachedMs) throws IOException {
     try {
       Topics topics = input.topics();
+      long askedAtMs = steadyMs() + ownOffsetMs;
       OptionalLong brokersMs = brokersTimeMs(topics);
       long offsetMs = brokersMs.orElse(0) - steadyMs();
-      if (brokersMs.isEmpty() || ownOffsetMs - offsetMs <= TOLERANCE_MS) {
+      if (!wasAhead(askedAtMs, brokersMs)) {
         return OptionalLong.empty();
       }
       if (isLimiting()) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
@@ -99,6 +100,7 @@ final class Cursor {
   private long firstTimeMs = Long.MIN_VALUE;
   private int firstEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
   private boolean sawBatch;
+  private boolean brokersTime;
   private long logStart;
   private long highWatermark;
 
@@ -157,6 +159,11 @@ final class Cursor {
 
   boolean hasSeenBatch() {
     return sawBatch;
+  }
+
+  /** Whether a broker stamped the last record that it has unpacked. */
+  boolean hasBrokersTime() {
+    return brokersTime;
   }
 
   /** As of the last answer. */
@@ -484,10 +491,12 @@ final class Cursor {
     long weightBytes = 0;
     long largestBytes = 0;
     int epoch = lastEpoch;
+    boolean stamped = brokersTime;
     RecordBatch unfinished = null;
     for (RecordBatch batch : batches) {
       end = batch.nextOffset();
       if (aborts.isCommittedData(batch)) {
+        stamped = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
         try (Unpacker.Batch records = unpacker.open(batch)) {
           weightBytes += records.read(from, maxUnpackedBytes(), messages);
           end = records.nextOffset();
@@ -508,6 +517,7 @@ final class Cursor {
       rest = unpacker.open(MemoryRecords.readableRecords(copy.flip()).batches().iterator().next());
     }
     sawBatch = true;
+    brokersTime = stamped;
     next = end;
     atBoundary = unfinished == null;
     lastEpoch = epoch;

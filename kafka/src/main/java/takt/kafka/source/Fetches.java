@@ -76,12 +76,28 @@ final class Fetches implements AutoCloseable {
    * @param endOffset where it ended, past any markers and aborted records
    * @param atEnd whether its leader, or the stand-in for that, had no more at some moment after
    *     {@code askedAtMs}
+   * @param brokersTime whether a broker stamped the last of the records
    */
   record Fetched(
-      int partition, List<TopicRecord> messages, long endOffset, boolean atEnd, long askedAtMs) {
+      int partition,
+      List<TopicRecord> messages,
+      long endOffset,
+      boolean atEnd,
+      long askedAtMs,
+      boolean brokersTime) {
+    /** For no records, or ones that their producers stamped. */
+    Fetched(
+        int partition, List<TopicRecord> messages, long endOffset, boolean atEnd, long askedAtMs) {
+      this(partition, messages, endOffset, atEnd, askedAtMs, false);
+    }
+
+    Fetched withoutEnd() {
+      return new Fetched(partition, messages, endOffset, false, 0, brokersTime);
+    }
+
     Fetched withoutValues() {
       List<TopicRecord> light = messages.stream().map(TopicRecord::withoutValue).toList();
-      return new Fetched(partition, light, endOffset, atEnd, askedAtMs);
+      return new Fetched(partition, light, endOffset, atEnd, askedAtMs, brokersTime);
     }
   }
 
@@ -266,7 +282,9 @@ final class Fetches implements AutoCloseable {
   private void goOnInBatch(Cursor cursor, List<Fetched> into) throws IOException {
     try {
       List<TopicRecord> messages = cursor.advanceInBatch();
-      into.add(new Fetched(cursor.partition, messages, cursor.offset(), false, 0));
+      into.add(
+          new Fetched(
+              cursor.partition, messages, cursor.offset(), false, 0, cursor.hasBrokersTime()));
     } catch (Cursor.Flaw flaw) {
       flawed(cursor, servedBy.getOrDefault(cursor.partition, Node.noNode()), flaw);
     }
@@ -424,7 +442,14 @@ final class Fetches implements AutoCloseable {
       nextCopy(cursor, search);
     }
     long knownAtMs = request.askedAtMs() - (leads ? 0 : FOLLOWER_LAG_MS);
-    into.add(new Fetched(cursor.partition, messages, cursor.offset(), atEnd, knownAtMs));
+    into.add(
+        new Fetched(
+            cursor.partition,
+            messages,
+            cursor.offset(),
+            atEnd,
+            knownAtMs,
+            cursor.hasBrokersTime()));
   }
 
   /**

@@ -172,8 +172,7 @@ final class PartitionEnds implements AutoCloseable {
     for (Fetches.Fetched each : fetched) {
       Watch watch = requireNonNull(watches.get(each.partition()));
       note(watch, each, nowMs);
-      vouched.add(
-          new Fetches.Fetched(each.partition(), each.messages(), each.endOffset(), false, 0));
+      vouched.add(each.withoutEnd());
     }
     for (Watch watch : watches.values()) {
       End end = watch.end;

@@ -31,7 +31,10 @@ final class PartitionSealer {
 
   private static final int BUSY_GRACES = 3;
 
-  /** Until a partition has been silent for this long, the clock closes only the awaited batch. */
+  /**
+   * Until producers that stamp have been silent for this long, the clock closes only the awaited
+   * batch.
+   */
   private static final long SILENT_MS = 5_000;
 
   /** How often a seal names an offset that has not changed, for readers that missed it. */
@@ -87,6 +90,10 @@ final class PartitionSealer {
   private long newestMs = Long.MIN_VALUE;
 
   private long believedMs;
+  private long fetchedAtMs;
+
+  /** Whether a broker stamped the last record. */
+  private boolean brokersTime;
 
   /** The last record that was fetched well before the time of its timestamp. */
   private long earlyOffset = -1;
@@ -142,12 +149,17 @@ final class PartitionSealer {
   }
 
   void add(Fetches.Fetched fetched, long nowMs) {
-    believedMs = nowMs + CutRules.AHEAD_MS;
+    if (!fetched.messages().isEmpty()) {
+      brokersTime = fetched.brokersTime();
+    }
+    long aheadMs = brokersTime ? CutRules.BROKERS_AHEAD_MS : CutRules.AHEAD_MS;
+    fetchedAtMs = nowMs;
+    believedMs = nowMs + aheadMs;
     for (TopicRecord message : fetched.messages()) {
       unsealed.add(message);
       unsealedBytes += CutRules.weight(message);
       noteTimestamp(message);
-      if (message.timeMs() > nowMs + CutRules.AHEAD_MS / 2) {
+      if (message.timeMs() > nowMs + aheadMs / 2) {
         earlyOffset = message.offset();
       }
     }
@@ -195,7 +207,7 @@ final class PartitionSealer {
       return new Seal(last.offset(), firstOpenMs);
     }
     long quietBatch = rules.batchAt(quietMs());
-    if (activeMs > endSeenMs - SILENT_MS) {
+    if (!brokersTime && activeMs > endSeenMs - SILENT_MS) {
       // Closes only the awaited batch, so a job that lags gives slow producers that much more time.
       quietBatch = Math.min(quietBatch, Math.max(batch + 1, rules.batchAt(rules.backlogEndMs())));
     }
@@ -230,7 +242,6 @@ final class PartitionSealer {
    */
   DueRecords.@Nullable Taken foresee(long batch, Position from, long leastGraceMs) {
     long closeMs = rules.closeMs(batch);
-    long fetchedAtMs = believedMs - CutRules.AHEAD_MS;
     if (newestMs < closeMs
         || !needsSeal(batch)
         || lacksOwnStart()

@@ -99,6 +99,21 @@ class BrokersTimestampsTest extends ScriptedPartition {
     assertThat(batches.get(1)).isBetween(openBatch, batchOf(clock.get()));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {400, 10_000})
+  void aReadersClockThatIsBehindMovesNoRecord(long behindMs) throws Exception {
+    startStampedBy(LOG_APPEND_TIME);
+    for (int i = 0; i < 5; i++) {
+      timesMs.add(clock.get() + behindMs + 100 * i);
+    }
+    for (int fetches = 0; fetches < 3; fetches++) {
+      askedBytes = 0;
+      cutUntil(() -> askedBytes > 0, 0);
+    }
+    cutUntil(() -> batches.size() == timesMs.size(), 50);
+    assertThat(batches).isEqualTo(timesMs.stream().map(ScriptedPartition::batchOf).toList());
+  }
+
   private void startStampedBy(TimestampType type) throws Exception {
     stamps = type;
     startOver();

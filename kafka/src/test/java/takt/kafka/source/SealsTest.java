@@ -1,5 +1,6 @@
 package takt.kafka.source;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +9,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import takt.api.connector.Cut;
 import takt.api.connector.Position;
 
@@ -199,6 +202,29 @@ class SealsTest {
         assertThat(added.batchOfOffset).as("seed %d", seed).containsEntry(message.offset(), batch);
       }
     }
+  }
+
+  /** Each seal takes a round of replication, which slow brokers make longer than a batch. */
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 40"})
+  void aJobThatLagsPassesAQuietStretchInOneSealIfBrokersStamp(boolean brokersTime, int expected) {
+    CutRules rules = new CutRules(ORIGIN_MS, 100, 50, 1 << 20, 0);
+    DueRecords due = new DueRecords(rules);
+    Position at = new Position(0, 0, 0);
+    PartitionSealer sealer = new PartitionSealer(at, rules, due);
+    sealer.cutFrom(0);
+    nowMs = ORIGIN_MS + 4_050;
+    log.add(new TopicRecord(0, ORIGIN_MS, new byte[0], 0, 0));
+    sealer.add(new Fetches.Fetched(0, log, 1, true, nowMs, brokersTime), nowMs);
+    for (long batch = 0; batch < 40; batch++) {
+      if (sealer.needsSeal(batch)) {
+        Seal seal = requireNonNull(sealer.proposal(batch));
+        seals.add(seal);
+        sealer.add(List.of(seal));
+      }
+      at = due.cut(batch, at).cut().end();
+    }
+    assertThat(seals).hasSize(expected);
   }
 
   /** Some records are late, some are from the future, and some offsets are markers. */

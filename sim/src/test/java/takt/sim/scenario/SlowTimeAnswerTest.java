@@ -60,6 +60,35 @@ class SlowTimeAnswerTest {
     assertThat(follower.millis() - leader.millis()).isBetween(-1L, 1L);
   }
 
+  /** A process that starts on starved cores takes in each of its first answers 400 ms late. */
+  @Test
+  void aClockThatOnlySlowAnswersHaveSetIsSoonAskedForAgain() {
+    Simulation sim = new Simulation(1);
+    SimMachine leading = sim.addMachine("c0");
+    ClusterClock leader = clockOf(sim, leading.start());
+    SimMachine starved = sim.addMachine("w0");
+    SimProcess worker = starved.start();
+    ClusterClock follower = clockOf(sim, worker);
+    leader.set(sim.unixMs(), false);
+    leader.confirm(sim.unixMs());
+    leading.freeze();
+    worker.loop().execute(() -> follower.follow("c0", 1));
+    for (int turn = 0; turn < 3; turn++) {
+      sim.runFor(1_000);
+      starved.freeze();
+      leading.thaw();
+      sim.runFor(400);
+      leading.freeze();
+      starved.thaw();
+    }
+    sim.runFor(1);
+    assertThat(follower.millis() - leader.millis()).isLessThan(-300);
+
+    leading.thaw();
+    sim.runFor(2_000);
+    assertThat(follower.millis() - leader.millis()).isBetween(-2L, 1L);
+  }
+
   private static ClusterClock clockOf(Simulation sim, SimProcess process) {
     List<ClusterClock> built = new ArrayList<>();
     process.build(() -> built.add(new ClusterClock(process, new Messenger(process))));
