@@ -152,14 +152,13 @@ final class PartitionSealer {
     if (!fetched.messages().isEmpty()) {
       brokersTime = fetched.brokersTime();
     }
-    long aheadMs = brokersTime ? CutRules.BROKERS_AHEAD_MS : CutRules.AHEAD_MS;
     fetchedAtMs = nowMs;
-    believedMs = nowMs + aheadMs;
+    believedMs = nowMs + (brokersTime ? CutRules.BROKERS_AHEAD_MS : CutRules.AHEAD_MS);
     for (TopicRecord message : fetched.messages()) {
       unsealed.add(message);
       unsealedBytes += CutRules.weight(message);
       noteTimestamp(message);
-      if (message.timeMs() > nowMs + aheadMs / 2) {
+      if (message.timeMs() > nowMs + CutRules.AHEAD_MS / 2) {
         earlyOffset = message.offset();
       }
     }
@@ -257,7 +256,8 @@ final class PartitionSealer {
     for (TopicRecord message : unsealed) {
       if (message.timeMs() >= closeMs) {
         // A seal on its way, of any reader, may have ignored its timestamp as lying in the future.
-        return message.offset() <= earlyOffset
+        // Or it came after the grace, which this reader's clock hides if that is behind.
+        return message.offset() <= earlyOffset || message.timeMs() >= closeMs + leastGraceMs
             ? null
             : due.foresee(
                 batch, from, records, late, message.offset(), rules.batchAt(message.timeMs()));

@@ -73,6 +73,16 @@ class EarlyCutTest implements ReaderPartitions.Listener {
     assertThat(partitions.ready(1)).isFalse();
   }
 
+  /** This reader's clock is 90 ms behind that of its twin, which has sealed after the grace. */
+  @Test
+  void norFromARecordThatWasStampedAfterTheGrace() throws IOException {
+    begin(50);
+    fetch(1_240, 0, 1_150, 1_330);
+    assertThat(partitions.ready(1)).isFalse();
+    store(new Seal(1, 1_200), 50);
+    assertThat(partitions.cut(1, START).cut().confirmed()).isCompleted();
+  }
+
   private Cut cutEarly() throws IOException {
     begin(50);
     fetch(1_205, 0, 1_090, 1_150, 1_203);
