@@ -32,7 +32,7 @@ A seal stores an offset and a time, a record's time never falls below the one be
 
 | the clock | what happens |
 | --- | --- |
-| A leader's is ahead | Its timestamps are ignored, and its records go in the batch that is open when they are read. |
+| A leader's is ahead | Its timestamps are ignored, and its records go in the batch that is open when they are read. Since [N451](N451-records-before-their-turn.md), that is so only beyond 30 s. |
 | A leader's is behind, or a new leader's goes back | Its records are late, and go in the next batch that is cut. |
 | The cluster's is ahead of the metadata leader's by over 3 s | The job runs by the brokers' clock, and shows as behind by the difference. |
 | That clock then goes back | The job keeps the offset that it had. Following would stop it until the clock had reached its cuts again. |

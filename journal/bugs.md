@@ -301,7 +301,8 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N355 | a worker that keeps pausing for over a second costs over 10 s | [busy or dead](N354-busy-or-dead.md) | `BacklogTest` | fixed |
 | N370 | a sink's timestamps put batches up to 16 ms out of order across partitions | [timestamps out of order](N370-sink-timestamps-out-of-order.md) | `SinkLimitsTest`, `checker/test` | the check was wrong, and is replaced; timestamps no longer fall within a partition |
 | N450 | the wait for producers ran out while their backlog was coming in | [on starved cores](W16-faults-move-records.md#on-starved-cores) | `ProducerPatienceTest` | fixed |
-| N451 | on starved cores, records were in batches before those of their timestamps | [records before their turn](N451-records-before-their-turn.md) | none; `checker/check` showed it once | open |
+| N451 | on starved cores, records were in batches before those of their timestamps | [records before their turn](N451-records-before-their-turn.md) | `BrokersTimestampsTest`, `SlowTimeAnswerTest` | fixed |
+| N480 | a twin whose clock was behind foresaw the wrong cut | [records before their turn](N451-records-before-their-turn.md#n480-a-twin-whose-clock-was-behind-foresaw-the-wrong-cut) | `EarlyCutTest` | fixed |
 | S2 | a broadcast table failed its job at 16 MiB | [the table's limit](S2-broadcast-table-limit.md) | `SeveralSourcesTest`, `EncodedRowsTest` | fixed |
 | S3 | the batch that closes millions of windows is late | [closing windows](S3-closing-windows-delays-a-batch.md) | none; only a timing shows it | narrowed, and open |
 | N380 | producers that were slowed for 2.5 s stayed slow for over 40 s | [muted producers](N380-slowed-producers-stayed-muted.md) | `ProducerQuotaTest` | fixed |
