@@ -104,7 +104,7 @@ class BrokersTimestampsTest extends ScriptedPartition {
   void aReadersClockThatIsBehindMovesNoRecord(long behindMs) throws Exception {
     startStampedBy(LOG_APPEND_TIME);
     for (int i = 0; i < 5; i++) {
-      timesMs.add(clock.get() + behindMs + 100 * i);
+      timesMs.add(clock.get() + behindMs + 100L * i);
     }
     for (int fetches = 0; fetches < 3; fetches++) {
       askedBytes = 0;
