@@ -17,7 +17,7 @@ machine's own cores, with a round trip of 2 ms. Hosts kept back a median of 2 to
 | --- | --- | --- |
 | Kafka, 8 in and 4 out, 670,000 a second for 60 s | 145 to 1,418 ms | p99 4.4 s in the second half, and 1.2 s at its end. All 40.2 million answers were right. |
 | Kafka, 48 in and 24 out, a million a second | 165 to 1,009 ms | Answers took 0.7 s at best. After two new attempts the sink fell 11 s behind, and then the producers were slowed and never recovered. Not checked. |
-| synthetic, no reader of rows: 0.67, 2 and 5 million a second | 55 to 63 ms; at 5 million 140 to 192, after 2 s behind | Not checked. 5 million here is a worker's load at 30 million on 600. |
+| synthetic, no reader of rows: 0.67, 2 and 5 million a second | 55 to 63 ms; at 5 million 140 to 192, after 2 s behind | p99 to the commit 1,852 ms, and every digest was right. 5 million here is a worker's load at 30 million on 600. |
 
 Percent of a core in the first job:
 
@@ -47,3 +47,39 @@ One machine cannot run a hundred workers at these rates, and the simulator has n
 
 **Do the same three jobs now stay under 400 ms, and does a backlog fall through faults?** If so, 600 are worth a run. Two more things show only on separate machines: whether cloned ones are taken
 for [one kernel](need-and-room.md), and whether a loss of power loses anything.
+
+### The runs
+
+The code of 8e0924e3, on other machines of the same kinds, so small differences from the first runs mean nothing. 96 to 98 workers computed, so none was taken for a spare. One run each, and every answer or digest was right.
+The first four ran in a row on the same processes. The Kafka jobs' latency is of the load's second half.
+
+| job | 42256899, above | now |
+| --- | --- | --- |
+| Kafka, 8 in and 4 out, 670,000 a second | p50 1,119 and p99 4,399 ms; at worst 14.6 s | 417 and 1,498 ms; at worst 3.2 s, and 455 ms in the last 5 s |
+| Kafka, 48 in and 24 out, a million a second | over 40 s behind | 319 and 805 ms; at worst 3.2 s |
+| synthetic, up to 5 million a second, to the commit | p99 1,852 ms; 117 late batches | 441 ms; 19 |
+| synthetic with all defaults, so twins, to the rows: 670,000 a second, then 1.33 million with 5% on one merchant | | p99 216 ms in the first minute, and 229 ms outside faults |
+
+721f7938 ran the first job last, on these machines and new processes. It was 46 s behind after 80 s, when we ended it unchecked.
+
+The fourth job met five faults, 13 to 19 s apart:
+
+| fault | on time again after |
+| --- | --- |
+| a worker loses power; another freezes; a metastore member and the standby lose power; a worker gets SIGTERM | no batch was late |
+| ten workers freeze for 8 s | 8.7 s. The last was found after 2 s, and the worst row took 3.3 s. Batches were late again while the new twin loaded. |
+
+**A loss of all power.** A fifth job ran on new processes with all defaults, from Kafka to Kafka at 250,000 a second, with 48 partitions in and 24 out. After a minute the brokers, the metastore, the coordinators and
+all workers lost power within 2.5 s, with their unsynced writes, and were started at once. All 25 million records were acknowledged and answered once, in order and rightly. The first answers came after about 26 s, and it
+took about 80 s to catch up. Before the cut, the worst answer of each 5 s took up to 6.2 s in the first 25 s, and then 535 to 639 ms.
+
+### What they showed
+
+**The answer is no for Kafka,** so 600 machines were not tried. Nothing collapses any more, and the synthetic job keeps its promise at a worker's load of the brief.
+
+- **The start is the worst gap.** A Kafka job's first commits are 4 to 6 s late, before any record has come, and its sink needs 20 to 50 s to catch up. A minute in, the compiler still takes 16 to 23% of a reader's or owner's core.
+  A strict sink gains only what a round is shorter than a batch, and cold code makes that little. [N248](N248-late-start-of-a-kafka-sink.md) comes first.
+- **Then the rounds in series.** Under load, Kafka's batches are committed 150 to 260 ms after their close, and synthetic ones after 50 to 60, while the median worker is over half idle. With a batch's own 100 ms and the append,
+  400 ms leave no room. We did not measure where those 100 to 200 ms go. The slowest partition's replication and the round of its cut are our guess.
+- An owner's encoding fell from 14.9 to 11.1% of a core, and at 5 million a second the busiest worker sends 14 MB a second in place of 26.
+- With the defaults, twins put 48 readers and 24 owners on each half of 50 workers. That job was no quicker at a quarter of the rate.

@@ -13,7 +13,7 @@ class UsualBacklogTest {
       backlog.done(second * 4_000_000, second * 1000);
     }
     assertThat(backlog.bound()).isEqualTo(80_000_000);
-    backlog.done(240_000_000, 81_000);
+    backlog.done(240_000_000, 659_000);
     assertThat(backlog.bound()).isEqualTo(80_000_000);
     backlog.done(240_000_000, 661_000);
     assertThat(backlog.bound()).isEqualTo(5_000_000);
