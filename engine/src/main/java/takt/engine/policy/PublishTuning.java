@@ -29,6 +29,12 @@ public final class PublishTuning {
    */
   public static final int GATHERER_LOOKS = 3;
 
+  /**
+   * After so many looks it reminds all whom it has asked. Three reminders fit {@link
+   * #SPLIT_KEPT_MS}.
+   */
+  public static final int REMINDER_LOOKS = 8;
+
   /** A gatherer gets one more look for each so many bytes that it must fetch and split. */
   public static final long BYTES_A_LOOK = 1 << 20;
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -110,7 +111,10 @@ final class Gatherer {
       split(rows, () -> checksum(rows));
     }
 
-    /** What cannot be split is left to the owners, who report it if it is ever committed. */
+    /**
+     * What cannot be split is left to the owners, who report it if it is ever committed. The
+     * refusal is not kept, since the next try may succeed.
+     */
     void split(List<byte[]> rows, LongSupplier content) {
       Bench bench = openLogs.nextBench();
       bench.run(
@@ -122,12 +126,15 @@ final class Gatherer {
                 split, new Stage.Instalment(from, split.next(), isAll ? 0 : content.getAsLong()));
           },
           made -> {
-            large = made.part().isAll() ? large : new Large(of, rows, made.part().content());
+            if (!made.part().isAll()) {
+              hold(new Large(of, rows, made.part().content()));
+            }
             finish(made);
           },
           cause -> {
             LOG.debug("Blocks of batch {} were not split", of.batch(), cause);
             finish(new Made(Split.NONE, new Stage.Instalment(from, Stage.END, 0)));
+            forgetIf(this::equals);
           });
     }
 
@@ -246,15 +253,29 @@ final class Gatherer {
     return gathering;
   }
 
-  private void forgetUnwanted() {
+  /** Instalments of the blocks as they were before would have an owner start again and again. */
+  private void hold(Large blocks) {
+    large = blocks;
+    forgetIf(
+        each ->
+            each.result != null
+                && each.result.part().content() != blocks.content()
+                && each.of.equals(blocks.of()));
+  }
+
+  private void forgetIf(Predicate<Gathering> isOver) {
     for (var all = gatherings.values().iterator(); all.hasNext(); ) {
       Gathering each = all.next();
-      if (scope.millis() - each.wantedAtMs >= PublishTuning.SPLIT_KEPT_MS) {
+      if (isOver.test(each)) {
         each.lifetime.close();
         heldBytes -= each.sizeBytes();
         all.remove();
       }
     }
+  }
+
+  private void forgetUnwanted() {
+    forgetIf(each -> scope.millis() - each.wantedAtMs >= PublishTuning.SPLIT_KEPT_MS);
     Large held = large;
     if (held != null && gatherings.keySet().stream().noneMatch(key -> key.of().equals(held.of()))) {
       large = null;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,11 @@ final class SectionRequests {
   /** Blocks of one group that a gatherer has been asked about. */
   private static final class Request {
     final Stage.Blocks of;
+
+    /** All who may be at work on its next instalment. The first answer counts. */
+    final Set<String> atWork = new LinkedHashSet<>();
+
+    int looksSinceReminder;
     int gatherersTried;
     String gatherer = "";
     int looks;
@@ -108,6 +114,8 @@ final class SectionRequests {
       if (request.isDue && roomBytes > 0) {
         request.isDue = false;
         request.looks = 0;
+        request.looksSinceReminder = 0;
+        request.atWork.clear();
         roomBytes -= bytesOnTheWay(request);
         ask(request, false);
       }
@@ -214,12 +222,17 @@ final class SectionRequests {
 
   /**
    * Looks are counted, and not the time, so that a slow owner does not blame its gatherers. One
-   * that answers other requests is only busy, and asking again or elsewhere would add to an
-   * overload.
+   * that answers other requests is only busy, and asking often or elsewhere would add to an
+   * overload. But all who were asked are reminded now and then: a request may be lost, and a
+   * gatherer drops work that nobody seems to want.
    */
   private void look() {
     for (Request request : requests.values()) {
       long answers = gatherers.answersFrom(request.gatherer);
+      if (!request.isDue && ++request.looksSinceReminder == PublishTuning.REMINDER_LOOKS) {
+        request.looksSinceReminder = 0;
+        request.atWork.forEach(gatherer -> send(request, gatherer, true));
+      }
       if (request.isDue || answers != request.answers) {
         request.answers = answers;
         continue;
@@ -249,14 +262,18 @@ final class SectionRequests {
   }
 
   private void ask(Request request, boolean again) {
+    request.answers = gatherers.answersFrom(request.gatherer);
+    request.atWork.add(request.gatherer);
+    send(request, request.gatherer, again);
+  }
+
+  private void send(Request request, String gatherer, boolean again) {
     Stage stage = gatherers.stage();
     int group = stage.groupOf(request.of.refs().get(0));
     int groupSize = 0;
     for (Piece piece : output.pieces()) {
       groupSize += piece.block() != null && stage.groupOf(piece.block()) == group ? 1 : 0;
     }
-    request.answers = gatherers.answersFrom(request.gatherer);
-    gatherers.ask(
-        request.gatherer, request.of, request.from(), output.whole().records(), groupSize, again);
+    gatherers.ask(gatherer, request.of, request.from(), output.whole().records(), groupSize, again);
   }
 }
