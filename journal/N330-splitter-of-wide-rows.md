@@ -10,4 +10,4 @@ A sink with more columns in all gets smaller blocks in its sections. If those pa
 
 **Test.** `RowSplitterTest.aWideRowInEachOfManySectionsDoesNotWaitUnpacked`.
 
-**Later.** [Publishing on columns](publishing-on-columns.md) removed the splitter and that test. A section now has no open columns: it is packed at once from one `RowTable`.
+**Later.** [Publishing on columns](publishing-on-columns.md) removed the splitter and that test. A section now has no open columns: it is packed at once from one `RowTable`. `GatheringTest.aWideRowForEachOfManyLogsTakesLittleMemory` has the case now.

@@ -51,4 +51,3 @@ Owners do not make those passes in step. With 8 owners of 128 KiB and 150,000 ro
 - The owner is at about three times the floor, nearly all of it in the third row of the table. A profile has lz4 first. Reading the columns in sorted order takes two thirds as much, probably for cache misses; moving each column into that order first was not tried.
 - Rank 0 is still the first publisher, and both twins still do everything.
 - An owner still splits rows in a manifest, a refill's blocks, those that a sink of version 1 left half written, and blocks on which a gatherer's sink has thrown.
-- No test has a block made again between two instalments.
