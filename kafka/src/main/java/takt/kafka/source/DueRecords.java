@@ -1,5 +1,7 @@
 package takt.kafka.source;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -141,12 +143,13 @@ final class DueRecords {
     }
     Position end = Marks.after(from, lastOf(taken), runs.getFirst().offset, batch + 1, false);
     var absence = absences.floorEntry(batch);
-    // The watermark must hear in time that the partition has joined.
-    return new Taken(
-        taken,
-        absence != null && batch < absence.getValue()
-            ? new Cut(Marks.asAbsent(end), Math.min(nextDue(), absence.getValue()), late)
-            : new Cut(end, nextDue(), late));
+    // The watermark must hear of each change of absence in its own batch.
+    if (absence != null && batch < absence.getValue()) {
+      long nextBatch = Math.min(nextDue(), absence.getValue());
+      return new Taken(taken, new Cut(Marks.asAbsent(end), nextBatch, late));
+    }
+    long absentFrom = requireNonNullElse(absences.higherKey(batch), Long.MAX_VALUE);
+    return new Taken(taken, new Cut(end, Math.min(nextDue(), absentFrom), late));
   }
 
   /**
