@@ -12,6 +12,7 @@ import takt.engine.log.Checkpoint;
 import takt.engine.log.Cohorts;
 import takt.engine.protocol.Machine;
 import takt.engine.worker.StateFiles;
+import takt.knownbugs.KnownBug;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -77,6 +78,16 @@ class StateOnDiskTest {
     long hungAtMs = own.sim().unixMs();
     own.cluster().workers().get(1).machine().disk().hang(600_000);
     assertThat(job.finish().catchUpMs(hungAtMs)).isLessThan(10_000);
+  }
+
+  @Test
+  @KnownBug(id = "N502", failsWith = "[catch-up in ms]")
+  void afterAnOutageTheJobCatchesUpWithoutAWorkerThatStaysDown() {
+    List<SimNode> nodes = trial.cluster().nodes();
+    nodes.forEach(node -> node.machine().kill());
+    long backAtMs = trial.sim().unixMs();
+    nodes.stream().filter(node -> !node.equals(struck)).forEach(SimNode::start);
+    assertThat(run.finish().catchUpMs(backAtMs)).as("catch-up in ms").isLessThan(10_000);
   }
 
   @Test
