@@ -70,9 +70,9 @@ class StandstillTest {
   void aWorkerWhoseReadsFailIsLeftOut() {
     Run run = submit(SimLog.Kind.UNPACED, 3000).until(20);
     log(run).cutOff(workers.get(1).machine());
-    long batch = run.ledger().head().committed();
-    trial.await(
-        () -> run.ledger().head().committed() > batch + 50, 10_000, () -> "the job stands still");
+    // A few more commits would prove nothing, since hundreds of batches may have been read ahead.
+    trial.await(() -> run.ledger().head().ended(), 10_000, () -> "the job stands still");
+    assertThat(Runs.clusterView(trial).events().toString()).contains("without w1");
     run.finish();
   }
 
