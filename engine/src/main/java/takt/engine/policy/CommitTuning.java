@@ -40,6 +40,12 @@ public final class CommitTuning {
   /** A heap that is not this many times the bytes of all lanes lowers them. */
   public static final int HEAP_TO_OPEN_BYTES = 8;
 
+  /**
+   * Reading also stops once the owner of a hot key would hold this part of a heap in parcels from
+   * all workers. Later stages stop at twice as much.
+   */
+  public static final int HEAP_TO_HOT_BYTES = 4;
+
   /** What a batch counts as beside its parcels and rows. */
   public static final long BARE_BATCH_BYTES = 4 << 10;
 

@@ -15,10 +15,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import takt.api.Job;
+import takt.api.StateSpec;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
+import takt.runtime.Step;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -118,6 +121,37 @@ class FusingTest {
     assertThat(bytesHeldInAnOutage(1L << 33)).isGreaterThan(3 * small);
   }
 
+  /** All records have one key, and they turn dense while the window is still wide. */
+  @Test
+  void theSendersToAHotKeyTogetherStayWithinItsOwnersMemory() {
+    int workers = 24;
+    long heapBytes = 8 << 20;
+    long dense = 20_000;
+    Trial trial = Runs.cluster(1, workers);
+    trial.sim().setHeapBytes(heapBytes);
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("runFirst") && ((Step) args[0]).batch() > dense) {
+            trial.sim().metastore().setDown(true);
+          }
+          return true;
+        });
+    Traffic traffic =
+        Traffic.endless(workers, (p, offset) -> offset < 20 ? 1_000 * offset : dense + offset / 10);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, traffic, 100, 7);
+    log.setBacklog(100 * dense);
+    Runs.submit(trial, new OneKey(), log, Runs.ONE_ATTEMPT.withSpread(workers));
+    trial.sim().runFor(1_500);
+
+    long mostBytes =
+        trial.cluster().workers().stream()
+            .mapToLong(worker -> worker.machine().process().allocator().liveBytes())
+            .max()
+            .orElseThrow();
+    assertThat(mostBytes).isBetween(heapBytes / 8, heapBytes);
+  }
+
   /** The window spans thousands of batches by the time that the records come close together. */
   @Test
   void checkpointsGoOnWhereSparseHistoryTurnsDense() {
@@ -133,6 +167,32 @@ class FusingTest {
 
     run.until(dense + 2_000);
     assertThat(run.ledger().head().checkpoint().batch()).isGreaterThan(dense + 1_000);
+  }
+
+  /** It writes nothing, so the key's owner has no output that would hold it back. */
+  private record OneKey() implements Workload {
+    private record Noise(long[] words) {}
+
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Noise.class)
+              .keyBy(noise -> 0)
+              .map(StateSpec.of("none", Long.class), Long.class, (noise, state, context) -> 0L)
+              .filter(zero -> false)
+              .output("nothing");
+    }
+
+    @Override
+    public Record decode(long bits) {
+      return new Noise(new SplittableRandom(bits).longs(60).toArray());
+    }
+
+    @Override
+    public PlainLoop newLoop(long intervalMs) {
+      return (batch, records, parameters) -> List.of();
+    }
   }
 
   private static long bytesHeldInAnOutage(long heapBytes) {

@@ -61,6 +61,7 @@ final class BatchSums {
   private long nextInput = Cut.ENDED;
   private long nextWork = Long.MAX_VALUE;
   private long sizeBytes;
+  private long hottestBytes;
   private long receivedBytes;
   private Holdup holdup = Holdup.NONE;
 
@@ -99,6 +100,23 @@ final class BatchSums {
     nextWork = Math.min(nextWork, result.nextBatch());
     busyNanos[lane] += part.busyNanos();
     sizeBytes += part.sizeBytes();
+    hottestBytes += mostForOneLane(result.parcels());
+  }
+
+  /** An upper bound. Parcels come in a few runs, each in the order of their lanes. */
+  private static long mostForOneLane(List<Parcel> parcels) {
+    long ofEarlierRuns = 0;
+    int largest = 0;
+    int lastLane = -1;
+    for (Parcel parcel : parcels) {
+      if (parcel.lane() <= lastLane) {
+        ofEarlierRuns += largest;
+        largest = 0;
+      }
+      largest = Math.max(largest, parcel.bytes().readableBytes());
+      lastLane = parcel.lane();
+    }
+    return ofEarlierRuns + largest;
   }
 
   void shuffled(Shuffle.Delivery<?> delivery) {
@@ -143,6 +161,11 @@ final class BatchSums {
 
   long sizeBytes() {
     return sizeBytes;
+  }
+
+  /** No lane gets more of this worker's parcels, apart from those of split keys. */
+  long hottestBytes() {
+    return hottestBytes;
   }
 
   long outputBytes() {

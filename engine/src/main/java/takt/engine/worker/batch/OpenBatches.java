@@ -14,6 +14,7 @@ final class OpenBatches {
   private final AttemptContext context;
   private final NavigableMap<Long, BatchSums> batches = new TreeMap<>();
   private long madeBytes;
+  private long hottestBytes;
 
   OpenBatches(AttemptContext context) {
     this.context = context;
@@ -28,7 +29,9 @@ final class OpenBatches {
 
   BatchSums add(int stages, int stage, boolean secondRound, int lane, BatchSums.Part part) {
     BatchSums sums = open(part.batch(), stages);
+    hottestBytes -= sums.hottestBytes();
     sums.add(stage, secondRound, lane, part);
+    hottestBytes += sums.hottestBytes();
     madeBytes += part.sizeBytes();
     return sums;
   }
@@ -43,10 +46,16 @@ final class OpenBatches {
         + batches.size() * CommitTuning.BARE_BATCH_BYTES / context.scope.world().recordScale();
   }
 
+  /** What the owner of a hot key holds of them, if all workers send it as much as this one. */
+  long hotOwnersBytes() {
+    return hottestBytes * context.layout.seats().length;
+  }
+
   void releaseThrough(long batch) {
     Map<Long, BatchSums> over = batches.headMap(batch, true);
     for (BatchSums sums : over.values()) {
       madeBytes -= sums.sizeBytes();
+      hottestBytes -= sums.hottestBytes();
       sums.release();
     }
     over.clear();

@@ -11,7 +11,9 @@ import java.util.TreeSet;
 import java.util.function.LongFunction;
 import takt.api.connector.Cut;
 import takt.base.EventLoop;
+import takt.base.World;
 import takt.engine.log.Holdup;
+import takt.engine.policy.CommitTuning;
 import takt.engine.shuffle.Shuffle;
 import takt.engine.worker.host.Lanes;
 import takt.runtime.Lane;
@@ -108,7 +110,9 @@ final class Pipeline {
   void proceed(long closed, long limit, long committed) {
     long computed = computedThrough();
     long sizeBytes = open.sizeBytes();
-    boolean laterHaveRoom = !context.isTooMuch(sizeBytes / 2);
+    long hotBytes = open.hotOwnersBytes();
+    boolean firstHasRoom = !context.isTooMuch(sizeBytes) && !isTooMuchForOne(hotBytes);
+    boolean laterHaveRoom = !context.isTooMuch(sizeBytes / 2) && !isTooMuchForOne(hotBytes / 2);
     for (int index = later.size() - 1; index >= 0; index--) {
       later
           .get(index)
@@ -118,9 +122,13 @@ final class Pipeline {
     boolean waitsForCarry = way == CarryChain.Way.THROUGH_ROOT;
     long input = waitsForCarry ? Math.min(closed, carries.knownThrough()) : closed;
     first.proceed(
-        new Station.Bounds(input, limit, committed + 1, !context.isTooMuch(sizeBytes), computed),
-        carries.agenda());
+        new Station.Bounds(input, limit, committed + 1, firstHasRoom, computed), carries.agenda());
     later.forEach(LaterStage::maybeShuffle);
+  }
+
+  private boolean isTooMuchForOne(long receivedBytes) {
+    World world = context.scope.world();
+    return receivedBytes * world.recordScale() > world.heapBytes() / CommitTuning.HEAP_TO_HOT_BYTES;
   }
 
   private long ripeThrough(int stage, long taken) {
