@@ -26,7 +26,7 @@ final class Arena {
   private final ArrayDeque<Integer> freeSlabs = new ArrayDeque<>();
 
   /** The pages of all tables, which never move. */
-  final Pieces pages = new Pieces(this);
+  final Pieces pages = Pieces.ofLane(this);
 
   long[] slab(int address) {
     return slabs[slabNumber(address)];

@@ -42,6 +42,10 @@ final class ChunkSegment {
     loops = WordLoops.of(stride);
   }
 
+  long memoryBytes() {
+    return (long) Long.BYTES * (columns.array.length + tail.array.length);
+  }
+
   boolean isFull() {
     return columns.size == MAX_ENTRIES * stride || columns.size + tail.size >= FULL_WORDS;
   }

@@ -1,6 +1,7 @@
 package takt.runtime.state;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteReader;
@@ -80,7 +81,7 @@ public final class KeyedStore implements Store {
     this.arena = arena;
     this.shape = shape;
     this.valueType = valueType;
-    Pieces outside = new Pieces(arena);
+    Pieces outside = Pieces.ofStore(arena);
     keys = new Cell(arena, outside, 1, keyWords);
     values = new Cell(arena, outside, keys.end(), valueType.words());
     undo = new UndoLog();
@@ -202,6 +203,19 @@ public final class KeyedStore implements Store {
   /** An entry that was last written in this batch or later must keep its address. */
   long firstUndoableBatch() {
     return undo.firstBatch();
+  }
+
+  /** The memory that the copies for undo and for a checkpoint under way take. */
+  long copiesBytes() {
+    long sum = undo.sizeBytes();
+    if (lane.isCheckpointing()) {
+      BitSet held = lane.heldGroups();
+      for (int group = held.nextSetBit(0); group >= 0; group = held.nextSetBit(group + 1)) {
+        TableSaver saver = savers[group];
+        sum += saver == null ? 0 : saver.memoryBytes();
+      }
+    }
+    return sum;
   }
 
   void shrink(int group) {

@@ -18,7 +18,11 @@ final class Pieces {
   /** Less than this is not worth moving anything for. */
   private static final int LEAST_WASTE_WORDS = 1 << 12;
 
+  /** With their headers, four of these fill a heap region. */
+  private static final int SMALL_SLAB_WORDS = (1 << 17) - 4;
+
   private final Arena arena;
+  private final boolean startsSmall;
   private final int[] freeLists = new int[sizeClass(SHARED_WORDS) + 1];
   private final BitSet slabs = new BitSet();
   private final BitSet retired = new BitSet();
@@ -36,8 +40,22 @@ final class Pieces {
 
   private long freeWords;
 
-  Pieces(Arena arena) {
+  /** What was in use when the slabs were last retired. */
+  private long movedWords;
+
+  private Pieces(Arena arena, boolean startsSmall) {
     this.arena = arena;
+    this.startsSmall = startsSmall;
+  }
+
+  /** For all of a lane's stores together. It soon takes full slabs, which are never copied. */
+  static Pieces ofLane(Arena arena) {
+    return new Pieces(arena, false);
+  }
+
+  /** A lane may have dozens of stores, so each takes a full slab only once it holds two. */
+  static Pieces ofStore(Arena arena) {
+    return new Pieces(arena, true);
   }
 
   /** Sizes are exact up to 16 words. From there, there are eight for each doubling. */
@@ -68,7 +86,7 @@ final class Pieces {
       return address;
     }
     if (size > openWords - used) {
-      openWords = Math.min(Arena.SLAB_WORDS, Math.max(4 * openWords, 8 * size + 1024));
+      openWords = nextSlabWords(size);
       open = arena.addSlab(openWords);
       slabs.set(open);
       used = 0;
@@ -76,6 +94,15 @@ final class Pieces {
     used += size;
     cutWords += size;
     return Arena.address(open, used - size);
+  }
+
+  private int nextSlabWords(int size) {
+    int words = Math.min(Arena.SLAB_WORDS, Math.max(4 * openWords, 8 * size + 1024));
+    if (!startsSmall || words <= SMALL_SLAB_WORDS) {
+      return words;
+    }
+    boolean isLarge = Math.max(cutWords, movedWords) >= 2L * Arena.SLAB_WORDS;
+    return isLarge ? Arena.SLAB_WORDS : SMALL_SLAB_WORDS;
   }
 
   void free(int address, int words) {

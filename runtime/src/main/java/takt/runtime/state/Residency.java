@@ -97,18 +97,21 @@ final class Residency {
     }
   }
 
-  /** The tables always keep a quarter, however much the indexes of the runs take. */
+  /** The tables always keep a quarter, however much the copies and the indexes of the runs take. */
   private long excessBytes() {
     long tableBytes = 0;
-    long indexBytes = 0;
+    long otherBytes = 0;
+    for (int i = 0; i < stores.size(); i++) {
+      otherBytes += stores.get(i).copiesBytes();
+    }
     BitSet held = lane.heldGroups();
     for (int group = held.nextSetBit(0); group >= 0; group = held.nextSetBit(group + 1)) {
       GroupRuns runs = cold.runsOf(group);
       tableBytes += usedBytes(group);
-      indexBytes += runs == null ? 0 : runs.memoryBytes();
+      otherBytes += runs == null ? 0 : runs.memoryBytes();
     }
-    long excessBytes = share.excessBytes(tableBytes + indexBytes);
-    return Math.min(excessBytes, tableBytes - (tableBytes + indexBytes - excessBytes) / 4);
+    long excessBytes = share.excessBytes(tableBytes + otherBytes);
+    return Math.min(excessBytes, tableBytes - (tableBytes + otherBytes - excessBytes) / 4);
   }
 
   private long usedBytes(int group) {

@@ -14,6 +14,11 @@ final class SegmentQueue {
 
   private final ArrayDeque<byte[]> inMemory = new ArrayDeque<>(2);
   private final ArrayDeque<Parked> onDisk = new ArrayDeque<>(0);
+  private long memoryBytes;
+
+  long memoryBytes() {
+    return memoryBytes;
+  }
 
   boolean isEmpty() {
     return inMemory.isEmpty() && onDisk.isEmpty();
@@ -32,10 +37,12 @@ final class SegmentQueue {
       }
     }
     inMemory.add(segment);
+    memoryBytes += segment.length;
   }
 
   byte[] remove() {
     if (!inMemory.isEmpty()) {
+      memoryBytes -= inMemory.getFirst().length;
       return inMemory.remove();
     }
     Parked first = requireNonNull(onDisk.peek());
@@ -49,6 +56,7 @@ final class SegmentQueue {
 
   void clear() {
     inMemory.clear();
+    memoryBytes = 0;
     onDisk.forEach(SegmentQueue::free);
     onDisk.clear();
   }

@@ -57,6 +57,10 @@ final class TableSaver implements Store.Saver {
     }
   }
 
+  long memoryBytes() {
+    return packed.memoryBytes() + (open == null ? 0 : open.memoryBytes());
+  }
+
   void renumbered() {
     scanned = 0;
   }

@@ -39,6 +39,7 @@ final class UndoLog {
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
   private final ArrayDeque<long[]> spare = new ArrayDeque<>();
   private long batch = -1;
+  private long heldWords;
 
   /** The page that is being filled, up to {@link #size}. It is not yet among the others. */
   long[] page = NONE;
@@ -93,9 +94,15 @@ final class UndoLog {
     page = wanted == PAGE_WORDS && !spare.isEmpty() ? spare.pop() : new long[wanted];
   }
 
+  /** The memory that all pages take, spare ones too. */
+  long sizeBytes() {
+    return Long.BYTES * (heldWords + page.length + (long) spare.size() * PAGE_WORDS);
+  }
+
   private void closePage() {
     if (size > 0) {
       pages.addLast(new Page(batch, page, size));
+      heldWords += page.length;
     }
     page = NONE;
     size = 0;
@@ -150,6 +157,7 @@ final class UndoLog {
   }
 
   private void recycle(Page done) {
+    heldWords -= done.words().length;
     if (spare.size() < MAX_SPARE_PAGES && done.words().length == PAGE_WORDS) {
       spare.push(done.words());
     }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.runtime.codec.Codecs;
@@ -61,6 +62,39 @@ class ColdStateTest {
     }
     assertThat(disk.reads).isLessThan(records);
     assertThat(disk.writtenBytes).isLessThan(2L * 8 * WORDS * records);
+  }
+
+  @Test
+  void copiesForUndoCountAsMemory() {
+    fill(KEYS / 16);
+    lane.committed(batch);
+    for (int open = 0; open < 10; open++) {
+      lane.beforeStage();
+      store.begin(++batch, 1, BLOCK);
+      LongStream.range(0, BLOCK).forEach(key -> set(store, key));
+    }
+    assertThat(room.diskBytes()).isPositive();
+  }
+
+  @Test
+  void copiesForACheckpointCountAsMemory() {
+    fill(KEYS / 16);
+    lane.beginCheckpoint(batch, group -> -1);
+    fill(KEYS / 16);
+    assertThat(room.diskBytes()).isPositive();
+  }
+
+  @Test
+  void aStoreOfSomeMegabytesTakesLittleMoreThanItCounts() {
+    begin();
+    for (int key = 1; key <= 3 * KEYS; key++) {
+      set(store, key);
+      if (key % BLOCK == 0) {
+        long usedBytes =
+            IntStream.range(0, GROUPS).mapToLong(group -> store.table(group).usedBytes()).sum();
+        assertThat(store.arena.sizeBytes()).isLessThan(usedBytes + (2 << 20));
+      }
+    }
   }
 
   @Test
