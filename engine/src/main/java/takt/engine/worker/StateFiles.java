@@ -63,8 +63,14 @@ public final class StateFiles implements StateDisk {
   }
 
   StateRoom roomOn(Machine machine) {
-    double limitBytes = StateTuning.MEMORY_SHARE * Machine.roomForState(machine.heapBytes());
-    return StateRoom.of((long) limitBytes, this);
+    return StateRoom.of(limitBytes(machine.heapBytes()), this);
+  }
+
+  /** How much state stays in a heap of this size. */
+  public static long limitBytes(long heapBytes) {
+    double leastBytes = Math.min(heapBytes / 2, StateTuning.LEAST_ROOM_BYTES);
+    double roomBytes = StateTuning.HEAP_SHARE * heapBytes - StateTuning.OTHER_HEAP_BYTES;
+    return (long) (StateTuning.MEMORY_SHARE * Math.max(leastBytes, roomBytes));
   }
 
   @Override

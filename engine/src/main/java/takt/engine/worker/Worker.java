@@ -196,9 +196,9 @@ public final class Worker {
   /**
    * Frees memory when the heap is full, unless a job has just freed its own. It stops the remakes
    * if there are any, and otherwise one job. The heap does not tell which job owns an object, so
-   * that is the first of these: a job whose lane ran out of memory; the job with most state, if
-   * state takes over a third of what is used or no job has a jar; the job whose jar was loaded
-   * last.
+   * that is the first of these: a job whose lane ran out of memory; one whose broadcast tables take
+   * over a fifth of what is used, since state makes way for them; the job with most state, if state
+   * takes over a third of what is used or no job has a jar; the job whose jar was loaded last.
    */
   public void shedJob(long usedBytes) {
     if (remakes.parts().shed()) {
@@ -211,6 +211,13 @@ public final class Worker {
     if (held.isEmpty()
         || held.stream().anyMatch(JobHost::maybeGiveUp)
         || node.world().loop().millis() < freedAtMs + FailureTuning.FREEING_MS) {
+      return;
+    }
+    JobHost byTables = Collections.max(held, Comparator.comparingLong(JobHost::tableBytes));
+    if (5 * byTables.tableBytes() > usedBytes) {
+      byTables.giveUp(
+          "Its heap was full at %d MB, and this job's broadcast tables took %d MB."
+              .formatted(usedBytes >> 20, byTables.tableBytes() >> 20));
       return;
     }
     List<JobHost> jars = held.stream().filter(job -> job.spec().code().jar() != null).toList();

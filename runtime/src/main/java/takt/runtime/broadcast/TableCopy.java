@@ -19,6 +19,9 @@ import takt.runtime.shuffle.Envelope;
 public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Object, Object> {
   private static final TableChange[] CHANGES = TableChange.values();
 
+  /** After a recovery the rows are in memory as they are sent, as they arrive, and in the copy. */
+  private static final int TIMES_HELD = 3;
+
   private final Stage stage;
   private final TableShape table;
   private final Edge edge;
@@ -38,6 +41,7 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
 
   @Override
   public void run(Arrivals arrivals) {
+    long beforeBytes = tableBytes();
     if (!stage.addresses().equals(served)) {
       served = stage.addresses();
       rows = new EncodedRows(table.row());
@@ -50,6 +54,7 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
         take(arrivals.words(), arrivals.start(i));
       }
     }
+    stage.state().reserve(TIMES_HELD * (tableBytes() - beforeBytes));
   }
 
   @Override

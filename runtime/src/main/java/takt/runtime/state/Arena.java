@@ -25,7 +25,7 @@ final class Arena {
   private int slabCount = 1;
   private final ArrayDeque<Integer> freeSlabs = new ArrayDeque<>();
 
-  /** The pages of all tables, which never move. */
+  /** The pages of all tables. */
   final Pieces pages = Pieces.ofLane(this);
 
   long[] slab(int address) {

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class Compactor {
   private static final int MIN_ENTRIES_PER_BATCH = 256;
 
+  /** With a third free, moving the rest costs about as much as freeing it did. */
+  private static final int WASTED_ONE_IN = 3;
+
   private final KeyedStore store;
   private final Pieces pieces;
 
@@ -24,11 +27,6 @@ final class Compactor {
     group = store.tables.length;
   }
 
-  /** Says that a key group's entries have other numbers now. */
-  void renumbered(int changed) {
-    scanned = changed == group ? 0 : scanned;
-  }
-
   /**
    * Moves up to twice as many entries as the batch could write, so that it keeps up. Each pass
    * looks at all entries, so one that stays counts for less.
@@ -36,7 +34,7 @@ final class Compactor {
   void compact(int records) {
     @Nullable Table[] tables = store.tables;
     if (group == tables.length) {
-      if (!pieces.isRetiring() && pieces.isWasteful()) {
+      if (!pieces.isRetiring() && pieces.isWasteful(WASTED_ONE_IN)) {
         pieces.retire();
       }
       if (!pieces.isRetiring()) {

@@ -193,14 +193,14 @@ public final class KeyedStore implements Store {
   void evicted(int group, int address) {
     TableSaver saver = savers[group];
     if (saver != null) {
-      saver.beforeEviction(arena.slab(address), Arena.place(address));
+      saver.beforeLeaving(arena.slab(address), Arena.place(address));
     }
     Table table = table(group);
     table.due = null;
     remove(table, address);
   }
 
-  /** An entry that was last written in this batch or later must keep its address. */
+  /** An entry that was last written in this batch or later must stay in memory. */
   long firstUndoableBatch() {
     return undo.firstBatch();
   }
@@ -218,17 +218,26 @@ public final class KeyedStore implements Store {
     return sum;
   }
 
+  /** Gives back the memory of a key group's free entries. Only undo may hold an address. */
   void shrink(int group) {
     Table table = tables[group];
+    if (table != null && (table.size < table.carved || arena.pages.isRetiring())) {
+      table.shrink(
+          address -> beforeRenumbering(group, address), () -> undo.forward(group, table));
+      compactor.compact(table.size);
+    }
+  }
+
+  /** Those who scan the table may have passed the entry's new place, so it has its turn now. */
+  private void beforeRenumbering(int group, int address) {
+    long[] slab = arena.slab(address);
     TableSaver saver = savers[group];
-    if (table != null) {
-      table.shrink();
-      sweeper.giveUp();
-      compactor.renumbered(group);
-    }
     if (saver != null) {
-      saver.renumbered();
+      saver.beforeLeaving(slab, Arena.place(address));
     }
+    table(group).noteStamp(slab[Arena.place(address)]);
+    keys.maybeMove(slab, Arena.place(address));
+    values.maybeMove(slab, Arena.place(address));
   }
 
   private int probe(long hash, long[] key, int at, int words) {

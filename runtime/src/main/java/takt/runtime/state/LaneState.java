@@ -44,6 +44,7 @@ public final class LaneState {
   private long restoredBatch = -1;
   private long newestBatch = -1;
   private long intervalMs = 1;
+  private long reservedBytes;
 
   public LaneState(int keyGroups, ByteBufAllocator allocator) {
     this(keyGroups, allocator, DropCounts.NONE);
@@ -67,6 +68,15 @@ public final class LaneState {
     residency.beforeStage();
   }
 
+  /** Has keyed state leave so much more memory, or less, to what cannot go to disk. */
+  public void reserve(long moreBytes) {
+    reservedBytes += moreBytes;
+  }
+
+  long reservedBytes() {
+    return reservedBytes;
+  }
+
   public void makeRoom() {
     requireWhole();
     residency.makeRoom();
@@ -75,6 +85,10 @@ public final class LaneState {
   /** Throws if the disk has lost any state, whoever has caught that before. */
   public void requireWhole() {
     cold().files.requireWhole();
+  }
+
+  Pieces pages() {
+    return arena.pages;
   }
 
   ColdState cold() {

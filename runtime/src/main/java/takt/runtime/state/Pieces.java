@@ -30,7 +30,7 @@ final class Pieces {
   /** The retired slabs that this pass empties. */
   private final BitSet emptying = new BitSet();
 
-  private int slabsAPass;
+  private long wordsAPass;
   private int open;
   private int openWords;
   private int used;
@@ -115,20 +115,19 @@ final class Pieces {
     }
   }
 
-  /**
-   * Whether over a third is free, so that moving the rest costs about as much as freeing it did.
-   */
-  boolean isWasteful() {
-    return freeWords > LEAST_WASTE_WORDS && 3 * freeWords > cutWords;
+  /** Whether over one in so many words is free. */
+  boolean isWasteful(int oneIn) {
+    return freeWords > LEAST_WASTE_WORDS && oneIn * freeWords > cutWords;
   }
 
   /** Cuts no more pieces from the present slabs. */
   void retire() {
     retired.or(slabs);
     slabs.clear();
-    slabsAPass = (retired.cardinality() + PASSES - 1) / PASSES;
+    wordsAPass = cutWords / PASSES;
+    movedWords = cutWords - freeWords;
     Arrays.fill(freeLists, 0);
-    openWords = (int) Math.min(Arena.SLAB_WORDS, (cutWords - freeWords) / 4);
+    openWords = (int) Math.min(Arena.SLAB_WORDS, movedWords / 4);
     used = openWords;
     cutWords = 0;
     freeWords = 0;
@@ -139,7 +138,11 @@ final class Pieces {
   }
 
   void beginPass() {
-    retired.stream().limit(slabsAPass).forEach(emptying::set);
+    long words = 0;
+    for (int slab : retired.stream().toArray()) {
+      words += arena.slabByNumber(slab).length;
+      emptying.set(slab, emptying.isEmpty() || words <= wordsAPass);
+    }
   }
 
   boolean mustMove(int address) {

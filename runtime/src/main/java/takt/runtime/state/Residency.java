@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import takt.runtime.disk.LaneFiles;
 import takt.runtime.disk.StateRoom;
 
@@ -28,6 +29,9 @@ final class Residency {
 
   /** After an eviction that got nowhere, so many turns are left out. */
   private static final int RESTING_TURNS = 8;
+
+  /** Pages that no table has are not counted, so only one in so many may be free. */
+  private static final int FREE_PAGES_ONE_IN = 8;
 
   final ColdState cold;
   private final LaneState lane;
@@ -57,7 +61,7 @@ final class Residency {
     while (restored.size() > RESTORED_AT_ONCE && resting == 0 && excessBytes() > 0) {
       int complete = restored.iterator().next();
       restored.remove(complete);
-      resting = evictAll(complete) ? 0 : RESTING_TURNS;
+      resting = evict(complete, 1) ? 0 : RESTING_TURNS;
     }
     makeRoom();
   }
@@ -97,10 +101,10 @@ final class Residency {
     }
   }
 
-  /** The tables always keep a quarter, however much the copies and the indexes of the runs take. */
+  /** The tables always keep a quarter, however much cannot go to disk. */
   private long excessBytes() {
     long tableBytes = 0;
-    long otherBytes = 0;
+    long otherBytes = lane.reservedBytes();
     for (int i = 0; i < stores.size(); i++) {
       otherBytes += stores.get(i).copiesBytes();
     }
@@ -132,20 +136,36 @@ final class Residency {
     for (int i = bySize.length - 1; i >= 0 && freedBytes < wantedBytes && taken; i--) {
       int group = (int) bySize[i] & 0xFFFF;
       long before = usedBytes(group);
-      boolean isSparse = stores.stream().mapToLong(each -> each.bytes(group)).sum() > 2 * before;
       double part =
           Math.max(EVICTED_SHARE, Math.min(MOST_EVICTED_SHARE, WANTED_RUN_BYTES / before));
-      taken = isSparse ? evictAll(group) : evictor.evict(group, part);
+      taken = evict(group, part);
       freedBytes += before - usedBytes(group);
     }
     return freedBytes;
   }
 
-  /** Entries never move, so only this lets other key groups have the pages of this one's tables. */
-  private boolean evictAll(int group) {
-    boolean taken = evictor.evict(group, 1);
-    stores.forEach(store -> store.shrink(group));
+  private boolean evict(int group, double part) {
+    boolean taken = evictor.evict(group, part);
+    shrink(group);
+    maybeFreeSlabs();
     return taken;
+  }
+
+  private void shrink(int group) {
+    stores.forEach(store -> store.shrink(group));
+  }
+
+  /** Free pages serve only this lane's tables of their own size, and others may need the room. */
+  private void maybeFreeSlabs() {
+    Pieces pages = lane.pages();
+    if (pages.isWasteful(FREE_PAGES_ONE_IN)) {
+      pages.retire();
+      while (pages.isRetiring()) {
+        pages.beginPass();
+        IntStream.range(0, lane.keyGroups()).forEach(this::shrink);
+        pages.endPass();
+      }
+    }
   }
 
   /** Looks at one key group for a run that has mostly expired. */

@@ -78,7 +78,7 @@ final class Sweeper {
   }
 
   /** Leaves a table in mid-scan, so that it is scanned again. */
-  void giveUp() {
+  private void giveUp() {
     if (unfinished != null) {
       unfinished.oldestTombstone = -1;
       unfinished = null;

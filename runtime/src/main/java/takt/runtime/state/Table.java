@@ -2,12 +2,12 @@ package takt.runtime.state;
 
 import java.util.Arrays;
 import java.util.NavigableSet;
-import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Hashes;
 
 /**
- * One key group's entries in one state. Entries lie densely in small pages and never move. An index
+ * One key group's entries in one state. Entries lie densely in small pages, and move only when the table shrinks. An index
  * with linear probing finds them: a slot holds 32 bits of the key's hash and the entry's address,
  * so growing the index touches no entry.
  */
@@ -16,9 +16,6 @@ final class Table {
   static final long FREE = 0;
 
   private static final int PAGE_ENTRIES = 32;
-
-  /** About what each entry takes of the index. */
-  private static final int INDEX_WORDS = 3;
 
   private final Arena arena;
   private final int entryWords;
@@ -101,7 +98,7 @@ final class Table {
     } else {
       address = carve();
     }
-    place((long) hash << 32 | Integer.toUnsignedLong(address));
+    place(slotOf(hash, address));
     return address;
   }
 
@@ -163,27 +160,73 @@ final class Table {
     firstFree = address;
   }
 
-  /** Frees the pages that hold nothing, which gives the entries of the others new numbers. */
-  void shrink() {
-    int kept = 0;
+  /**
+   * Moves the last entries into the free places, and frees the pages that this empties. Pages also
+   * leave the slabs that are being emptied.
+   *
+   * @param beforeRenumbering sees the address of each entry that gets a lower number
+   * @param afterMoves runs while {@link #forwarded} knows the old addresses
+   */
+  void shrink(IntConsumer beforeRenumbering, Runnable afterMoves) {
+    for (int from = size, to = 0; from < carved; from++) {
+      if (!isFree(from)) {
+        while (!isFree(to)) {
+          to++;
+        }
+        beforeRenumbering.accept(entry(from));
+        move(entry(from), entry(to));
+      }
+    }
+    int[] old = Arrays.copyOf(pages, (carved + PAGE_ENTRIES - 1) / PAGE_ENTRIES);
+    carved = size;
     firstFree = 0;
-    for (int first = 0; first < carved; first += PAGE_ENTRIES) {
-      int count = Math.min(PAGE_ENTRIES, carved - first);
-      if (IntStream.range(first, first + count).allMatch(this::isFree)) {
-        arena.pages.free(entry(first), PAGE_ENTRIES * entryWords);
-      } else {
-        pages[kept / PAGE_ENTRIES] = entry(first);
-        kept += count;
+    leaveEmptyingSlabs();
+    for (int i = 0; i < index.length; i++) {
+      if (index[i] != 0) {
+        index[i] = slotOf(hashOf(index[i]), forwarded((int) index[i]));
       }
     }
-    carved = kept;
-    for (int number = carved - 1; number >= 0; number--) {
-      if (isFree(number)) {
-        listAsFree(entry(number));
+    afterMoves.run();
+    for (int page = 0; page < old.length; page++) {
+      if (page * PAGE_ENTRIES >= carved || old[page] != pages[page]) {
+        arena.pages.free(old[page], PAGE_ENTRIES * entryWords);
       }
     }
-    resizeIndex(Math.min(index.length, Math.max(8, 4 * Integer.highestOneBit(size))));
+    int slots = Math.max(8, 4 * Integer.highestOneBit(size));
+    if (slots < index.length) {
+      resizeIndex(slots);
+    }
     due = null;
+  }
+
+  private void leaveEmptyingSlabs() {
+    for (int first = 0; first < carved; first += PAGE_ENTRIES) {
+      int from = entry(first);
+      if (arena.pages.mustMove(from)) {
+        pages[first / PAGE_ENTRIES] = arena.pages.allocate(PAGE_ENTRIES * entryWords);
+        for (int i = 0; i < Math.min(PAGE_ENTRIES, carved - first); i++) {
+          move(from + i * entryWords, entry(first + i));
+        }
+      }
+    }
+  }
+
+  private void move(int from, int to) {
+    long[] slab = arena.slab(from);
+    System.arraycopy(slab, Arena.place(from), arena.slab(to), Arena.place(to), entryWords);
+    slab[Arena.place(from)] = FREE;
+    slab[Arena.place(from) + 1] = to;
+  }
+
+  /** Where an entry is that had this address before the table began to shrink. */
+  int forwarded(int address) {
+    long[] slab = arena.slab(address);
+    int entry = Arena.place(address);
+    return slab[entry] == FREE ? forwarded((int) slab[entry + 1]) : address;
+  }
+
+  private static long slotOf(int hash, int address) {
+    return (long) hash << 32 | Integer.toUnsignedLong(address);
   }
 
   private boolean isFree(int number) {
@@ -200,9 +243,9 @@ final class Table {
     return Long.BYTES * ((long) carved * entryWords + index.length + outsideWords);
   }
 
-  /** Like {@link #bytes}, without the free entries, and with the usual holes between pieces. */
+  /** Like {@link #bytes}, with the usual holes between pieces. */
   long usedBytes() {
-    return Long.BYTES * ((long) size * (entryWords + INDEX_WORDS) + outsideWords * 4 / 3);
+    return bytes() + Long.BYTES * outsideWords / 3;
   }
 
   void forgetOrders() {

@@ -51,7 +51,8 @@ final class TableSaver implements Store.Saver {
     }
   }
 
-  void beforeEviction(long[] slab, int entry) {
+  /** Called before an entry goes to disk, or to an earlier place in its table. */
+  void beforeLeaving(long[] slab, int entry) {
     if (hasReadRuns && isWanted(slab[entry])) {
       keep(slab, entry);
     }
@@ -59,10 +60,6 @@ final class TableSaver implements Store.Saver {
 
   long memoryBytes() {
     return packed.memoryBytes() + (open == null ? 0 : open.memoryBytes());
-  }
-
-  void renumbered() {
-    scanned = 0;
   }
 
   private boolean isWanted(long stamp) {

@@ -94,9 +94,9 @@ final class UndoLog {
     page = wanted == PAGE_WORDS && !spare.isEmpty() ? spare.pop() : new long[wanted];
   }
 
-  /** The memory that all pages take, spare ones too. */
+  /** The memory that its pages take, but for the one spare that any log has. */
   long sizeBytes() {
-    return Long.BYTES * (heldWords + page.length + (long) spare.size() * PAGE_WORDS);
+    return Long.BYTES * (heldWords + page.length + Math.max(0L, spare.size() - 1) * PAGE_WORDS);
   }
 
   private void closePage() {
@@ -147,6 +147,21 @@ final class UndoLog {
         if (groupOf(words[at]) == group) {
           words[at] = 0;
         }
+      }
+    }
+  }
+
+  /** Follows the entries of a table that shrinks. */
+  void forward(int group, Table table) {
+    pages.forEach(each -> forward(each.words(), each.size(), group, table));
+    forward(page, size, group, table);
+  }
+
+  private static void forward(long[] words, int end, int group, Table table) {
+    for (int at = 0; at < end; at = next(words, at)) {
+      if (words[at] != 0 && groupOf(words[at]) == group) {
+        int address = (int) words[at];
+        words[at] ^= Integer.toUnsignedLong(address ^ table.forwarded(address));
       }
     }
   }

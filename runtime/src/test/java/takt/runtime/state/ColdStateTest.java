@@ -98,6 +98,34 @@ class ColdStateTest {
   }
 
   @Test
+  void stateMakesWayForWhatIsReserved() {
+    lane.reserve(LIMIT_BYTES / 2);
+    fill(KEYS / 16);
+    assertThat(room.diskBytes()).isPositive();
+  }
+
+  @Test
+  void entriesOfFixedSizeGiveTheirMemoryToAnotherJobAndCanStillBeUndone() {
+    LaneState first = newLane();
+    Type type = new Codecs().of(long.class).type;
+    KeyedStore counts = first.addKeyed(shape("counts", Long.MAX_VALUE), 1, KeyHash.WHOLE, type);
+    for (int round = 0; round < 2; round++) {
+      counts.begin(round, 1, 0);
+      for (long key = 0; key < 10 * KEYS; key += round == 0 ? 1 : BLOCK) {
+        set(counts, new Words(new long[] {key + round}, 0, 1), key);
+      }
+    }
+    first.committed(0);
+    fill(KEYS);
+    LongStream.range(0, 20).forEach(turn -> first.makeRoom());
+    assertThat(counts.arena.sizeBytes()).isLessThan(2 * LIMIT_BYTES);
+    first.undoAfter(0);
+    for (long key = 0; key < 10 * KEYS; key++) {
+      assertThat(counts.value(find(counts, key)).next()).isEqualTo(key);
+    }
+  }
+
+  @Test
   void oneReadBringsAKeysEntriesOfAllStores() {
     KeyedStore pages = add("pages", KeyHash.WITH_TIME, Long.MAX_VALUE);
     begin();
@@ -258,10 +286,14 @@ class ColdStateTest {
   }
 
   private static void set(KeyedStore in, long... key) {
+    set(in, valueOf(key[0]), key);
+  }
+
+  private static void set(KeyedStore in, Words value, long... key) {
     long hash = in.keyHash.of(key, 0, key.length);
     int found = find(in, key);
     int address = found != KeyedStore.ABSENT ? found : in.insert(hash, key, 0, key.length);
-    in.write(hash, address, valueOf(key[0]));
+    in.write(hash, address, value);
   }
 
   private static Words valueOf(long key) {

@@ -48,10 +48,18 @@ final class HeapGuard {
     loop = world.loop();
     this.shedJob = shedJob;
     long maxBytes = Runtime.getRuntime().maxMemory();
-    alarmBytes = maxBytes - Math.min(maxBytes / 4, Math.max(LEAST_MARGIN_BYTES, maxBytes / 20));
-    // With less room than this, the usual garbage would raise the alarm again and again.
-    fullBytes = alarmBytes - (JvmFlags.youngMb(maxBytes >> 20, lanes) << 20) - maxBytes / 50;
+    alarmBytes = alarmBytes(maxBytes);
+    fullBytes = fullBytes(maxBytes, lanes);
     collections(); // The first call links native code, and so allocates.
+  }
+
+  private static long alarmBytes(long maxBytes) {
+    return maxBytes - Math.min(maxBytes / 4, Math.max(LEAST_MARGIN_BYTES, maxBytes / 20));
+  }
+
+  /** With less room than this leaves, the usual garbage would raise the alarm again and again. */
+  static long fullBytes(long maxBytes, int lanes) {
+    return alarmBytes(maxBytes) - (JvmFlags.youngMb(maxBytes >> 20, lanes) << 20) - maxBytes / 50;
   }
 
   static long usedBytes() {

@@ -339,6 +339,11 @@ public final class JobHost {
     return localState == null ? 0 : Arrays.stream(localState.load().stateBytes()).sum();
   }
 
+  /** Likewise its copies of broadcast tables. */
+  public long tableBytes() {
+    return localState == null ? 0 : localState.load().tableBytes();
+  }
+
   /** When the job was closed here, or {@link Long#MIN_VALUE} while it is open. */
   public long closedAtMs() {
     return closedAtMs;
