@@ -218,13 +218,24 @@ public final class KeyedStore implements Store {
     return sum;
   }
 
-  /** Gives back the memory of a key group's free entries. Only undo may hold an address. */
-  void shrink(int group) {
-    Table table = tables[group];
-    if (table != null && (table.size < table.carved || arena.pages.isRetiring())) {
-      table.shrink(
-          address -> beforeRenumbering(group, address), () -> undo.forward(group, table));
-      compactor.compact(table.size);
+  /** Gives back the memory of some key groups' free entries. Only undo may hold an address. */
+  void shrink(BitSet groups) {
+    BitSet shrunk = new BitSet();
+    Words emptied = new Words();
+    for (int group : groups.stream().toArray()) {
+      Table table = tables[group];
+      if (table != null && (table.size < table.carved || arena.pages.isRetiring())) {
+        table.shrink(address -> beforeRenumbering(group, address), emptied);
+        compactor.compact(table.size);
+        shrunk.set(group);
+      }
+    }
+    if (!shrunk.isEmpty()) {
+      undo.forward(
+          (group, address) -> shrunk.get(group) ? table(group).forwarded(address) : address);
+    }
+    for (int i = 0; i < emptied.size; i++) {
+      arena.pages.free((int) emptied.array[i], Table.PAGE_ENTRIES * values.end());
     }
   }
 

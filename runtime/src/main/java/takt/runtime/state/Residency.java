@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
 import takt.runtime.disk.LaneFiles;
 import takt.runtime.disk.StateRoom;
 
@@ -42,6 +42,9 @@ final class Residency {
   /** The key groups that were restored since the last batch, the latest last. */
   private final Set<Integer> restored = new LinkedHashSet<>();
 
+  /** The key groups whose tables have yet to shrink. */
+  private final BitSet evicted = new BitSet();
+
   private long lastFreedBytes;
   private int resting;
   private int sweptGroup;
@@ -61,7 +64,9 @@ final class Residency {
     while (restored.size() > RESTORED_AT_ONCE && resting == 0 && excessBytes() > 0) {
       int complete = restored.iterator().next();
       restored.remove(complete);
-      resting = evict(complete, 1) ? 0 : RESTING_TURNS;
+      resting = evictor.evict(complete, 1) ? 0 : RESTING_TURNS;
+      evicted.set(complete);
+      shrinkEvicted();
     }
     makeRoom();
   }
@@ -119,10 +124,14 @@ final class Residency {
   }
 
   private long usedBytes(int group) {
+    return sum(group, Table::usedBytes);
+  }
+
+  private long sum(int group, ToLongFunction<Table> ofTable) {
     long sum = 0;
     for (int i = 0; i < stores.size(); i++) {
       Table table = stores.get(i).tables[group];
-      sum += table == null ? 0 : table.usedBytes();
+      sum += table == null ? 0 : ofTable.applyAsLong(table);
     }
     return sum;
   }
@@ -138,21 +147,18 @@ final class Residency {
       long before = usedBytes(group);
       double part =
           Math.max(EVICTED_SHARE, Math.min(MOST_EVICTED_SHARE, WANTED_RUN_BYTES / before));
-      taken = evict(group, part);
-      freedBytes += before - usedBytes(group);
+      taken = evictor.evict(group, part);
+      evicted.set(group);
+      freedBytes += before - usedBytes(group) + sum(group, Table::freeBytes);
     }
+    shrinkEvicted();
     return freedBytes;
   }
 
-  private boolean evict(int group, double part) {
-    boolean taken = evictor.evict(group, part);
-    shrink(group);
+  private void shrinkEvicted() {
+    stores.forEach(store -> store.shrink(evicted));
+    evicted.clear();
     maybeFreeSlabs();
-    return taken;
-  }
-
-  private void shrink(int group) {
-    stores.forEach(store -> store.shrink(group));
   }
 
   /** Free pages serve only this lane's tables of their own size, and others may need the room. */
@@ -160,9 +166,11 @@ final class Residency {
     Pieces pages = lane.pages();
     if (pages.isWasteful(FREE_PAGES_ONE_IN)) {
       pages.retire();
+      BitSet all = new BitSet();
+      all.set(0, lane.keyGroups());
       while (pages.isRetiring()) {
         pages.beginPass();
-        IntStream.range(0, lane.keyGroups()).forEach(this::shrink);
+        stores.forEach(store -> store.shrink(all));
         pages.endPass();
       }
     }

@@ -5,17 +5,18 @@ import java.util.NavigableSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Hashes;
+import takt.runtime.codec.Words;
 
 /**
- * One key group's entries in one state. Entries lie densely in small pages, and move only when the table shrinks. An index
- * with linear probing finds them: a slot holds 32 bits of the key's hash and the entry's address,
- * so growing the index touches no entry.
+ * One key group's entries in one state. Entries lie densely in small pages, and move only when the
+ * table shrinks. An index with linear probing finds them: a slot holds 32 bits of the key's hash
+ * and the entry's address, so growing the index touches no entry.
  */
 final class Table {
   /** The first word of an entry that is not in use. The second links to the next such entry. */
   static final long FREE = 0;
 
-  private static final int PAGE_ENTRIES = 32;
+  static final int PAGE_ENTRIES = 32;
 
   private final Arena arena;
   private final int entryWords;
@@ -161,13 +162,12 @@ final class Table {
   }
 
   /**
-   * Moves the last entries into the free places, and frees the pages that this empties. Pages also
-   * leave the slabs that are being emptied.
+   * Moves the last entries into the free places. Pages also leave the slabs that are being emptied.
    *
    * @param beforeRenumbering sees the address of each entry that gets a lower number
-   * @param afterMoves runs while {@link #forwarded} knows the old addresses
+   * @param emptied gets the pages to free. Until then {@link #forwarded} knows the old addresses.
    */
-  void shrink(IntConsumer beforeRenumbering, Runnable afterMoves) {
+  void shrink(IntConsumer beforeRenumbering, Words emptied) {
     for (int from = size, to = 0; from < carved; from++) {
       if (!isFree(from)) {
         while (!isFree(to)) {
@@ -186,10 +186,9 @@ final class Table {
         index[i] = slotOf(hashOf(index[i]), forwarded((int) index[i]));
       }
     }
-    afterMoves.run();
     for (int page = 0; page < old.length; page++) {
       if (page * PAGE_ENTRIES >= carved || old[page] != pages[page]) {
-        arena.pages.free(old[page], PAGE_ENTRIES * entryWords);
+        emptied.add(old[page]);
       }
     }
     int slots = Math.max(8, 4 * Integer.highestOneBit(size));
@@ -246,6 +245,10 @@ final class Table {
   /** Like {@link #bytes}, with the usual holes between pieces. */
   long usedBytes() {
     return bytes() + Long.BYTES * outsideWords / 3;
+  }
+
+  long freeBytes() {
+    return (long) Long.BYTES * (carved - size) * entryWords;
   }
 
   void forgetOrders() {

@@ -1,6 +1,7 @@
 package takt.runtime.state;
 
 import java.util.ArrayDeque;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import takt.runtime.codec.Words;
 
@@ -151,17 +152,18 @@ final class UndoLog {
     }
   }
 
-  /** Follows the entries of a table that shrinks. */
-  void forward(int group, Table table) {
-    pages.forEach(each -> forward(each.words(), each.size(), group, table));
-    forward(page, size, group, table);
+  /** Follows entries that have moved, given a function of key group and old address. */
+  void forward(IntBinaryOperator toNew) {
+    pages.forEach(each -> forward(each.words(), each.size(), toNew));
+    forward(page, size, toNew);
   }
 
-  private static void forward(long[] words, int end, int group, Table table) {
+  private static void forward(long[] words, int end, IntBinaryOperator toNew) {
     for (int at = 0; at < end; at = next(words, at)) {
-      if (words[at] != 0 && groupOf(words[at]) == group) {
+      if (words[at] != 0) {
         int address = (int) words[at];
-        words[at] ^= Integer.toUnsignedLong(address ^ table.forwarded(address));
+        words[at] ^=
+            Integer.toUnsignedLong(address ^ toNew.applyAsInt(groupOf(words[at]), address));
       }
     }
   }
