@@ -8,6 +8,6 @@
 To decode at every read would have slowed small tables of large rows, such as rules. `takt_worker_table_bytes` shows the copies' size.
 
 **Not changed.** Every lane has its own copy, and gets it whole in an attempt's first batch. One copy for a worker would need versions, since its lanes stand at different batches. So a large table lengthens every recovery, by how much was not measured.
-Copies do not go to disk, and do not count as state when a full heap is blamed on a job.
+Copies do not go to disk. How they count came later, with [N521](N521-a-table-failed-another-job.md).
 
 **Tests.** `SeveralSourcesTest.aTableMayHaveMoreRowsThanStayDecoded` has the table that the test before it saw fail. `EncodedRowsTest` runs beside a map. On a cluster, a million merchants gave 1,000 right answers of 1,000.

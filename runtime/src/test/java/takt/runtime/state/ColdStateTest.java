@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import takt.knownbugs.KnownBug;
 import takt.runtime.codec.Codecs;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Shapes;
@@ -123,6 +124,16 @@ class ColdStateTest {
     for (long key = 0; key < 10 * KEYS; key++) {
       assertThat(counts.value(find(counts, key)).next()).isEqualTo(key);
     }
+  }
+
+  @Test
+  @KnownBug(id = "N522", failsWith = "the slabs of many stores")
+  void manyStoresTakeLittleMoreThanTheLimit() {
+    for (int i = 0; i < 15; i++) {
+      store = add("store" + i, KeyHash.WHOLE, Long.MAX_VALUE);
+      fill(KEYS / 16);
+    }
+    assertThat(store.arena.sizeBytes()).as("the slabs of many stores").isLessThan(2 * LIMIT_BYTES);
   }
 
   @Test

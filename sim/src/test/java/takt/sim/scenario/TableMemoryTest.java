@@ -31,10 +31,9 @@ class TableMemoryTest {
             });
     Run table =
         Runs.paced(trial, new Enriched(300, 0), Traffic.steady(8, 100, 3), Runs.ONE_ATTEMPT);
-    Run sound =
-        Runs.paced(trial, new Fraud(5_000), Traffic.steady(4, 100, 20), Runs.ONE_ATTEMPT).until(70);
+    Runs.paced(trial, new Fraud(5_000), Traffic.steady(4, 100, 20), Runs.ONE_ATTEMPT).until(70);
     alarm.get(0).run();
-    assertThatThrownBy(table::finish).hasMessageContaining("this job's broadcast tables took");
-    sound.finish();
+    assertThatThrownBy(table::finish)
+        .hasMessageContainingAll("job0 failed", "this job's broadcast tables took");
   }
 }

@@ -1,0 +1,12 @@
+# N521: one job's broadcast table could fail another job
+
+**How it showed.** A table filled a heap of 400 MB, and its job failed only because its "jar was loaded last". In the simulator, a neighbour with more keyed state was failed in its place.
+
+**Cause.** The copies of a table counted neither against the room for state nor in the choice of the job that has to go.
+
+**Fix.** A lane reserves three times its copies, which is what a recovery needs, so keyed state goes to disk sooner. A full heap fails a job whose copies take over a fifth of it.
+
+**What is left.** A job that is resumed gets its copies in one batch, before they have been measured. If that fills the heap, the old rules choose.
+A table that fits once but not three times runs until its first recovery: 800,000 rows of 80 bytes did so in 400 MB.
+
+**Tests.** `TableMemoryTest` and `ColdStateTest.stateMakesWayForWhatIsReserved`.
