@@ -7,8 +7,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.coordinator.ClusterView;
+import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
+import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -81,6 +84,29 @@ class PlannedChangesTest {
     run.sim().network().cut(workers.get(0).machine(), workers.get(1).machine());
     terminate(run, workers.subList(0, 1), 30_000);
     assertThat(events(run)).noneMatch(text -> text.contains("rebuilding"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400})
+  void aNewLeaderGoesOnWithTheHandover(int afterMs) {
+    Run run = submit(Runs.cluster(1, 4), Runs.ONE_ATTEMPT).until(30);
+    run.sim().after(afterMs, run.trial().cluster().leader().machine()::kill);
+    terminate(run, run.trial().cluster().workers().subList(1, 2), 10_000);
+    assertThat(events(run.until(80))).noneMatch(text -> text.contains("is lost"));
+  }
+
+  @Test
+  void theWorkersOfATwinThatHasEndedTakeCopiesAtOnce() {
+    Run run = submit(Runs.cluster(1, 4), Settings.DEFAULT.withTwin(Settings.Twin.ON)).until(50);
+    SimCluster cluster = run.trial().cluster();
+    JobRecord job = run.ledger().record();
+    List<SimNode> ofFirst =
+        cluster.workers().stream()
+            .filter(one -> cluster.attemptOn(one.machine(), job.id()).equals(job.fence()))
+            .toList();
+    assertThat(ofFirst).hasSize(2);
+    assertThat(terminate(run, ofFirst, 30_000)).isLessThan(3000);
+    assertThat(events(run)).anyMatch(text -> text.contains("moving"));
   }
 
   /** Returns how long they took to end. */

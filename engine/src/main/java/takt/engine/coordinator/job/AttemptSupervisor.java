@@ -588,7 +588,7 @@ public final class AttemptSupervisor {
       balancer.pauseBegins();
       owner.replace(this, request);
     } else {
-      move.sendOrders();
+      move.sendOrders(readyWorkers);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.recovery.CheckpointFallback;
@@ -70,8 +71,14 @@ final class JobAttempts {
     return previous != null || (first != null && first.hasRun());
   }
 
+  /** A new leader knows no attempt yet, and goes by what the worker says it holds. */
   boolean mayNeed(int seat) {
-    return first == null ? previous != null : running().stream().anyMatch(one -> one.mayNeed(seat));
+    if (first != null) {
+      return running().stream().anyMatch(one -> one.mayNeed(seat));
+    }
+    return previous != null
+        || !readyWorkers.attemptOn(seat).equals(Fence.NONE)
+        || readyWorkers.loadOn(seat).groups().length > 0;
   }
 
   boolean isLoadingTwinOn(int seat) {

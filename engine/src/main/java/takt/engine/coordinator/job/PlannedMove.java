@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import takt.base.Fence;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
 import takt.engine.policy.BalanceTuning;
@@ -41,7 +43,13 @@ final class PlannedMove {
     return request;
   }
 
-  void sendOrders() {
+  /** Waits while a taker still runs a twin that has ended, since it would drop the pieces. */
+  void sendOrders(ReadyWorkers workers) {
+    if (takers()
+        .mapToObj(workers::attemptOn)
+        .anyMatch(its -> !its.equals(Fence.NONE) && !its.equals(job.fence()))) {
+      return;
+    }
     byGiver.forEach(
         (seat, targets) ->
             term.send(
@@ -56,11 +64,15 @@ final class PlannedMove {
 
   /** Whether all who are to take key groups still can. */
   boolean hasItsTakers(ReadyWorkers workers) {
+    return takers()
+        .allMatch(seat -> workers.sessionOn(seat) != 0 && !term.membership().isLeaving(seat));
+  }
+
+  private IntStream takers() {
     return byGiver.values().stream()
         .flatMap(List::stream)
         .mapToInt(CopyAhead.Target::seat)
-        .distinct()
-        .allMatch(seat -> workers.sessionOn(seat) != 0 && !term.membership().isLeaving(seat));
+        .distinct();
   }
 
   /** Whether the copies are ready, or have taken so long that the move is made without them. */

@@ -75,6 +75,12 @@ public record ReadyWorkers(
         : null;
   }
 
+  /** The attempt that a worker last said it runs, or none. */
+  Fence attemptOn(int seat) {
+    Heartbeat.Job state = stateOn(seat);
+    return state == null ? Fence.NONE : state.started();
+  }
+
   public Heartbeat.Load loadOn(int seat) {
     Heartbeat.Job state = stateOn(seat);
     return state == null ? Heartbeat.Load.NONE : state.load();

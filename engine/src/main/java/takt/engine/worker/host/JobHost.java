@@ -277,9 +277,12 @@ public final class JobHost {
     }
   }
 
-  /** A taker may have no part in the attempt yet, and so a lower fence. */
+  /**
+   * A taker may have no part in the attempt yet. Its fence then says nothing: it is higher than the
+   * attempt's if it last ran a twin.
+   */
   public void receive(Messenger.Route from, CopyAhead.Piece piece) {
-    if (localState != null && !piece.fence().isBelow(fence)) {
+    if (localState != null && (attempt == null || piece.fence().equals(fence))) {
       var answer = new CopyAhead.Loaded(spec.id(), piece.fence(), piece.reached());
       localState.receive(piece, () -> node.messenger().send(from, answer));
     }

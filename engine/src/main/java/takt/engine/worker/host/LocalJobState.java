@@ -242,7 +242,7 @@ public final class LocalJobState {
         groups,
         laneOfEach,
         shuffleBackup.describe(),
-        copies.settle(),
+        copies.report(),
         checkpoint == null ? null : checkpoint.describe());
   }
 

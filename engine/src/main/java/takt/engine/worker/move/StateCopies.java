@@ -29,6 +29,7 @@ public final class StateCopies {
   private final Map<Integer, Deque<Arrival>> byLane = new TreeMap<>();
   private Scope loading;
   private Fence madeIn = Fence.NONE;
+  private boolean isReported;
   private long usedAtMs;
 
   public StateCopies(Scope jobScope, Lanes lanes) {
@@ -39,7 +40,7 @@ public final class StateCopies {
 
   /** Loads a piece into a lane that does not hold its key group. */
   public void receive(CopyAhead.Piece piece, Runnable loaded) {
-    if (piece.fence().isBelow(madeIn)) {
+    if (piece.fence().isBelow(madeIn) || (isReported && piece.fence().equals(madeIn))) {
       return;
     }
     if (!piece.fence().equals(madeIn)) {
@@ -57,8 +58,15 @@ public final class StateCopies {
   }
 
   /**
-   * Loads no more, and gives the copies. They stay until the next attempt has had time to start.
+   * Gives the copies for the next attempt's plan. They stay until it has had time to start, and no
+   * late piece changes them.
    */
+  public List<Copy> report() {
+    isReported = !byGroup.isEmpty();
+    return settle();
+  }
+
+  /** Drops the pieces that wait, and gives the copies. */
   public List<Copy> settle() {
     usedAtMs = jobScope.millis();
     loading.close();
@@ -68,7 +76,7 @@ public final class StateCopies {
     return List.copyOf(byGroup.values());
   }
 
-  /** Whether this key group's copy is still as {@link #settle} gave it. */
+  /** Whether this key group's copy is still as {@link #report} gave it. */
   public boolean has(Copy copy) {
     return copy.equals(byGroup.get(copy.group()));
   }
@@ -77,6 +85,7 @@ public final class StateCopies {
   public void dropAllBut(BitSet taken) {
     settle().stream().filter(copy -> !taken.get(copy.group())).forEach(this::drop);
     byGroup.clear();
+    isReported = false;
   }
 
   /** Frees the copies of a move that has not come. */
