@@ -1,0 +1,35 @@
+package takt.sim.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import takt.knownbugs.KnownBug;
+
+/** What changes cost where all nodes share cores that are over half busy. */
+class CrowdedCoresTest {
+  @Test
+  @KnownBug(id = "N443", failsWith = "[worst latency in ms]")
+  void aRestartMakesNoBatchLate() {
+    Stretch restart =
+        Drills.run(
+            1,
+            4,
+            "--one-machine 3 --rate 1800000 --cards 10000000 --twin off --spread all"
+                + " --drill calm,restart");
+    assertThat(restart.events()).anyMatch(event -> event.contains("it has stopped"));
+    assertThat(restart.latency().worst()).as("worst latency in ms").isLessThan(400);
+  }
+
+  @Test
+  @KnownBug(id = "N552", failsWith = "[on time within 10 s]")
+  void aFreezeAfterAWideningCostsUnderTenSeconds() {
+    Stretch freeze =
+        Drills.run(
+            1,
+            16,
+            "--one-machine 12 --rate 4500000 --cards 5000000"
+                + " --drill calm,freeze --seconds 22 --patience 10");
+    assertThat(freeze.events()).anyMatch(event -> event.contains("on 11 workers, rebuilding"));
+    assertThat(freeze.caughtUp()).as("on time within 10 s").isTrue();
+  }
+}
