@@ -20,6 +20,9 @@ Seconds to catch up, in single runs of the simulator before batches were fused:
 In seed 2 the rebuild fell from 3.6 to 0.8 s and the worst lag from 4.5 to 3.3 s. But its 42 workers then lost ground, and **it ended later, over the promised 10 s** (N442). The goal of 5 s is missed.
 The delay was [made for real machines](twins.md), where a checkpoint slowed the survivor. That was not measured again.
 
+With fused batches, `sim/run --workers 100 --drill faults --rate 4000000 --hot 0.05 2` caught up from the ten frozen in 2.9 s. A seed is another run at another commit, so that does not close N442.
+The drill takes two minutes, and is no test.
+
 ## Repairing a twin
 
 Neither a repair from lineage nor warm standbys were built. In these runs a new twin took 1.0 to 4.5 s to rebuild after a single loss, and was there for the next fault. The misses are

@@ -310,7 +310,10 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N440 | a pause of the process counted as a hung disk | [checkpoint put off](N441-checkpoint-put-off.md) | `BacklogTest` | fixed |
 | N441 | a lost twin put the checkpoint off, so the next fault cost over 10 s | [checkpoint put off](N441-checkpoint-put-off.md) | `BacklogTest` | fixed |
 | N442 | ten frozen workers of 100 can cost a job with twins over 10 s | [checkpoint put off](N441-checkpoint-put-off.md) | none; a drill showed it once | open |
-| N443 | on crowded cores, a planned change makes a batch or two late | [planned changes](planned-changes.md) | none; `benchmarks/planned-changes` shows it | open |
+| N443 | on crowded cores, a planned change makes a batch or two late | [planned changes](planned-changes.md) | `CrowdedCoresTest` | open |
+| N550 | a new leader let a stopping worker go with its key groups | [new leader](N550-handover-under-a-new-leader.md) | `PlannedChangesTest` | fixed |
+| N551 | a move to the workers of an ended twin waited 20 s, and copied nothing ahead | [ended twin](N551-copies-to-an-ended-twin.md) | `PlannedChangesTest` | fixed |
+| N552 | in a drill on half-busy cores, a freeze costs over 10 s | [freeze after a widening](N552-freeze-after-a-widening.md) | `CrowdedCoresTest` | open |
 | N500 | a hung disk under state stopped a job for good | [lanes in a hung disk](N500-lanes-in-a-hung-disk.md) | `StateOnDiskTest` | fixed |
 | N501 | a lane could pass over the batch in which a partition becomes absent | [absence passed over](N501-absence-passed-over.md) | `DueRecordsTest` | fixed |
 | N502 | after an outage, large state waits 10 s for a worker that stays down | [wait after an outage](N502-wait-after-an-outage.md) | `StateOnDiskTest` | open |
