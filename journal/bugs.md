@@ -318,3 +318,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N501 | a lane could pass over the batch in which a partition becomes absent | [absence passed over](N501-absence-passed-over.md) | `DueRecordsTest` | fixed |
 | N502 | after an outage, large state waits 10 s for a worker that stays down | [wait after an outage](N502-wait-after-an-outage.md) | `StateOnDiskTest` | open |
 | N503 | the owner of a hot key could be sent more than its memory | [hot owner's memory](N503-hot-owner-memory.md) | `FusingTest` | fixed |
+| N470 | evicted entries kept their pages, so a heap filled | [small heaps](N470-small-heaps-still-fill.md) | `ColdStateTest`, `StateLimitTest` | fixed |
+| N520 | lists and maps filled a heap before any eviction | [uncounted copies](N520-heap-full-before-any-eviction.md) | `ColdStateTest` | fixed |
+| N521 | one job's broadcast table could fail another job | [tables' memory](N521-a-table-failed-another-job.md) | `TableMemoryTest` | fixed |
+| N522 | many kinds of state can still fill a small heap | [many stores](N522-many-stores-in-a-small-heap.md) | `ColdStateTest` | open |
