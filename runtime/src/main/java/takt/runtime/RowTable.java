@@ -18,11 +18,14 @@ public final class RowTable {
 
   private static final int COLUMN_BYTES = 16;
 
+  /** A reader keeps a copy of its largest block, so it is dropped after more than this. */
+  private static final int KEPT_BYTES = 1 << 20;
+
   /** What all rows of a block have in common. */
   private record Shape(boolean hasPlaces, long part, int columns) {}
 
   private final RowReader view;
-  private final RowReader input;
+  private final OutputSchema schema;
   private final TableColumn[] columns;
   private final TableColumn[] textColumns;
   private final long fixedWeight;
@@ -30,6 +33,8 @@ public final class RowTable {
   private final Places chosen = new Places();
   private final ColumnPacker packer = new ColumnPacker();
   private final List<Shape> shapes = new ArrayList<>();
+  private RowReader input;
+  private int openBytes;
   private int[] shapeOfRow = {};
   private int size;
   private long weight;
@@ -39,6 +44,7 @@ public final class RowTable {
    */
   public RowTable(OutputSchema schema, RowReader view) {
     this.view = view;
+    this.schema = schema;
     input = RowReader.withPlaces(schema);
     columns = new TableColumn[schema.columns().size()];
     long[] scratch = new long[RowFormat.MAX_ROWS];
@@ -52,6 +58,10 @@ public final class RowTable {
 
   /** Starts on blocks that are to be added. */
   public void open(byte[] blocks) {
+    if (openBytes > KEPT_BYTES) {
+      input = RowReader.withPlaces(schema);
+    }
+    openBytes = blocks.length;
     input.open(blocks);
   }
 
@@ -64,6 +74,7 @@ public final class RowTable {
   public boolean addBlock() {
     int count = input.nextBlock();
     if (count == 0) {
+      open(new byte[0]);
       return false;
     }
     if (input.hasUnknownColumns()) {

@@ -3,6 +3,7 @@ package takt.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +84,26 @@ class RowTableTest {
     assertThat(table.addBlock()).isTrue();
     table.show(0);
     assertThat(describe(view)).isEqualTo(describeAll(input.toArray()).get(20));
+  }
+
+  @Test
+  void aLargeBlockIsNotKeptOnceItsRowsAreDropped() {
+    int start = RowFormat.beginBlock(false, view.outputName(), 1, input);
+    for (int flags : new int[] {0, RowFormat.HAS_DICTIONARY}) {
+      input.putByte(flags);
+      ColumnPacker.packCopies(0, 1, input);
+    }
+    input.putUnsigned(1);
+    input.putBytes(new byte[2 << 20]);
+    RowFormat.endBlock(start, input);
+    fill();
+    table.show(0);
+    var text = new WeakReference<>(view.getUtf8(1));
+
+    table.clear();
+    System.gc();
+
+    assertThat(text.refersTo(null)).isTrue();
   }
 
   private void fill() {
