@@ -8,5 +8,6 @@
 
 **What is left.** A job that is resumed gets its copies in one batch, before they have been measured. If that fills the heap, the old rules choose.
 A table that fits once but not three times runs until its first recovery: 800,000 rows of 80 bytes did so in 400 MB.
+With the fix, copies of 61 MB beside a second job still filled 400 MB in a run with a kill and a retirement. Only the table's job failed.
 
 **Tests.** `TableMemoryTest` and `ColdStateTest.stateMakesWayForWhatIsReserved`.
