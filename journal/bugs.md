@@ -322,3 +322,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N520 | lists and maps filled a heap before any eviction | [uncounted copies](N520-heap-full-before-any-eviction.md) | `ColdStateTest` | fixed |
 | N521 | one job's broadcast table could fail another job | [tables' memory](N521-a-table-failed-another-job.md) | `TableMemoryTest` | fixed |
 | N522 | many kinds of state can still fill a small heap | [many stores](N522-many-stores-in-a-small-heap.md) | `ColdStateTest` | open |
+| N570 | a block that was slow to fetch or split was never published | [sinks that stood still](N570-sinks-that-stood-still.md) | `GatheringTest` | fixed |
+| N571 | one throw of a sink in a large block's later instalment stopped it for good | [sinks that stood still](N570-sinks-that-stood-still.md) | `GatheringTest` | fixed |
+| N572 | so did a block that was made again between two instalments | [sinks that stood still](N570-sinks-that-stood-still.md) | `GatheringTest` | fixed |
+| N573 | a lost request to a busy gatherer was not repeated | [sinks that stood still](N570-sinks-that-stood-still.md) | `GatheringTest` | fixed |
+| N574 | rows with large texts filled a publisher's heap | [large texts at the sink](N574-large-texts-at-the-sink.md) | `RowTableTest` | fixed |
+| N575 | sparse history is slow to reach a keyed sink | [history into a keyed sink](N575-history-into-a-keyed-sink.md) | none; the order of batches asks for it | open |
