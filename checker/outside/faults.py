@@ -1,4 +1,4 @@
-"""Kills, freezes and restarts the nodes of a cluster on this machine, and swaps or damages their disks."""
+"""Kills, stops, freezes and restarts the nodes of a cluster on this machine, and swaps or damages their disks."""
 
 import os
 import random
@@ -13,6 +13,7 @@ from pathlib import Path
 
 from . import damage
 from .cluster import status_of
+from .exits import Exits
 from .record import Entry, Ledger, now_ms
 from .stock import StockBrokers
 
@@ -22,6 +23,8 @@ DAMAGE = ("flipped-bits", "missing-files")
 # Longer than the promised catch-up, so that it is the others who must catch up.
 TIMED_OUTAGE_SECONDS = 14
 SUCCESSION_SECONDS = 4
+# Longer than a handover may take, so that the judge sees one that takes too long.
+TERMINATION_SECONDS = 75
 
 
 class LocalFaults:
@@ -31,6 +34,7 @@ class LocalFaults:
         self.takt, self.folder, self.workers, self.stock = takt, folder, workers, stock
         self.copies = folder.with_name("old-disks")
         self.random = random.Random(seed)
+        self.exits = Exits()
 
     def up(self) -> None:
         subprocess.run([self.takt, "cluster", "up", "--dir", str(self.folder), "--workers", str(self.workers),
@@ -103,6 +107,31 @@ class LocalFaults:
         subprocess.run([self.takt, "retire", "--cluster", str(self.folder), leaver["id"]], check=True, timeout=300)
         self._round(ledger, [("empty-disk", leaver), ("empty-disk", other)], 4)
 
+    def terminate_workers(self, ledger: Ledger, terminations: Ledger) -> None:
+        """SIGTERM for the busiest worker: first alone, and then with the leader killed in the handover."""
+        time.sleep(20)  # Jobs that still recover from the last round have nothing to hand over.
+        for alone in (True, False):
+            leader = self._pick("coordinator")
+            worker = _busiest([node for node in self._nodes() if node["role"] == "worker"])
+            before = status_of(self.takt, self.folder)
+            what = f"terminate {worker['id']}" + ("" if alone else f", kill {leader['id']}")
+            print(time.strftime("%T"), what, file=sys.stderr)
+            at_ms = now_ms()
+            os.kill(worker["pid"], signal.SIGTERM)
+            if not alone:
+                time.sleep(0.3)
+                os.kill(leader["pid"], signal.SIGKILL)
+            status = self.exits.status(worker["pid"], TERMINATION_SECONDS)
+            ended_ms = now_ms()
+            if status is None:
+                os.kill(worker["pid"], signal.SIGKILL)
+            time.sleep(SUCCESSION_SECONDS)
+            terminations.add(worker=worker["id"], alone=alone, at_ms=at_ms, ended_ms=ended_ms, status=status,
+                             before=before["jobs"], after=status_of(self.takt, self.folder)["jobs"])
+            ledger.add(at_ms=at_ms, until_ms=now_ms(), what=what, roles=["worker"] + ([] if alone else ["coordinator"]))
+            self.up()
+            time.sleep(5)
+
     def change_build(self, ledger: Ledger, takt: str) -> None:
         """Kills all nodes at once, and starts another build on their folders."""
         nodes, self.takt = self._nodes(), takt
@@ -115,9 +144,12 @@ class LocalFaults:
                              for node in self._nodes()], 1)
 
     def _nodes(self) -> list[Entry]:
-        nodes: list[Entry] = status_of(self.takt, self.folder)["nodes"] + (self.stock.nodes() if self.stock else [])
+        own: list[Entry] = status_of(self.takt, self.folder)["nodes"]
+        nodes = own + (self.stock.nodes() if self.stock else [])
         if ended := [node["id"] for node in nodes if node["pid"] is None]:
             raise RuntimeError(f"{', '.join(ended)} ended without a fault; see stderr.log in {self.folder}")
+        for node in own:
+            self.exits.watch(node["pid"])
         return nodes
 
     def _pick(self, role: str) -> Entry:
@@ -167,6 +199,17 @@ class LocalFaults:
                 subprocess.run(["cp", "-a", copy, disk], check=True)
             else:
                 disk.mkdir()
+
+
+def _busiest(nodes: list[Entry]) -> Entry:
+    """By the CPU time of the next second, since status does not say which workers compute."""
+    def ticks(node: Entry) -> int:
+        fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
+        return int(fields[11]) + int(fields[12])
+
+    before = {node["id"]: ticks(node) for node in nodes}
+    time.sleep(1)
+    return max(nodes, key=lambda node: ticks(node) - before[node["id"]])
 
 
 def _limit_files(pid: int, size_bytes: int) -> None:
