@@ -20,6 +20,8 @@ from .side_jobs import SideJobs
 from .traffic import Traffic, profile
 
 DRAIN_SECONDS = 180
+# Answers that nobody collects fill the library's queue, so a sender that is behind its schedule collects them too.
+POLL_EVERY = 100
 
 
 class Tap:
@@ -165,6 +167,8 @@ class Recorder:
                 partition = int(PARTITIONS * traffic.random.random() ** 1.5)
                 if not producer.send(sent, partition, waiting[sent][1]):
                     answered(sent, -1, partition, -1)
+                if sent % POLL_EVERY == 0:
+                    producer.poll(0)
             producer.poll(2)
             if producer.has_given_up():
                 producer.flush(5000)
