@@ -1,7 +1,7 @@
 """Promise 3: what producers were told, against the log, and the log against the job's output."""
 
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Iterable, Iterator, NamedTuple
 
@@ -18,6 +18,8 @@ NOTICE_MS = 1000
 UNKNOWN_OFFSET = -1001
 # Only a timestamp over 200 ms ahead may be ignored. Half of that is left for the error of the recorder's clock.
 AHEAD_MS = 100
+# At the lowest quota, 128 KiB/s, the largest request costs its producer 8 s.
+STALL_SECONDS = 30
 
 
 class Logged(NamedTuple):
@@ -94,6 +96,22 @@ def judge_acknowledgements(verdict: Verdict, log: dict[Place, Logged], produced:
             tally[what.removeprefix("not ")] <= count for what, count in tally.items() if what.startswith("not ")):
         verdict.breach(3, "so little was acknowledged that the run does not test this promise")
     verdict.note(3, "records " + "; ".join(f"{what}: {count:,}" for what, count in sorted(tally.items())))
+
+
+def judge_stalls(verdict: Verdict, produced: Iterable[Entry], ingests: list[Entry], faults: list[Entry]) -> None:
+    """A quota may slow a producer, but not stop it. Only seconds without a fault in which ingest stored count."""
+    open_seconds = {request["answered_ms"] // 1000 for request in ingests if request["status"] == 200
+                    and not any(fault["at_ms"] <= request["answered_ms"] <= fault["until_ms"] for fault in faults)}
+    acknowledged: defaultdict[int, set[int]] = defaultdict(set)
+    for sent in produced:
+        acknowledged[sent["in_flight"]].update([] if sent["error"] else [sent["answered_ms"] // 1000])
+    for in_flight, seconds in sorted(acknowledged.items()):
+        stall = longest = 0
+        for second in sorted(open_seconds | seconds):
+            stall = 0 if second in seconds else stall + 1
+            longest = max(longest, stall)
+        report = verdict.breach if longest >= STALL_SECONDS else verdict.note
+        report(3, f"while ingest stored, the producer with {in_flight} in flight had no ack for up to {longest} s")
 
 
 def judge_keys(verdict: Verdict, ingests: list[Entry]) -> None:

@@ -9,7 +9,7 @@ from . import inputs, leaders, outputs, pair, remade_judge, retention_judge, sid
 from .fraud import BATCH_MS
 from .record import (BACKFILL_JOB, JOBS, KAFKA_JOB, SHARDED_TOPICS, SINK_TOPICS, STORE_JOB, Entry,
                      begun_by_first_release, entries, first_new_revision, job_of, timed_lines)
-from .timing import Sample, judge_timing
+from .timing import Sample, judge_terminations, judge_timing
 from .verdict import Verdict
 
 READINGS = ("live", "final")
@@ -54,9 +54,13 @@ def _judge_run(folder: Path, timing_binds: bool) -> Verdict:
         for sink, topics in (("sink", SINK_TOPICS), ("shards", SHARDED_TOPICS)):
             outputs.judge_order_of_arrival(verdict, [folder / f"{sink}.{view}.final" for view in topics], spread_ms)
     verdict.note(2, f"{len(faults)} rounds of faults in {(summary['ended_ms'] - summary['started_ms']) // 1000} s")
-    judge_timing(verdict, "Kafka to Kafka", _kafka_samples(folder), summary, faults, timing_binds)
+    kafka_samples = _kafka_samples(folder)
+    judge_timing(verdict, "Kafka to Kafka", kafka_samples, summary, faults, timing_binds)
     judge_timing(verdict, "synthetic log to store, each batch's oldest record", _store_samples(folder), summary,
                  faults, timing_binds)
+    if (folder / "terminations").exists():
+        judge_terminations(verdict, list(entries(folder / "terminations")), kafka_samples)
+    inputs.judge_stalls(verdict, entries(folder / "produced"), _requests(folder, "ingest"), faults)
     return verdict
 
 

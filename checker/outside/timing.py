@@ -1,4 +1,4 @@
-"""Promise 5: latency before the first fault, and catch-up after a fault of one worker."""
+"""Promise 5: latency before the first fault, catch-up after a fault of one worker, and handovers."""
 
 from typing import NamedTuple
 
@@ -8,6 +8,9 @@ from .verdict import Verdict
 LATENCY_MS = 400
 CATCH_UP_MS = 10_000
 WARM_UP_MS = 15_000
+HANDOVER_MS = 60_000
+# For the process to end, and for the recorder to notice.
+EXIT_MS = 2_000
 
 
 class Sample(NamedTuple):
@@ -43,3 +46,16 @@ def judge_timing(verdict: Verdict, path: str, samples: list[Sample], summary: En
             verdict.note(5, f"{path}: caught up {took_ms} ms after '{fault['what']}'")
             if took_ms > CATCH_UP_MS:
                 miss(f"{path}: catch-up took {took_ms} ms")
+
+
+def judge_terminations(verdict: Verdict, terminations: list[Entry], samples: list[Sample]) -> None:
+    """Lateness is only reported, since the side jobs take all the cores that they get."""
+    for each in terminations:
+        took_ms = each["ended_ms"] - each["at_ms"]
+        end = "still ran" if each["status"] is None else f"ended with status {each['status']}"
+        what = f"{each['worker']} {end} {took_ms} ms after SIGTERM" + ("" if each["alone"] else " and a leader's death")
+        if each["status"] != 0 or took_ms > HANDOVER_MS + EXIT_MS:
+            verdict.breach(5, what)
+        worst_ms = max((seen_ms - due_ms for due_ms, seen_ms in samples
+                        if each["at_ms"] <= due_ms < each["ended_ms"] + EXIT_MS), default=0)
+        verdict.note(5, f"{what}; meanwhile Kafka to Kafka took at most {worst_ms} ms")

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Callable
 
 from outside.fraud import DEFAULT_WEIGHTS, Scorer, Transaction
-from outside.inputs import Logged, cut_into_batches, judge_acknowledgements, stamped_by_a_wrong_clock
+from outside.inputs import Logged, cut_into_batches, judge_acknowledgements, judge_stalls, stamped_by_a_wrong_clock
 from outside.judge import judge
 from outside.outputs import Input, judge_order_of_arrival, plain_loop
 from outside.tally import tallies, versions
@@ -63,6 +63,21 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_an_honest_record_passes(self) -> None:
         self.assertEqual(set(), self.broken("faults", list))
+
+    def test_a_worker_that_does_not_end_well_on_sigterm_is_found(self) -> None:
+        for edit in (replace(b'"status": 0', b'"status": 143'), replace(b'"status": 0', b'"status": null'),
+                     replace(b"39900", b"109900")):
+            self.expect(5, ["terminations"], edit)
+
+    def test_a_producer_that_is_held_while_ingest_stores_is_found(self) -> None:
+        for silent_s, status, fault_s, is_broken in ((40, 200, 0, True), (20, 200, 0, False),
+                                                     (40, 503, 0, False), (40, 200, 35, False)):
+            produced = [{"in_flight": in_flight, "answered_ms": 1000 * second,
+                         "error": -(in_flight == 1 and 10 <= second < 10 + silent_s)}
+                        for second in range(60) for in_flight in (1, 5)]
+            verdict, ingests = Verdict(), [{"answered_ms": 1000 * second, "status": status} for second in range(60)]
+            judge_stalls(verdict, produced, ingests, [{"at_ms": 10_000, "until_ms": 10_000 + 1000 * fault_s}])
+            self.assertEqual(is_broken, bool(verdict.breaches), (silent_s, status, fault_s))
 
     def test_a_duplicate_is_found(self) -> None:
         self.expect(1, ROW_FILES, duplicate)
