@@ -102,7 +102,7 @@ def record_under_faults(faults: LocalFaults, record: Path, options: argparse.Nam
             faults.two_leaders_in_a_row(ledger)
             faults.damage_files(ledger)
             faults.retire_a_worker(ledger)
-        faults.terminate_workers(ledger, Ledger(record / "terminations"))
+        faults.terminate_workers(ledger, Ledger(record / "terminations"), recorder.cluster)
         recorder.finish()
     finally:
         recorder.abandon()

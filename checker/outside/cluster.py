@@ -5,6 +5,7 @@ import json
 import ssl
 import subprocess
 import tempfile
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -49,6 +50,15 @@ class Cluster:
 
     def status(self) -> Entry:
         return status_of(self.takt, self.folder)
+
+    def events(self) -> list[Entry]:
+        """The latest on the leader's status page."""
+        for url in self.coordinators * 30:
+            if (answer := self.ask(url, "GET", "/v1/overview")).status == 200:
+                events: list[Entry] = json.loads(answer.body)["events"]
+                return events
+            time.sleep(0.5)
+        raise RuntimeError(f"no coordinator shows its events: {answer}")
 
     def brokers_need_tls(self) -> bool:
         return (self.folder / "kafka.properties").exists()

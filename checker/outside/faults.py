@@ -12,7 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from . import damage
-from .cluster import status_of
+from .cluster import Cluster, status_of
 from .exits import Exits
 from .record import Entry, Ledger, now_ms
 from .stock import StockBrokers
@@ -107,13 +107,13 @@ class LocalFaults:
         subprocess.run([self.takt, "retire", "--cluster", str(self.folder), leaver["id"]], check=True, timeout=300)
         self._round(ledger, [("empty-disk", leaver), ("empty-disk", other)], 4)
 
-    def terminate_workers(self, ledger: Ledger, terminations: Ledger) -> None:
+    def terminate_workers(self, ledger: Ledger, terminations: Ledger, cluster: Cluster) -> None:
         """SIGTERM for the busiest worker: first alone, and then with the leader killed in the handover."""
         time.sleep(20)  # Jobs that still recover from the last round have nothing to hand over.
         for alone in (True, False):
             leader = self._pick("coordinator")
             worker = _busiest([node for node in self._nodes() if node["role"] == "worker"])
-            before = status_of(self.takt, self.folder)
+            moving = [job["name"] for job in cluster.status()["jobs"] if not job["waiting_for"]]
             what = f"terminate {worker['id']}" + ("" if alone else f", kill {leader['id']}")
             print(time.strftime("%T"), what, file=sys.stderr)
             at_ms = now_ms()
@@ -127,7 +127,7 @@ class LocalFaults:
                 os.kill(worker["pid"], signal.SIGKILL)
             time.sleep(SUCCESSION_SECONDS)
             terminations.add(worker=worker["id"], alone=alone, at_ms=at_ms, ended_ms=ended_ms, status=status,
-                             before=before["jobs"], after=status_of(self.takt, self.folder)["jobs"])
+                             moving=moving, events=[event for event in cluster.events() if event["at_ms"] >= at_ms])
             ledger.add(at_ms=at_ms, until_ms=now_ms(), what=what, roles=["worker"] + ([] if alone else ["coordinator"]))
             self.up()
             time.sleep(5)

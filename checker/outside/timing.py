@@ -1,5 +1,6 @@
 """Promise 5: latency before the first fault, catch-up after a fault of one worker, and handovers."""
 
+import re
 from typing import NamedTuple
 
 from .record import Entry
@@ -56,6 +57,9 @@ def judge_terminations(verdict: Verdict, terminations: list[Entry], samples: lis
         what = f"{each['worker']} {end} {took_ms} ms after SIGTERM" + ("" if each["alone"] else " and a leader's death")
         if each["status"] != 0 or took_ms > HANDOVER_MS + EXIT_MS:
             verdict.breach(5, what)
+        for event in each["events"]:
+            if event["job"] in each["moving"] and re.match(f"{each['worker']} is lost;.* rebuilding", event["text"]):
+                verdict.breach(5, f"{event['job']} was not handed over: {event['text']}")
         worst_ms = max((seen_ms - due_ms for due_ms, seen_ms in samples
                         if each["at_ms"] <= due_ms < each["ended_ms"] + EXIT_MS), default=0)
         verdict.note(5, f"{what}; meanwhile Kafka to Kafka took at most {worst_ms} ms")

@@ -59,7 +59,8 @@ def write(folder: Path) -> None:
         _request("leader", "a", 1000, "", {"leader": 1, "epoch": 3}),
         _request("leader", "b", 36_000, "", {"leader": 1, "epoch": 4})])
     _json(folder / "faults", [WORKER_FAULT, LEADER_FAULT])
-    _json(folder / "terminations", [{"worker": "w", "alone": True, "at_ms": 39_600, "ended_ms": 39_900, "status": 0}])
+    _json(folder / "terminations", [{"worker": "w", "alone": True, "at_ms": 39_600, "ended_ms": 39_900, "status": 0,
+                                     "moving": ["j"], "events": [{"job": "j", "text": "w is leaving; moving 9"}]}])
     _json(folder / "status.json", [{"jobs": jobs}])
     _json(folder / "summary.json", [{"started_ms": 0, "ended_ms": BATCHES * BATCH_MS, "exits": {"reader": 0}}])
 

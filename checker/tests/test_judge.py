@@ -66,7 +66,7 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_a_worker_that_does_not_end_well_on_sigterm_is_found(self) -> None:
         for edit in (replace(b'"status": 0', b'"status": 143'), replace(b'"status": 0', b'"status": null'),
-                     replace(b"39900", b"109900")):
+                     replace(b"39900", b"109900"), replace(b"leaving; moving", b"lost; rebuilding")):
             self.expect(5, ["terminations"], edit)
 
     def test_a_producer_that_is_held_while_ingest_stores_is_found(self) -> None:
