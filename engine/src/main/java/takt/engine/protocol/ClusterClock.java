@@ -70,6 +70,10 @@ public final class ClusterClock {
    * @param leastMicros the offset if it was read at the very end
    */
   private record Sample(long roundTripMicros, long leastMicros) {
+    long mostMicros() {
+      return leastMicros + roundTripMicros;
+    }
+
     /**
      * Moves an offset only as far as it is proven wrong. One that is ahead by more than a drift is
      * no guide, and becomes the least, since a clock that is ahead closes batches early.
@@ -78,10 +82,9 @@ public final class ClusterClock {
      *     that it may be ahead.
      */
     long correct(long offsetMicros, boolean isGuide) {
-      long mostMicros = leastMicros + roundTripMicros;
-      return offsetMicros > (isGuide ? mostMicros : leastMicros) + DRIFT_MICROS
+      return offsetMicros > (isGuide ? mostMicros() : leastMicros) + DRIFT_MICROS
           ? leastMicros
-          : Math.max(leastMicros, Math.min(mostMicros, offsetMicros));
+          : Math.max(leastMicros, Math.min(mostMicros(), offsetMicros));
     }
   }
 
@@ -217,9 +220,25 @@ public final class ClusterClock {
     if (epoch != leaderEpoch) {
       leaderEpoch = epoch;
       leader = address;
+      if (isLeading()) {
+        shedLag();
+      }
       samples.clear();
       next.cancel();
       tick(address, 0);
+    }
+  }
+
+  /**
+   * A follower takes the earliest time that its answers allow, and as a leader it would pass that
+   * lag on for good. So it goes ahead to its machine's time, if the answers allow that too.
+   */
+  private void shedLag() {
+    long wall = loop.wallMicros() - localMicros();
+    if (!samples.isEmpty()
+        && samples.stream().allMatch(sample -> wall <= sample.mostMicros() + DRIFT_MICROS)) {
+      long now = offsetMicros;
+      offsetMicros = Math.max(now, wall);
     }
   }
 

@@ -89,6 +89,32 @@ class SlowTimeAnswerTest {
     assertThat(follower.millis() - leader.millis()).isBetween(-2L, 1L);
   }
 
+  /** Its lag would become the cluster's, which gains only 1 ms in 30 s. */
+  @Test
+  void aStandbyThatLeadsAfterOneSlowAnswerKeepsTheClustersTime() {
+    Simulation sim = new Simulation(1);
+    SimMachine leading = sim.addMachine("c0");
+    ClusterClock leader = clockOf(sim, leading.start());
+    SimMachine starved = sim.addMachine("c1");
+    SimProcess standby = starved.start();
+    ClusterClock successor = clockOf(sim, standby);
+    leader.set(sim.unixMs(), false);
+    leading.freeze();
+    standby.loop().execute(() -> successor.follow("c0", 1));
+    sim.runFor(100);
+    starved.freeze();
+    leading.thaw();
+    sim.runFor(480);
+    leading.freeze();
+    starved.thaw();
+    sim.runFor(1);
+    assertThat(successor.millis() - leader.millis()).isLessThan(-400);
+
+    standby.loop().execute(() -> successor.follow("c1", 2));
+    sim.runFor(5);
+    assertThat(successor.millis() - leader.millis()).isBetween(-2L, 1L);
+  }
+
   private static ClusterClock clockOf(Simulation sim, SimProcess process) {
     List<ClusterClock> built = new ArrayList<>();
     process.build(() -> built.add(new ClusterClock(process, new Messenger(process))));

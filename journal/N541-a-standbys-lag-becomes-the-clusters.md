@@ -1,0 +1,25 @@
+# N541: a standby's lag became the cluster's, and records went in early batches
+
+**How it showed.** In [the outside check](outside-check.md#with-the-new-parts-together) with seed 946333, which had [N451](N451-records-before-their-turn.md)'s fix. 721f7938 had created the topic, so it had its producers' timestamps.
+283,160 records were before their turn, and the status counted 106,722 more late records than there were. None was lost or repeated, and a backfill agreed.
+
+**Cause.** All nodes were killed and restarted. One coordinator led for 2 s, and then the other took over.
+
+- From then on, the least time from a batch's `committed_at_ms` to its reader was 486 ms, where it had been 5. So the cluster's clock was 480 ms behind, also under the next leader.
+- Records were early in all six partitions, mostly by up to 0.7 s, from the moment when the job had caught up.
+
+A follower takes the earliest time that an answer allows. A standby that has had only a slow answer so leads with a clock that is behind, and a leader gains only 1 ms in 30 s. Producers' timestamps then look over 200 ms ahead, and are ignored.
+Every batch also closes that much later, for four hours. The slow answer itself is in no log; the test gives the same lag from one.
+
+**Fix.** A node that takes the lead goes ahead to its machine's time, if all its recent answers allow that time.
+
+| option | verdict |
+| --- | --- |
+| Lead only after a quick answer | The leader that could give one may be dead. |
+| Take the middle of the round trip | It halves the error, and may put the clock ahead, which closes batches early. |
+| Slew faster | A leader's wrong clock would drag the cluster along as fast. |
+| **The machine's time, if the answers allow it** | It is exact where clocks are right, and a wrong one moves the time by a round trip at most. |
+
+**What is left.** If the new leader's own clock is wrong too, its lag stays. A cluster's clock that is over 200 ms behind the producers' moves their records, whatever the reason.
+
+**Test.** `SlowTimeAnswerTest.aStandbyThatLeadsAfterOneSlowAnswerKeepsTheClustersTime` stayed at -479 ms. The outside check has not been run with the fix.
