@@ -29,7 +29,7 @@ An ignored timestamp also makes its record count as late, which explains the sta
 
 **Wrong guesses.** The batches of 5 s suggested a clock that was 5 s behind. But their size is the job's lag, and any error over 200 ms will do. Nor was the clock read too early: it is read after the fetch.
 
-**What is left.** A coordinator that takes the lead before its first quick answer passes its lag on to the cluster, which gains only 1 ms every 30 s. That adds to latency, and moves no record that a broker stamps. It is known only from reading.
+**What this left.** A coordinator that took the lead before its first quick answer passed its lag on to the cluster. That moved records with their producers' timestamps: [N541](N541-a-standbys-lag-becomes-the-clusters.md).
 
 **Tests.** `BrokersTimestampsTest.aReadersClockThatIsBehindMovesNoRecord` had batches 1, 1, 1, 1, 1 for 6 to 10. `SlowTimeAnswerTest.aClockThatOnlySlowAnswersHaveSetIsSoonAskedForAgain` stayed at -400 ms.
 

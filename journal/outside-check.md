@@ -517,3 +517,19 @@ Of the 104 for ef2796fd's bugs, 98 held.
 | C6, a quota | The job needed four attempts. All was published. | It held. |
 | C11, a sink's leader cut off at the submit | No row came in 45 s. All were right after the cut. | The first row came after 36 s, and on 721f7938 after 41 s. |
 | C4, a huge batch, in both forms | A stop took 43 and 49 s, where 30 are allowed. All rows came. Side by side, 721f7938 took 58 s and this build 51. | |
+
+## With the new parts together
+
+A tester who wrote none of them ran these on 12 cores of a crowded machine, with seed 946333. The check now also sends SIGTERM. Two starts were stopped while the release still ran, to take in later commits.
+
+| run | build | result |
+| --- | --- | --- |
+| `check --short --twin on --made-by` 721f7938, in 16 rounds | 407fc42d with N451's fix | **Goals 1 and 2 broken:** 283,160 records were in early batches, and counted as late ([N541](N541-a-standbys-lag-becomes-the-clusters.md)). Over those batches every row and digest was the loop's: 2.4 M records from Kafka to Kafka, 3.6 M to the store, and 242,564 replayed batches. Goals 3 and 4 kept. **P62 broken:** under a new leader a worker left without a handover ([N550](N550-handover-under-a-new-leader.md)), which only the logs showed; the check now judges it. **Goal 5 missed:** answers were still late 10.7 s after a SIGTERM, while N541 added 480 ms to each. |
+| the same without its storm or take-over | 49aaff18 with N550's fix | P62 kept: exits with 0 after 2.1 s, and 6.0 s with the leader killed; answers took up to 714 ms meanwhile. Catch-up to Kafka took 7.3 s after a kill and 1.4 s after a freeze. **P8 missed:** p99 was 2.4 s to Kafka and 2.2 s to the store, beside the first run's judges; that was not traced. **No verdict on the answers,** since the tester's shortened script failed at the last restart. |
+| `forms -k LargeState`, beside the first run | as the first | P60 kept. A first try failed by the test's own wrong name for the state's files. |
+
+- The records without an ack of earlier runs were [the checker's fault](N540-records-without-an-ack.md). This time 31,038 had none. The 17,819 that were examined met a full queue while ingest answered 429, which P5 allows.
+- With `--made-by`, the calm and the timed outages are the release's. The store's times then mean nothing, since its readers start anew at the take-over.
+- After the take-over, 21 tries to stop the refit were refused since it was being upgraded. That was not examined.
+
+No whole run has N541's fix, or the others after 407fc42d. Drills, the other forms, unchanged Kafka, and take-overs from 0dc1a56 and ef2796fd were not run.
