@@ -65,6 +65,9 @@ The refit's loss was not on the loop or the lanes, which took less than before. 
 
 So it is level within the noise where lanes have cores, and **9% slower where compilers and lanes compete** for them. One profiled pair there had shown 24% before the flags.
 
+**That was too hopeful.** Six checked pairs of 721f7938 and a8eec307 on 16 cores gave medians of 3.38 and 3.72 ms, and the new code was slower in all five that the host did not hold up.
+Three pairs at 49aaff18 gave 3.95, 3.03 and 3.23 against 3.83, 3.90 and 3.42. The whole run's CPU time is the same, so the loss is probably a longer path or later compiling. It has not been bisected.
+
 [S1](S1-sparse-history.md) has the history.
 
 ## Wrong guesses

@@ -48,6 +48,8 @@ That one mark serves two users: a stretch's shared block, and a gateway that wan
 
 ## Fused batches
 
+[They are built](fused-batches.md) otherwise than this plan has it, and store nothing new. The watermark had [six feedbacks](running-ahead.md), not three.
+
 [It is built](fused-batches.md) otherwise, and changes no stored format. This was the plan.
 
 A *stretch* is some consecutive batches that share their shuffles, their block and their commit. Replays have had that from the start (`StretchRun`), so live batches should take that code and `BatchRun` should go: a batch alone is a stretch of one.
@@ -69,6 +71,8 @@ The rival gives batch b the watermark of batch b - k. It needs no second pass, b
 A job's lag is the time since its oldest uncommitted batch closed. It follows from the log's head and the cluster's clock, so it needs no format, and no restart or new leader resets it.
 
 ## State and the archive
+
+[State on disk](state-on-disk.md) says how much of this is built.
 
 A checkpoint becomes a list of immutable runs for each key group, and later checkpoints name the same runs. Two things must then change together. Trim marks say "all before batch N", and must name the runs that stay. And a run that both sides name
 must lie on both sides' holders, or K1 comes back. The archive copies those runs, the lineage's pages and the record, in the export's layout.
