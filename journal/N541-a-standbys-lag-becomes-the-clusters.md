@@ -22,4 +22,4 @@ Every batch also closes that much later, for four hours. The slow answer itself 
 
 **What is left.** If the new leader's own clock is wrong too, its lag stays. A cluster's clock that is over 200 ms behind the producers' moves their records, whatever the reason.
 
-**Test.** `SlowTimeAnswerTest.aStandbyThatLeadsAfterOneSlowAnswerKeepsTheClustersTime` stayed at -479 ms. The outside check has not been run with the fix.
+**Test.** `SlowTimeAnswerTest.aStandbyThatLeadsAfterOneSlowAnswerKeepsTheClustersTime` stayed at -479 ms. With the fix, [the same check](outside-check.md#with-the-new-parts-together) kept both goals. It had more cores, so it may not have met a slow answer.

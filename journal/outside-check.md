@@ -526,10 +526,11 @@ A tester who wrote none of them ran these on 12 cores of a crowded machine, with
 | --- | --- | --- |
 | `check --short --twin on --made-by` 721f7938, in 16 rounds | 407fc42d with N451's fix | **Goals 1 and 2 broken:** 283,160 records were in early batches, and counted as late ([N541](N541-a-standbys-lag-becomes-the-clusters.md)). Over those batches every row and digest was the loop's: 2.4 M records from Kafka to Kafka, 3.6 M to the store, and 242,564 replayed batches. Goals 3 and 4 kept. **P62 broken:** under a new leader a worker left without a handover ([N550](N550-handover-under-a-new-leader.md)), which only the logs showed; the check now judges it. **Goal 5 missed:** answers were still late 10.7 s after a SIGTERM, while N541 added 480 ms to each. |
 | the same without its storm or take-over | 49aaff18 with N550's fix | P62 kept: exits with 0 after 2.1 s, and 6.0 s with the leader killed; answers took up to 714 ms meanwhile. Catch-up to Kafka took 7.3 s after a kill and 1.4 s after a freeze. **P8 missed:** p99 was 2.4 s to Kafka and 2.2 s to the store, beside the first run's judges; that was not traced. **No verdict on the answers,** since the tester's shortened script failed at the last restart. |
+| the first command again, on 18 cores beside the tests | 98635735, with all fixes | Goals 1 to 4 kept in 16 rounds: 1.6 M records from Kafka to Kafka, and 2.2 M to the store. Both workers ended with 0 after SIGTERM, while answers took up to 783 ms. Goal 5 is reported as missed for the store, and says nothing of this build (below). |
 | `forms -k LargeState`, beside the first run | as the first | P60 kept. A first try failed by the test's own wrong name for the state's files. |
 
 - The records without an ack of earlier runs were [the checker's fault](N540-records-without-an-ack.md). This time 31,038 had none. The 17,819 that were examined met a full queue while ingest answered 429, which P5 allows.
 - With `--made-by`, the calm and the timed outages are the release's. The store's times then mean nothing, since its readers start anew at the take-over.
 - After the take-over, 21 tries to stop the refit were refused since it was being upgraded. That was not examined.
 
-No whole run has N541's fix, or the others after 407fc42d. Drills, the other forms, unchanged Kafka, and take-overs from 0dc1a56 and ef2796fd were not run.
+Drills, the other forms, unchanged Kafka, and take-overs from 0dc1a56 and ef2796fd were not run.
