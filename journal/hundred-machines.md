@@ -152,3 +152,9 @@ Brokers no longer sync an open segment's indexes. A killed process keeps its pag
 
 It is. At 79dfdd68, 200,000 records a second went into 4 partitions and out to 2. After 57 s every node but the load lost power with its unsynced writes, and was started at once. All 18 million records were answered once,
 in order and rightly. The worst took 19.8 s, and the job was on time 30 s after the cut. It was one run, and we did not confirm that a segment had rolled, nor look a record up by its time.
+
+## The sixth question
+
+Eight large workers failed in the fourth question, on hosts that kept back much time, and with no run of the release beside them. The load, the brokers and the workers need 160 cores, so one machine cannot say why.
+
+**On the same machines, is today's code slower than 721f7938 at 4 million a second, and which thread or machine bounds it?** The source gets a large `backlog`, so that N810 does not hide the answer.
