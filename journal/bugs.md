@@ -363,5 +363,5 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N766 | on a crowded machine, a loss changed the twins' halves | [late again](N766-late-again.md) | `CrowdedTwinsTest` | fixed |
 | N767 | on shared cores, a twin's repair makes the job late again | [late again](N766-late-again.md) | none | open |
 | N740 | the heir of a cancelled job never published | [never publishes](N740-heir-never-publishes.md) | `HeirTest` | fixed |
-| N810 | a short stall of a new job at a high rate mutes its producers | [eight large workers](hundred-machines.md#the-fourth-question) | `ProducerQuotaTest` | open |
+| N810 | a short stall of a new job at a high rate mutes its producers | [a new job's quota](N810-new-job-muted-producers.md) | `ProducerQuotaTest`, `UsualBacklogTest` | fixed |
 | N811 | two jobs stopped after their topic of cuts was deleted twice; W10's case had held before batches ran beside their cuts | not traced | none | open |

@@ -127,7 +127,7 @@ public final class TopicIngest implements Closeable {
       backlog += Math.max(0, ends.get(partition) - done);
       allDone += done;
     }
-    usual.done(allDone, System.nanoTime() / 1_000_000);
+    usual.note(allDone, backlog, System.nanoTime() / 1_000_000);
     return backlog;
   }
 

@@ -33,6 +33,7 @@ final class SourceBacklog {
   volatile boolean held;
 
   private final TaktClient client;
+  private final ProducerQuota producers = new ProducerQuota();
   private final AtomicLong admitted = new AtomicLong();
 
   /** The measured backlog, less what had been admitted when the measurement began. */
@@ -105,10 +106,7 @@ final class SourceBacklog {
     lost = null;
     base = records - before;
     measured = true;
-    // Producers are let go only well below the bound, since each change costs a metadata write.
-    long bound = topicIngest.bound();
-    boolean over = records > (quota < TopicIngest.NO_QUOTA ? bound - bound / 4 : bound);
-    quota = over ? ProducerQuota.bytesASecond(records, bound) : TopicIngest.NO_QUOTA;
+    quota = producers.after(records, topicIngest.bound(), System.nanoTime() / 1_000_000);
   }
 
   /**

@@ -1,11 +1,11 @@
 package takt.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static takt.kafka.source.TopicIngest.NO_QUOTA;
 import static takt.server.ingest.ProducerQuota.LEAST_BYTES_A_SECOND;
 import static takt.server.ingest.ProducerQuota.bytesASecond;
 
 import org.junit.jupiter.api.Test;
-import takt.knownbugs.KnownBug;
 
 class ProducerQuotaTest {
   private static final long BOUND = 10_000_000;
@@ -18,12 +18,26 @@ class ProducerQuotaTest {
   }
 
   @Test
-  @KnownBug(id = "N810", failsWith = "[seconds muted]")
   void aNewJobsStallOfFourSecondsAtFourMillionMutesAProducerForUnderTen() {
     double bytesToABroker = 8e6;
-    assertThat(2 * bytesToABroker / bytesASecond(4 * 4_000_000, BOUND))
-        .as("seconds muted")
-        .isLessThan(10);
+    ProducerQuota quota = new ProducerQuota();
+    for (long ms = 0; ms <= 4_000; ms += 500) {
+      assertThat(2 * bytesToABroker / quota.after(ms * 4_000, BOUND, ms))
+          .as("seconds muted")
+          .isLessThan(10);
+    }
+  }
+
+  @Test
+  void aSuddenBacklogHalvesItOnceASecondAndItsEndLiftsItAtOnce() {
+    ProducerQuota quota = new ProducerQuota();
+    for (long ms = 0; ms <= 12_000; ms += 500) {
+      assertThat(quota.after(9 * BOUND, BOUND, ms))
+          .isEqualTo(Math.max(LEAST_BYTES_A_SECOND, (64 << 20) >> (ms / 1000)));
+    }
+    assertThat(quota.after(BOUND * 4 / 5, BOUND, 12_100)).isEqualTo(64 << 20);
+    assertThat(quota.after(BOUND * 3 / 4, BOUND, 12_200)).isEqualTo(NO_QUOTA);
+    assertThat(quota.after(BOUND, BOUND, 12_300)).isEqualTo(NO_QUOTA);
   }
 
   @Test
