@@ -75,6 +75,7 @@ public record Heartbeat(
    * @param started the fence of the attempt that it runs
    * @param plannedThrough the last batch that it has a plan for
    * @param committer present on the attempt's committer
+   * @param published the {@link SinkMilestone}s of this worker's slowest publisher
    */
   public record Job(
       long id,
@@ -88,7 +89,8 @@ public record Heartbeat(
       long plannedThrough,
       @Nullable Commits committer,
       @Nullable Trouble trouble,
-      Load load) {
+      Load load,
+      Milestones published) {
     /** Whether the worker can take part in an attempt at once. */
     public boolean loaded() {
       return session != 0;
@@ -150,7 +152,7 @@ public record Heartbeat(
   }
 
   /**
-   * When the latest batches passed each {@link Milestone}. Empty for a job without a schedule.
+   * When the latest batches passed each milestone. Empty for a job without a schedule.
    *
    * @param slowMs the 90th percentiles
    */

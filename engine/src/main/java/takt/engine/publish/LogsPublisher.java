@@ -18,6 +18,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.ArchiveTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.PublishTuning;
+import takt.engine.protocol.SinkMilestone;
 import takt.engine.publish.AppendProgress.Mark;
 import takt.engine.worker.host.LogFollowers.Host;
 import takt.store.BlockRef;
@@ -64,6 +65,8 @@ final class LogsPublisher {
    * @param ends the index after its entries in each own log
    */
   private record Released(PreparedAppend step, BitSet logs, Map<Integer, Long> ends) {}
+
+  final SinkTimes times;
 
   private final Scope scope;
   private final Owner owner;
@@ -146,8 +149,10 @@ final class LogsPublisher {
     peers.reached(mark.nextBatch());
     long keptBytes = PublishTuning.SPLITS_HELD * openLogs.mostSplitBytes();
     Gatherers gatherers = new Gatherers(scope, host.messenger(), owner::stage, keptBytes);
+    times = new SinkTimes(job, host.clock());
     steps =
-        new PreparedAppends(context, log, gatherers, mark.nextBatch(), slot::owns, this::advance);
+        new PreparedAppends(
+            context, log, gatherers, times, mark.nextBatch(), slot::owns, this::advance);
     peers.greet();
     scope.every(Intervals.QUICK_LOOK_MS, this::lookForHoldups);
     scope.every(PublishTuning.TELL_EVERY_MS, peers::tellAll);
@@ -227,6 +232,7 @@ final class LogsPublisher {
       for (var each : step.chunks().entrySet()) {
         after.put(each.getKey(), appender.release(each.getKey(), each.getValue(), step.output()));
       }
+      times.note(SinkMilestone.RELEASED, step.output());
       released.add(new Released(step, logs, after));
     }
   }
@@ -262,6 +268,7 @@ final class LogsPublisher {
     owner.progressed();
     PreparedAppend step = first.step();
     if (step.endsBatch()) {
+      times.note(SinkMilestone.PUBLISHED, step.output());
       mark = mark.after(step);
       if (slot.share() == 0) {
         appender.release(slot.listLog(), step.output().listing(), step.output());

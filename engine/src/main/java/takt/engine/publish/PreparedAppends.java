@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.engine.policy.PublishTuning;
+import takt.engine.protocol.SinkMilestone;
 import takt.engine.publish.PreparedAppend.Rest;
 import takt.store.BlockRef;
 
@@ -33,6 +34,7 @@ final class PreparedAppends {
   private final BatchPass.Context context;
   private final CommittedBatches log;
   private final Gatherers gatherers;
+  private final SinkTimes times;
   private final IntPredicate isOwn;
   private final Runnable changed;
   private final EarlyEncoding early;
@@ -47,12 +49,14 @@ final class PreparedAppends {
       BatchPass.Context context,
       CommittedBatches log,
       Gatherers gatherers,
+      SinkTimes times,
       long fromBatch,
       IntPredicate isOwn,
       Runnable changed) {
     this.context = context;
     this.log = log;
     this.gatherers = gatherers;
+    this.times = times;
     this.isOwn = isOwn;
     this.changed = changed;
     nextBatch = fromBatch;
@@ -125,6 +129,7 @@ final class PreparedAppends {
     for (CommittedBatch output : outputs) {
       Slot slot = new Slot(output, null);
       slots.add(slot);
+      times.note(SinkMilestone.LEARNT, output);
       BatchPass.Start start = early.committed(output);
       if (start != null) {
         begin(slot, start);
@@ -153,6 +158,7 @@ final class PreparedAppends {
   private void ready(Slot slot, PreparedAppend step) {
     slot.pass = null;
     slot.step = step;
+    times.note(SinkMilestone.ENCODED, slot.output);
     long[] counts = step.counts();
     double all = Arrays.stream(counts).sum();
     if (all > 0) {

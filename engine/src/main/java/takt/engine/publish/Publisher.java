@@ -22,6 +22,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.ArchiveTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.PublishTuning;
+import takt.engine.protocol.Heartbeat;
 import takt.engine.worker.host.LogFollowers.Host;
 import takt.engine.worker.host.LogFollowers.Place;
 import takt.runtime.JobFailedException;
@@ -169,6 +170,10 @@ public final class Publisher {
   /** What its messages are addressed to. */
   long sinkId() {
     return publisherContext.route().idOf(job.id());
+  }
+
+  Heartbeat.Milestones milestones(long ofJob) {
+    return share == null || ofJob != job.id() ? Heartbeat.Milestones.NONE : share.times.summary();
   }
 
   /** Handles a message, so that an exception ends the job and not the worker. */

@@ -2,6 +2,8 @@ package takt.engine.publish;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -12,6 +14,7 @@ import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
+import takt.engine.protocol.Heartbeat;
 import takt.engine.worker.host.LogFollowers.Host;
 import takt.engine.worker.host.LogFollowers.Place;
 
@@ -56,6 +59,14 @@ public final class Publishing {
   public void end(Publisher publisher, Runnable done) {
     publishers.remove(publisher);
     publisher.close(done);
+  }
+
+  /** See {@link Heartbeat.Job#published}. */
+  public Heartbeat.Milestones milestones(long job) {
+    return publishers.stream()
+        .map(each -> each.milestones(job))
+        .max(Comparator.comparingInt(each -> Arrays.stream(each.medianMs()).max().orElse(-1)))
+        .orElse(Heartbeat.Milestones.NONE);
   }
 
   /** Begins to look after a sink that the engine does not fill itself. */

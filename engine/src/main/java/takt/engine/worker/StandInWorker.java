@@ -150,6 +150,7 @@ public final class StandInWorker {
         plannedThrough,
         commits,
         null,
-        load);
+        load,
+        Heartbeat.Milestones.NONE);
   }
 }

@@ -123,7 +123,7 @@ final class Metrics {
         "Records that came after one of their windows had closed.",
         job -> job.status().lateForWindows());
     each.add("output_bytes_total", "Committed output.", job -> job.status().outputBytes());
-    family("job_milestone_seconds", "From a batch's close to each point on its way to the commit.");
+    family("job_milestone_seconds", "From a batch's close to each point on its way to the sink.");
     for (Overview.Job job : all) {
       for (Overview.Passed passed : job.milestones()) {
         String of = job.status().name();

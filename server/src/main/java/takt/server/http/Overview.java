@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.client.JobStatus;
@@ -15,6 +15,7 @@ import takt.engine.job.JobState;
 import takt.engine.log.Head;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Milestone;
+import takt.engine.protocol.SinkMilestone;
 
 /**
  * What the leader knows of load and progress, summed up for the status page and the metrics.
@@ -74,7 +75,7 @@ record Overview(
       List<Passed> milestones) {}
 
   /** How long after their close the latest batches passed a milestone. */
-  record Passed(Milestone milestone, int medianMs, int slowMs) {}
+  record Passed(Enum<?> milestone, int medianMs, int slowMs) {}
 
   /**
    * One key group.
@@ -150,10 +151,35 @@ record Overview(
     Heartbeat beat = clusterView.heartbeats().get(job.committer());
     Heartbeat.Job share = beat == null ? null : beat.job(job.record().id());
     Heartbeat.Commits commits = share == null ? null : share.committer();
-    Heartbeat.Milestones times = commits == null ? Heartbeat.Milestones.NONE : commits.milestones();
-    return IntStream.range(0, times.medianMs().length)
-        .mapToObj(i -> new Passed(Milestone.values()[i], times.medianMs()[i], times.slowMs()[i]))
-        .toList();
+    List<Passed> all = new ArrayList<>();
+    addLast(all, Milestone.values(), commits == null ? List.of() : List.of(commits.milestones()));
+    addLast(
+        all,
+        SinkMilestone.values(),
+        clusterView.roster().members().stream()
+            .flatMap(member -> Stream.ofNullable(heartbeat(member, clusterView)))
+            .flatMap(each -> Stream.ofNullable(each.job(job.record().id())))
+            .map(Heartbeat.Job::published)
+            .toList());
+    return all;
+  }
+
+  /** Adds when the last of some workers passed each milestone, if any has told of that. */
+  private static void addLast(
+      List<Passed> all, Enum<?>[] milestones, List<Heartbeat.Milestones> ofWorkers) {
+    for (int i = 0; i < milestones.length; i++) {
+      int medianMs = -1;
+      int slowMs = -1;
+      for (Heartbeat.Milestones times : ofWorkers) {
+        if (i < times.medianMs().length) {
+          medianMs = Math.max(medianMs, times.medianMs()[i]);
+          slowMs = Math.max(slowMs, times.slowMs()[i]);
+        }
+      }
+      if (medianMs >= 0) {
+        all.add(new Passed(milestones[i], medianMs, slowMs));
+      }
+    }
   }
 
   private static long backlog(JobRecord job, Head head, long nowMs) {

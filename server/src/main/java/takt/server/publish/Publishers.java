@@ -11,6 +11,7 @@ import takt.base.World;
 import takt.client.MetastoreReads;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
+import takt.engine.protocol.Heartbeat;
 import takt.engine.publish.Publishing;
 import takt.engine.worker.host.LogFollowers;
 import takt.kafka.Detours;
@@ -64,6 +65,11 @@ public final class Publishers implements LogFollowers {
     }
     ending.values().removeIf(CompletableFuture::isDone);
     var unused = ending.merge(code, ended, CompletableFuture::allOf).thenRun(done);
+  }
+
+  @Override
+  public Heartbeat.Milestones milestones(long job) {
+    return Objects.requireNonNull(publishing).milestones(job);
   }
 
   private JobPublisher start(JobRecord job, OpenJob code) {

@@ -16,6 +16,7 @@ import takt.engine.commit.Receipt;
 import takt.engine.commit.StretchReceipt;
 import takt.engine.log.Holdup;
 import takt.engine.protocol.Milestone;
+import takt.engine.protocol.RecentMilestones;
 import takt.engine.shuffle.FrameKeys;
 
 /**
@@ -24,7 +25,7 @@ import takt.engine.shuffle.FrameKeys;
  */
 final class ReceiptTree {
   /** Empty but at the root. */
-  final RecentMilestones milestones = new RecentMilestones();
+  final RecentMilestones milestones = new RecentMilestones(Milestone.COUNT);
 
   private final AttemptContext context;
   private final @Nullable Committer committer;

@@ -122,7 +122,8 @@ public final class JobHost {
         running == null ? -1 : running.plannedThrough(),
         running == null ? null : running.commits(),
         trouble,
-        localState == null ? Heartbeat.Load.NONE : localState.load());
+        localState == null ? Heartbeat.Load.NONE : localState.load(),
+        node.followers().milestones(spec.id()));
   }
 
   public void preload(Preload order) {

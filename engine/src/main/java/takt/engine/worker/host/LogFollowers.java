@@ -8,6 +8,7 @@ import takt.base.Messenger;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.protocol.ClusterClock;
+import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.WaitReasons;
 import takt.store.Blocks;
 
@@ -63,6 +64,11 @@ public interface LogFollowers {
    * on with an old place, so it must be safe for two followers to do the same work.
    */
   void follow(JobRecord job, LoadedJob code, Place place);
+
+  /** See {@link Heartbeat.Job#published}. */
+  default Heartbeat.Milestones milestones(long job) {
+    return Heartbeat.Milestones.NONE;
+  }
 
   /**
    * One loading of a job has left this worker. A later one may be followed already.

@@ -1,24 +1,26 @@
-package takt.engine.worker.batch;
+package takt.engine.protocol;
 
 import java.util.Arrays;
-import takt.engine.protocol.Heartbeat;
-import takt.engine.protocol.Milestone;
 
-/** When an attempt's latest batches passed each {@link Milestone}. */
-final class RecentMilestones {
+/** When the latest batches passed each of some milestones. */
+public final class RecentMilestones {
   private static final int BATCHES = 100;
 
-  private final int[][] afterMs = new int[Milestone.COUNT][BATCHES];
+  private final int[][] afterMs;
   private long batches;
 
-  void add(int[] ofBatchMs) {
+  public RecentMilestones(int count) {
+    afterMs = new int[count][BATCHES];
+  }
+
+  public void add(int[] ofBatchMs) {
     for (int milestone = 0; milestone < afterMs.length; milestone++) {
       afterMs[milestone][(int) (batches % BATCHES)] = ofBatchMs[milestone];
     }
     batches++;
   }
 
-  Heartbeat.Milestones summary() {
+  public Heartbeat.Milestones summary() {
     int count = (int) Math.min(batches, BATCHES);
     if (count == 0) {
       return Heartbeat.Milestones.NONE;
