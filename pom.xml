@@ -44,6 +44,8 @@
     <formatter.version>1.28.0</formatter.version>
     <!-- Most tests end before the optimizing compiler would repay its work. -->
     <test.jit>-XX:TieredStopAtLevel=1</test.jit>
+    <!-- These tests mostly wait for a broker, and each process has its own. -->
+    <kafka.test.forks>0.1C</kafka.test.forks>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF</errorprone>
   </properties>
 
@@ -128,6 +130,13 @@
   </build>
 
   <profiles>
+    <!-- Runs the same tests, but the slow suites at the same time and not one after another. It is off
+         because it gains nothing without -T and cores to spare, and because "-pl kafka" then runs no test.
+         Turn it on for a full run, as .ci/run does. See journal/build-time.md. -->
+    <profile>
+      <id>side-by-side</id>
+      <modules><module>suites</module></modules>
+    </profile>
     <!-- The formatter uses the compiler's insides, and no release of it runs on both 17 and 25. -->
     <profile>
       <id>newer-jdk</id>

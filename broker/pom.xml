@@ -63,4 +63,11 @@
     <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.takt</groupId><artifactId>takt-testports</artifactId><scope>test</scope></dependency>
   </dependencies>
+  <profiles>
+    <!-- ../suites runs the tests instead. -->
+    <profile>
+      <id>side-by-side</id>
+      <properties><skipTests>true</skipTests></properties>
+    </profile>
+  </profiles>
 </project>

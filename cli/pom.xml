@@ -25,4 +25,21 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- A process for each 15 cores, each with a cluster of its own. -->
+    <profile>
+      <id>side-by-side</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <forkCount>0.067C</forkCount>
+              <systemPropertyVariables><takt.test.fork>-${surefire.forkNumber}</takt.test.fork></systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

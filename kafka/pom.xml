@@ -58,11 +58,17 @@
   </dependencies>
   <build>
     <plugins>
-      <!-- These tests mostly wait for a broker, and each process has its own. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <configuration><forkCount>0.1C</forkCount></configuration>
+        <configuration><forkCount>${kafka.test.forks}</forkCount></configuration>
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- ../suites runs the tests instead. -->
+    <profile>
+      <id>side-by-side</id>
+      <properties><skipTests>true</skipTests></properties>
+    </profile>
+  </profiles>
 </project>

@@ -34,4 +34,22 @@
     </dependency>
     <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
   </dependencies>
+  <profiles>
+    <!-- Leaves half of the cores to the suites that run in real time. -->
+    <profile>
+      <id>side-by-side</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <junit.jupiter.execution.parallel.config.dynamic.factor>0.5</junit.jupiter.execution.parallel.config.dynamic.factor>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -65,7 +65,8 @@ final class Shared implements BeforeAllCallback, AfterEachCallback {
 
   /** The folder stays under {@code target} until the next run, for its logs. */
   private static AutoCloseable start() {
-    Path folder = Path.of("target", "commands-cluster").toAbsolutePath();
+    String fork = System.getProperty("takt.test.fork", "");
+    Path folder = Path.of("target", "commands-cluster" + fork).toAbsolutePath();
     try {
       FileUtils.deleteDirectory(folder.toFile());
     } catch (IOException e) {
