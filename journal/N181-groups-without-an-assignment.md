@@ -22,5 +22,5 @@ in `keep_hours`, so any group's rebalance could then have kept input for another
 **Cost.** Each trim opens a connection to each coordinator of a group with members, and sends one request for each such group. A classic group that never settles stops the trimming of
 every topic on which it has no offset; the log names it. The module `kafka` depends on RE2/J, which the archive already had for the brokers.
 
-**Test.** `SubscriptionsTest`. Five of its eight cases failed without the fix. The other three show that a group holds no more than it should, and one of those replaces
+**Test.** `GroupSubscriptionsTest`. Five of its eight cases failed without the fix. The other three show that a group holds no more than it should, and one of those replaces
 `HoldsAndGroupsTest.aGroupOfAnotherProtocolHoldsNothing`, with a real group in place of a faked answer.

@@ -24,4 +24,4 @@ A review of the same code found that a fetch from the gap at a segment's end pas
 **Cost.** A new file, with 21 bytes for each gap, which earlier releases ignore. Each fetch asks for its size, and each append twice; if it is there they search it. One producer that awaits each record, with three brokers on three shared cores, had a median of 7.6, 6.8 and 6.8 ms, against 7.4, 6.8 and 7.2 ms
 with ef2796fd in turn; its p99 was 24, 22 and 19 ms against 23, 18 and 20 ms. Fetches of compacted topics were not timed.
 
-**Test.** `GuardsTest.aBatchThatHasMovedIntoAGapIsNotServed`, `GapsTest` and `RebuildTest.aBatchThatHasMovedIntoAGapIsTakenFromAnotherCopy`.
+**Test.** `GuardsTest.aBatchThatHasMovedIntoAGapIsNotServed`, `GapListTest` and `RebuildTest.aBatchThatHasMovedIntoAGapIsTakenFromAnotherCopy`.

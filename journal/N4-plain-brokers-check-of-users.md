@@ -57,4 +57,4 @@ Before each poll, a network thread looks each of its connections up in two table
 
 ## The tests
 
-`LoopbackPeersTest`, `DoorsTest` and `NamespacesTest`, which is skipped where a user cannot make a namespace. `aPeerCountsOnlyWhileItsUserIsListed` shows N4.
+`LoopbackPeersTest`, `ConnectionGateTest` and `NamespacesTest`, which is skipped where a user cannot make a namespace. `aPeerCountsOnlyWhileItsUserIsListed` shows N4.

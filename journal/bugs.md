@@ -78,9 +78,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N2 | expiring lists are slow on a backlog of pauses | [many pauses](N2-many-pauses.md) | `ExpiringListTest` | fixed |
 | N3 | a former publisher kept a job from stopping | [stale publisher](N3-stale-publisher.md) | `SeedsTest` | fixed |
 | N4 | a plain broker drops a client that closes at once | [plain brokers](N4-plain-brokers-check-of-users.md) | `LoopbackPeersTest` | narrowed; the rest is [an assumption](assumptions.md) |
-| N5 | a local flood of connections shuts a plain broker's clients out | [plain brokers](N4-plain-brokers-check-of-users.md) | `LoopbackPeersTest`, `DoorsTest` | fixed |
+| N5 | a local flood of connections shuts a plain broker's clients out | [plain brokers](N4-plain-brokers-check-of-users.md) | `LoopbackPeersTest`, `ConnectionGateTest` | fixed |
 | N6 | a member with a hole in its log led, and a job's last batch fell | [batch fell](N6-batch-fell.md) | `DamagedFilesTest`, `HistoryTest`, `TreeAuditTest` | fixed |
-| N7 | another user writes to a plain broker through a reset connection | [plain brokers](N4-plain-brokers-check-of-users.md) | `LoopbackPeersTest`, `DoorsTest` | fixed |
+| N7 | another user writes to a plain broker through a reset connection | [plain brokers](N4-plain-brokers-check-of-users.md) | `LoopbackPeersTest`, `ConnectionGateTest` | fixed |
 | N8 | tests failed by chance | [tests that failed by chance](N8-tests-that-failed-by-chance.md) | `MetastoreTest`, `ReservedPortsTest` | fixed |
 | N9 | starved workers did not get a sink open for minutes | [starved workers](N9-starved-workers.md) | `SinkOnFailingBrokersTest`, `PublishingTest` | fixed |
 | N10 | a standstill went unexplained after a clock was put right | [standstill after a correction](N10-standstill-after-a-correction.md) | `SeedsTest` | fixed |
@@ -197,7 +197,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N174 | an earlier release's large rows could not be made again | [large rows](N174-large-rows-of-an-earlier-release.md) | `LargeRecordsTest` | fixed |
 | N175 | one batch that ran live could be too large to run again | [one large batch](N175-one-large-batch-run-again.md) | `BundlesTest`, `LargeRecordsTest`, `LinksTest` | fixed |
 | N180 | two damaged brokers restarted at once | [two repairs at once](N180-two-repairs-at-once.md) | `RepairTurnTest` | fixed |
-| N181 | input was trimmed under groups without an assignment | [groups without an assignment](N181-groups-without-an-assignment.md) | `SubscriptionsTest` | fixed |
+| N181 | input was trimmed under groups without an assignment | [groups without an assignment](N181-groups-without-an-assignment.md) | `GroupSubscriptionsTest` | fixed |
 | N182 | a flipped bit took restarts of Kafka to mend | [a restart for a flipped bit](N182-a-restart-for-a-flipped-bit.md) | `SegmentRepairTest`, `DurabilityTest` | fixed |
 | N183 | large records overran a replay or a remake | [large records](N183-large-records-in-a-replay.md) | `LargeRecordsTest` | fixed |
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
@@ -205,7 +205,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `StartReadsTest`, `DurabilityTest` (slow) | fixed |
 | N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | partly fixed; the README has the rest, which has no test |
 | N188 | a look-up by time believed a damaged batch | [look-up by time](N188-look-up-by-time.md) | `GuardsTest` | fixed |
-| N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapsTest` | partly fixed; the README has the rest, which has no test |
+| N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapListTest` | partly fixed; the README has the rest, which has no test |
 | N190 | `retire` gave up the last copy of a block | [retiring workers that are down](N190-retiring-workers-that-are-down.md) | `RetireTest` | fixed |
 | N191 | After a restore, a `Sink` of the user's lost and repeated rows | [own sink after a restore](N191-own-sink-after-a-restore.md) | `SinkAcrossRevisionsTest` | fixed |
 | N192 | A nested Protobuf message after a map field was read as its neighbour | [nested protobuf types](N192-nested-protobuf-types.md) | `MisfitsTest` | fixed |

@@ -103,7 +103,7 @@ final class CatchUp {
     private final Set<Integer> serving = new HashSet<>();
     private final List<Integer> voters =
         IntStream.range(0, options.ensemble().copies()).boxed().toList();
-    private final Metadata own = folder.metadata();
+    private final MetadataCopy own = folder.metadata();
     private final List<PartitionStates> views = new ArrayList<>();
     private final List<PartitionStates> servedViews = new ArrayList<>();
     private final Losses losses = new Losses(folder);
@@ -112,7 +112,7 @@ final class CatchUp {
     private final Optional<Path> foundingNote = new FoundingNote(options).find();
 
     private final boolean quorumServes;
-    private final Metadata newest;
+    private final MetadataCopy newest;
 
     Attempt() throws IOException {
       for (PeerBroker peer : peers) {
@@ -125,10 +125,10 @@ final class CatchUp {
         }
       }
       quorumServes = 2 * voters.stream().filter(serving::contains).count() > voters.size();
-      Map<Integer, Metadata> copies = new LinkedHashMap<>(Map.of(self, own));
+      Map<Integer, MetadataCopy> copies = new LinkedHashMap<>(Map.of(self, own));
       for (int broker : reach(voters, quorumServes)) {
         if (broker != self) {
-          Metadata theirs = donor(broker).metadata();
+          MetadataCopy theirs = donor(broker).metadata();
           copies.put(broker, theirs);
           views.add(theirs.partitions());
           if (serving.contains(broker)) {
@@ -142,13 +142,14 @@ final class CatchUp {
       for (int broker : reach(quorumServes ? List.of() : followers, true)) {
         copies.put(broker, broker == self ? own : donor(broker).metadata());
       }
-      List<Metadata> all = List.copyOf(copies.values());
-      List<Metadata> ofVoters = voters.stream().map(copies::get).filter(Objects::nonNull).toList();
+      List<MetadataCopy> all = List.copyOf(copies.values());
+      List<MetadataCopy> ofVoters =
+          voters.stream().map(copies::get).filter(Objects::nonNull).toList();
       // A quorum that serves cannot be taken to another branch.
       boolean astray = quorumServes && isOnAnotherBranch(ofVoters);
-      List<Metadata> sources = astray ? all.subList(1, all.size()) : all;
+      List<MetadataCopy> sources = astray ? all.subList(1, all.size()) : all;
       newest =
-          Metadata.newest(
+          MetadataCopy.newest(
               sources.stream().filter(each -> !quorumServes || ofVoters.contains(each)).toList(),
               sources);
 
@@ -161,11 +162,12 @@ final class CatchUp {
               && all.stream().noneMatch(newest::fallsShortOf);
       if (!proven) {
         reach(followers, quorumServes);
-        if (!all.stream().allMatch(Metadata::isBlank) || !folder.partitions().isEmpty()) {
-          losses.add(Metadata.LOG, "lacks any records from offset " + newest.last().to() + " on");
+        if (!all.stream().allMatch(MetadataCopy::isBlank) || !folder.partitions().isEmpty()) {
+          losses.add(
+              MetadataCopy.LOG, "lacks any records from offset " + newest.last().to() + " on");
         } else if (foundingNote.isPresent()) {
           losses.add(
-              Metadata.LOG,
+              MetadataCopy.LOG,
               "lacks all records of all topics, though %s shows that these brokers have served"
                   .formatted(foundingNote.get()));
         }
@@ -174,7 +176,7 @@ final class CatchUp {
         OptionalLong offset = newest.contradiction(copy.getValue());
         if (offset.isPresent()) {
           losses.add(
-              Metadata.LOG,
+              MetadataCopy.LOG,
               "lacks the records that broker %d has from offset %d on"
                   .formatted(copy.getKey(), offset.getAsLong()));
         }
@@ -183,8 +185,8 @@ final class CatchUp {
     }
 
     /** A quorum that serves has all that was committed in its history. */
-    private boolean isOnAnotherBranch(List<Metadata> ofVoters) throws IOException {
-      for (Metadata voter : ofVoters) {
+    private boolean isOnAnotherBranch(List<MetadataCopy> ofVoters) throws IOException {
+      for (MetadataCopy voter : ofVoters) {
         if (voter.contradiction(own).isPresent()) {
           return true;
         }
@@ -197,11 +199,11 @@ final class CatchUp {
      * for the newest metadata than seem so, it may be that of another Kafka cluster with the same
      * secret.
      */
-    private void noteStrangers(Map<Integer, Metadata> copies) throws IOException {
+    private void noteStrangers(Map<Integer, MetadataCopy> copies) throws IOException {
       List<Integer> strangers = new ArrayList<>();
       int others = 0;
       for (int voter : voters) {
-        Metadata copy = copies.get(voter);
+        MetadataCopy copy = copies.get(voter);
         if (copy != null && newest.hasNoTraceOf(copy)) {
           strangers.add(voter);
         } else if (copy != null && !copy.isBlank()) {
@@ -210,7 +212,7 @@ final class CatchUp {
       }
       if (!strangers.isEmpty() && strangers.size() >= others) {
         losses.add(
-            Metadata.LOG,
+            MetadataCopy.LOG,
             "has none of the topics of brokers %s in its newest copy, so check the others' --dir"
                 .formatted(strangers));
       }
@@ -242,7 +244,7 @@ final class CatchUp {
       storeMetadata();
       Span last = newest.last();
       reaches.put(
-          Metadata.LOG,
+          MetadataCopy.LOG,
           new RecordedLogEnd(Uuid.METADATA_TOPIC_ID, 0, last.to(), last.epoch(), 0, Span.NO_EPOCH));
       losses.close();
       folder.handOver(reaches, partitions.registration(self));
@@ -335,7 +337,7 @@ final class CatchUp {
     private Copy ofTopic(Copy copy, Partition partition) {
       boolean named = TOPIC_ID.matcher(copy.topic()).matches();
       boolean ours =
-          Identity.nearlyEqual(copy.topic(), PartitionStates.idFile(partition.topicId()));
+          FolderIdentity.nearlyEqual(copy.topic(), PartitionStates.idFile(partition.topicId()));
       if (copy.reach().isOfAnother(partition.topicId())) {
         return Copy.none(
             ours && !copy.held().isEmpty() ? RecordedLogEnd.UNKNOWN : RecordedLogEnd.NONE);
@@ -351,9 +353,9 @@ final class CatchUp {
      * vote would wait for ever in an epoch that nobody else enters.
      */
     private void storeMetadata() throws IOException {
-      Path old = folder.path(Metadata.LOG);
+      Path old = folder.path(MetadataCopy.LOG);
       Path staged = folder.stage();
-      newest.store(staged, new Identity(options, folder));
+      newest.store(staged, new FolderIdentity(options, folder));
       if (options.ensemble().votes(self)) {
         List<Vote> others = new ArrayList<>();
         for (PeerBroker peer : answering.values()) {
@@ -366,7 +368,7 @@ final class CatchUp {
         vote.notBefore(newest.last().epoch()).write(staged, voters.stream().collect(toSet()));
       }
       folder.replace(
-          Metadata.LOG,
+          MetadataCopy.LOG,
           own.isDamaged() || newest.fallsShortOf(own) || newest.contradiction(own).isPresent()
               ? Set.copyOf(SmallFiles.list(old, ".*"))
               : Set.of());

@@ -70,7 +70,7 @@ public final class CleanerGuard {
       log.replaceSegments(made, old);
       gaps.install();
       for (LogSegment merged : old.subList(1, old.size())) {
-        Gaps.delete(Guards.pathOf(merged));
+        GapList.delete(Guards.pathOf(merged));
       }
     }
   }
@@ -105,7 +105,7 @@ public final class CleanerGuard {
   }
 
   private static boolean isWhole(UnifiedLog log, LogSegment segment) {
-    try (Gaps gaps = Gaps.of(segment)) {
+    try (GapList gaps = GapList.of(segment)) {
       return Guards.open(segment, segment.size())
           .scan(Guards.endOffset(log, segment), new Epochs(log.dir().toPath()), gaps)
           .whole();

@@ -26,15 +26,15 @@ final class ClusterIdChoice {
 
   private final BrokerOptions options;
   private final LogFolder folder;
-  private final Identity identity;
-  private final Identity.Found found;
+  private final FolderIdentity identity;
+  private final FolderIdentity.Found found;
   private final Path adopt;
 
   /** Throws if the folder alone shows that it is not this broker's. */
   ClusterIdChoice(BrokerOptions options, LogFolder folder) throws IOException {
     this.options = options;
     this.folder = folder;
-    identity = new Identity(options, folder);
+    identity = new FolderIdentity(options, folder);
     found = identity.read();
     adopt = folder.root().resolveSibling(ADOPT);
     int listed = options.ensemble().members().size();
@@ -60,7 +60,7 @@ final class ClusterIdChoice {
   BrokerOptions attempt() throws IOException {
     String chosen = options.derivedId().isEmpty() ? options.ensemble().clusterId() : choose();
     BrokerOptions settled = options.withClusterId(chosen);
-    new Identity(settled, folder).establish();
+    new FolderIdentity(settled, folder).establish();
     Files.deleteIfExists(adopt);
     return settled;
   }

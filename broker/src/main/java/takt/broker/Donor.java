@@ -5,7 +5,7 @@ import java.io.OutputStream;
 
 /** A broker's logs: this one's, or another's. */
 interface Donor {
-  Metadata metadata() throws IOException;
+  MetadataCopy metadata() throws IOException;
 
   /**
    * Describes the copy of a log.

@@ -116,7 +116,7 @@ final class FolderSurvey {
       if (next != null) {
         closed.put(each.getKey(), seal);
         // A rebuild may have put a segment into this one's last gap.
-        Gaps.cut(path, next);
+        GapList.cut(path, next);
       }
       if (unlisted.contains(path)) {
         GapWriter.draftAsFound(path, next == null ? KafkaSegment.OPEN : next).install();

@@ -17,8 +17,8 @@ import org.apache.kafka.storage.internals.log.LogSegment;
 import takt.broker.KafkaSegment.Batch;
 
 /**
- * Writes the lists of {@link Gaps}. Where it can, it takes the batches as they are stored, and not
- * as a disk gives them back. Nothing is synced, since a lost entry only spares a check. For one
+ * Writes the lists of {@link GapList}. Where it can, it takes the batches as they are stored, and
+ * not as a disk gives them back. Nothing is synced, since a lost entry only spares a check. For one
  * thread.
  */
 public final class GapWriter {
@@ -41,7 +41,7 @@ public final class GapWriter {
    * @param writer tells the drafts of several threads apart
    */
   static GapWriter draft(Path segment, String writer) throws IOException {
-    Path file = KafkaSegment.beside(segment, Gaps.SUFFIX + "." + writer);
+    Path file = KafkaSegment.beside(segment, GapList.SUFFIX + "." + writer);
     Files.deleteIfExists(file);
     return new GapWriter(file, KafkaSegment.baseOffset(segment));
   }
@@ -78,20 +78,20 @@ public final class GapWriter {
     LogSegment active = log.segments().activeSegment();
     Path newest = Guards.pathOf(active);
     Path before = Guards.pathOf(log.segments().floorSegment(end - 1).orElse(active));
-    Gaps.cut(newest, first);
+    GapList.cut(newest, first);
     if (!before.equals(newest)) {
-      Gaps.cut(before, first);
-      new GapWriter(Gaps.beside(before), end).endAt(first);
+      GapList.cut(before, first);
+      new GapWriter(GapList.beside(before), end).endAt(first);
     }
     log.append(lastOffset, records);
-    GapWriter list = new GapWriter(Gaps.beside(newest), end);
+    GapWriter list = new GapWriter(GapList.beside(newest), end);
     list.add(records);
     list.flush();
   }
 
   /** Deletes the drafts in a stopped broker's log, and the lists of segments that are gone. */
   static void clear(Path log, List<Path> segments) throws IOException {
-    var kept = segments.stream().map(Gaps::beside).collect(toSet());
+    var kept = segments.stream().map(GapList::beside).collect(toSet());
     for (Path file : SmallFiles.list(log, "\\d{20}\\.gaps.*")) {
       if (!kept.contains(file)) {
         Files.delete(file);
@@ -116,12 +116,12 @@ public final class GapWriter {
   /** Makes a draft its segment's list. A segment without gaps keeps what it has. */
   void install() throws IOException {
     if (Files.exists(file)) {
-      Files.move(file, Gaps.beside(file), ATOMIC_MOVE);
+      Files.move(file, GapList.beside(file), ATOMIC_MOVE);
     }
   }
 
   private void add(long offset, long nextOffset) throws IOException {
-    Gaps.encode(end, offset, entries);
+    GapList.encode(end, offset, entries);
     end = nextOffset;
     if (entries.size() >= BUFFER_BYTES) {
       flush();

@@ -63,7 +63,7 @@ public final class Guards {
       UnifiedLog whole)
       throws IOException {
     Owner owner = OWNERS.get(log.parentDir());
-    if (owner == null || log.topicPartition().toString().equals(Metadata.LOG)) {
+    if (owner == null || log.topicPartition().toString().equals(MetadataCopy.LOG)) {
       return log.read(offset, maxBytes, atLeastOne, limit, withAborts);
     }
     Read read = () -> log.read(offset, maxBytes, atLeastOne, limit, withAborts);
@@ -127,7 +127,7 @@ public final class Guards {
   static boolean areSound(
       LogSegment found, KafkaSegment segment, Batch first, long end, long endOffset, boolean fresh)
       throws IOException {
-    try (Gaps gaps = Gaps.of(found)) {
+    try (GapList gaps = GapList.of(found)) {
       return areSound(found, segment, gaps, first, end, endOffset, fresh);
     }
   }
@@ -135,7 +135,7 @@ public final class Guards {
   private static boolean areSound(
       LogSegment found,
       KafkaSegment segment,
-      Gaps gaps,
+      GapList gaps,
       Batch first,
       long end,
       long endOffset,
@@ -186,7 +186,7 @@ public final class Guards {
   private static boolean skips(LocalLog log, long from, long to) throws IOException {
     boolean first = true;
     for (LogSegment holder : log.segments().values(from, to)) {
-      try (Gaps gaps = Gaps.of(holder)) {
+      try (GapList gaps = GapList.of(holder)) {
         if (skipsIn(holder, gaps, from, to, first)) {
           return true;
         }
@@ -200,7 +200,7 @@ public final class Guards {
    * @param first whether it is the segment that was asked. A later one may be about to go, with
    *     batches that the first has just lost to a compaction.
    */
-  private static boolean skipsIn(LogSegment holder, Gaps gaps, long from, long to, boolean first)
+  private static boolean skipsIn(LogSegment holder, GapList gaps, long from, long to, boolean first)
       throws IOException {
     KafkaSegment segment = open(holder, holder.size());
     OffsetPosition indexed = holder.offsetIndex().lookup(from);

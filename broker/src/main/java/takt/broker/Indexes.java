@@ -38,7 +38,7 @@ final class Indexes {
 
   /** Links a segment, its indexes and its gaps into another folder. */
   static void linkWithSegment(Path segment, Path into) throws IOException {
-    for (String suffix : List.of(KafkaSegment.SUFFIX, OFFSETS, TIMES, ABORTS, Gaps.SUFFIX)) {
+    for (String suffix : List.of(KafkaSegment.SUFFIX, OFFSETS, TIMES, ABORTS, GapList.SUFFIX)) {
       Path file = KafkaSegment.beside(segment, suffix);
       if (Files.exists(file)) {
         Files.createLink(into.resolve(SmallFiles.name(file)), file);

@@ -42,7 +42,7 @@ final class KafkaSegment implements Closeable {
   /**
    * What is sound in a file, and whether that is all of it.
    *
-   * @param unlisted whether it has a gap that its {@link Gaps} lack
+   * @param unlisted whether it has a gap that its {@link GapList} lack
    */
   record Scan(List<Piece> pieces, boolean whole, boolean unlisted) {
     List<Span> spans() {
@@ -95,14 +95,14 @@ final class KafkaSegment implements Closeable {
   }
 
   static Scan scan(Path path, long endOffset, Epochs epochs) throws IOException {
-    try (Gaps gaps = Gaps.of(path);
+    try (GapList gaps = GapList.of(path);
         KafkaSegment segment = new KafkaSegment(path)) {
       return segment.scan(endOffset, epochs, gaps);
     }
   }
 
   /** Checks every byte, and goes on after damage. Gaps within a file are left by compaction. */
-  Scan scan(long endOffset, Epochs epochs, Gaps gaps) throws IOException {
+  Scan scan(long endOffset, Epochs epochs, GapList gaps) throws IOException {
     List<Piece> pieces = new ArrayList<>();
     Batch sound = new Batch(0, 0, baseOffset, baseOffset, Span.NO_EPOCH, 0);
     Batch before = sound;
@@ -136,7 +136,7 @@ final class KafkaSegment implements Closeable {
   }
 
   /** Looks only at both ends, where a batch could move in. */
-  private static boolean isUnlisted(long from, long to, Gaps gaps) {
+  private static boolean isUnlisted(long from, long to, GapList gaps) {
     return from < to && !(gaps.overlap(from, from + 1) && gaps.overlap(to - 1, to));
   }
 

@@ -67,7 +67,7 @@ final class LogFolder implements Donor {
   List<String> partitions() throws IOException {
     return SmallFiles.list(root, NAME).stream()
         .map(SmallFiles::name)
-        .filter(log -> !log.equals(Metadata.LOG))
+        .filter(log -> !log.equals(MetadataCopy.LOG))
         .toList();
   }
 
@@ -211,12 +211,12 @@ final class LogFolder implements Donor {
   }
 
   @Override
-  public synchronized Metadata metadata() throws IOException {
-    return Metadata.read(path(Metadata.LOG), ledger.of(Metadata.LOG));
+  public synchronized MetadataCopy metadata() throws IOException {
+    return MetadataCopy.read(path(MetadataCopy.LOG), ledger.of(MetadataCopy.LOG));
   }
 
   synchronized Vote vote() throws IOException {
-    return Vote.read(path(Metadata.LOG));
+    return Vote.read(path(MetadataCopy.LOG));
   }
 
   @Override
@@ -233,7 +233,7 @@ final class LogFolder implements Donor {
     if (file == null) {
       return from;
     }
-    try (Gaps gaps = Gaps.of(file);
+    try (GapList gaps = GapList.of(file);
         KafkaSegment segment = new KafkaSegment(file)) {
       KafkaSegment.Scan scan = segment.scan(endOffset, new Epochs(path(log)), gaps);
       boolean closed = endOffset != KafkaSegment.OPEN;

@@ -134,14 +134,14 @@ final class Patches {
   }
 
   private static void watchConnections(ClassNode processor) {
-    redirect(processor, "/Selector", "poll", Doors.class);
+    redirect(processor, "/Selector", "poll", ConnectionGate.class);
   }
 
   private static void watchArrivals(ClassNode acceptor) {
     beforeReturns(
         method(acceptor, "configureAcceptedSocketChannel"),
         new VarInsnNode(Opcodes.ALOAD, 1),
-        call(Doors.class, "accepted"));
+        call(ConnectionGate.class, "accepted"));
   }
 
   private static void awaitVoters(ClassNode quorum) {

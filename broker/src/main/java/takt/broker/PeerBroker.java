@@ -109,9 +109,9 @@ final class PeerBroker implements Donor {
   }
 
   @Override
-  public Metadata metadata() throws IOException {
+  public MetadataCopy metadata() throws IOException {
     try (Call call = new Call(CatchUpServer.METADATA, DISK_TIMEOUT_MS)) {
-      return Metadata.receive(call.answer());
+      return MetadataCopy.receive(call.answer());
     }
   }
 

@@ -34,7 +34,7 @@ final class RunningKafka implements AutoCloseable {
   private final SegmentScrubber scrubber;
   private final Leaders leaders;
   private final QuorumContact contact = new QuorumContact(System::nanoTime);
-  private final Doors doors;
+  private final ConnectionGate doors;
 
   /**
    * Returns once Kafka serves clients.
@@ -56,7 +56,7 @@ final class RunningKafka implements AutoCloseable {
     Guards.OWNERS.put(
         folder.root().toString(), new Guards.Owner(room, scrubber, folder.ledger(), contact));
     room.start(options.index(), folder, peers, () -> restart.accept("its disk is full"));
-    doors = new Doors(options.self(), options.ownersOnly(), contact::holds);
+    doors = new ConnectionGate(options.self(), options.ownersOnly(), contact::holds);
     try {
       kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
       broker =

@@ -142,7 +142,7 @@ final class SegmentScrubber implements AutoCloseable {
     seals.bySegment().keySet().retainAll(segments.keySet());
     for (long base : before.keySet()) {
       if (!segments.containsKey(base)) {
-        Gaps.delete(KafkaSegment.path(log, base));
+        GapList.delete(KafkaSegment.path(log, base));
       }
     }
     for (var each : segments.entrySet()) {

@@ -54,7 +54,7 @@ class CatchUpTest {
               .setLeaderEpoch(3));
       // This is how 0dc1a56 leaves a folder.
       Files.writeString(folder.root().resolve("meta.properties"), "version=1\nnode.id=" + index);
-      new Identity(options(index), folder).establish();
+      new FolderIdentity(options(index), folder).establish();
       folders.add(folder);
       servers.add(new CatchUpServer(options(index), folder));
     }
@@ -182,7 +182,7 @@ class CatchUpTest {
     byte[] left = bytes(folders.get(1).path(LOG));
     wipe(0);
     wipe(2);
-    requireStop(1, Metadata.LOG + " lacks any records from offset 2 on");
+    requireStop(1, MetadataCopy.LOG + " lacks any records from offset 2 on");
     requireStop(0, "input-0 lacks any records from offset 6 on");
 
     accept(0);
@@ -193,25 +193,25 @@ class CatchUpTest {
   @Test
   void metadataThatIsDamagedEverywhereIsPutTogetherOrIsALoss() throws Exception {
     for (int broker = 0; broker < 4; broker++) {
-      Files.delete(KafkaSegment.list(folders.get(broker).path(Metadata.LOG)).get(broker % 2));
+      Files.delete(KafkaSegment.list(folders.get(broker).path(MetadataCopy.LOG)).get(broker % 2));
     }
     catchUp(0, 1, 2, 3);
     assertThat(folders.get(0).metadata().partitions().byLog()).containsOnlyKeys(LOG);
 
     for (int broker = 0; broker < 4; broker++) {
-      cutLastByte(folders.get(broker).path(Metadata.LOG));
+      cutLastByte(folders.get(broker).path(MetadataCopy.LOG));
     }
-    requireStop(0, Metadata.LOG + " lacks any records from offset 1 on");
+    requireStop(0, MetadataCopy.LOG + " lacks any records from offset 1 on");
   }
 
   @Test
   void metadataThatIsDamagedOnAllVotersIsPutTogetherOrComesFromTheFourthBroker() throws Exception {
     for (int broker = 0; broker < 3; broker++) {
-      Files.delete(KafkaSegment.list(folders.get(broker).path(Metadata.LOG)).get(broker % 2));
+      Files.delete(KafkaSegment.list(folders.get(broker).path(MetadataCopy.LOG)).get(broker % 2));
     }
     catchUp(0, 1, 2);
     for (int broker = 0; broker < 3; broker++) {
-      cutLastByte(folders.get(broker).path(Metadata.LOG));
+      cutLastByte(folders.get(broker).path(MetadataCopy.LOG));
     }
     catchUp(0, 1, 2);
 
@@ -255,7 +255,7 @@ class CatchUpTest {
 
   @Test
   void metadataWithAHoleIsTakenFromTheOthers() throws Exception {
-    Files.delete(KafkaSegment.list(folders.get(0).path(Metadata.LOG)).get(0));
+    Files.delete(KafkaSegment.list(folders.get(0).path(MetadataCopy.LOG)).get(0));
     catchUp(0);
 
     assertThat(folders.get(0).metadata().partitions().byLog()).containsOnlyKeys(LOG);
@@ -264,7 +264,7 @@ class CatchUpTest {
   @Test
   void onlyAVoterSkipsPastElections() throws Exception {
     for (int index = 0; index < 4; index++) {
-      new Vote(6 + index, 0).write(folders.get(index).path(Metadata.LOG), Set.of(0, 1, 2));
+      new Vote(6 + index, 0).write(folders.get(index).path(MetadataCopy.LOG), Set.of(0, 1, 2));
     }
     catchUp(3, 0);
 
@@ -282,7 +282,7 @@ class CatchUpTest {
 
   @Test
   void aFoldersIdentityIsRestoredAndAnothersRefused() throws IOException {
-    var identity = new Identity(options(0), folders.get(0));
+    var identity = new FolderIdentity(options(0), folders.get(0));
     identity.establish();
     Path file = folders.get(0).root().resolve("meta.properties");
     byte[] whole = Files.readAllBytes(file);
@@ -297,9 +297,9 @@ class CatchUpTest {
     }
     var stranger =
         new BrokerOptions(root, 0, BrokerProcesses.onFreePorts(3), Optional.empty(), false);
-    assertThatThrownBy(new Identity(options(1), folders.get(0))::establish)
+    assertThatThrownBy(new FolderIdentity(options(1), folders.get(0))::establish)
         .hasMessageContaining("belongs to broker 0");
-    assertThatThrownBy(new Identity(stranger, folders.get(0))::establish)
+    assertThatThrownBy(new FolderIdentity(stranger, folders.get(0))::establish)
         .hasMessageContaining("belongs to the Kafka cluster " + ensemble.clusterId());
   }
 
@@ -329,7 +329,7 @@ class CatchUpTest {
 
   private void wipe(int broker) throws IOException {
     Utils.delete(root.resolve("" + broker).toFile());
-    new Identity(options(broker), folders.get(broker)).establish();
+    new FolderIdentity(options(broker), folders.get(broker)).establish();
     folders.get(broker).ledger().load();
   }
 

@@ -418,7 +418,7 @@ class DurabilityTest {
 
   /** {@link BestCopy} counts on this. Kafka by itself stops trusting a broker that has crashed. */
   private static void requireTwoTrustedThroughout(Path dir) throws IOException {
-    byte[] log = Folders.bytes(new LogFolder(dir).path(Metadata.LOG));
+    byte[] log = Folders.bytes(new LogFolder(dir).path(MetadataCopy.LOG));
     PartitionStates partitions = new PartitionStates();
     int position = 0;
     for (var batch : MemoryRecords.readableRecords(ByteBuffer.wrap(log)).batches()) {

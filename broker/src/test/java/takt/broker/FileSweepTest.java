@@ -162,7 +162,7 @@ class FileSweepTest {
       BrokerProcesses.delete(topics.resolve("folder-0"));
     }
     harm(harm, files(topics, ".*-checkpoint|meta.properties"));
-    Path metadata = topics.resolve(Metadata.LOG);
+    Path metadata = topics.resolve(MetadataCopy.LOG);
     harm(harm, files(metadata, "partition.metadata|quorum-state|.*checkpoint|.*index|.*snapshot"));
     if (random.nextBoolean()) {
       List<Path> segments = KafkaSegment.list(metadata);

@@ -55,15 +55,15 @@ final class Folders {
 
   static void addMetadata(LogFolder folder, long offset, ApiMessage... message) throws IOException {
     append(
-        KafkaSegment.path(Files.createDirectories(folder.path(Metadata.LOG)), offset),
+        KafkaSegment.path(Files.createDirectories(folder.path(MetadataCopy.LOG)), offset),
         metadataBatch(offset, message));
   }
 
   /** Replaces all metadata by a snapshot of these records, which is committed up to an offset. */
   static void snapshot(LogFolder folder, long end, ApiMessage... messages) throws IOException {
-    Utils.delete(folder.path(Metadata.LOG).toFile());
+    Utils.delete(folder.path(MetadataCopy.LOG).toFile());
     Path file =
-        Files.createDirectories(folder.path(Metadata.LOG))
+        Files.createDirectories(folder.path(MetadataCopy.LOG))
             .resolve("%020d-%010d.checkpoint".formatted(end, 1));
     for (int offset = 0; offset < messages.length; offset++) {
       append(file, metadataBatch(offset, messages[offset]));
@@ -73,7 +73,7 @@ final class Folders {
         MemoryRecords.withSnapshotFooterRecord(
             messages.length, 0, 1, ByteBuffer.allocate(256), new SnapshotFooterRecord()));
     var reach = new RecordedLogEnd(Uuid.METADATA_TOPIC_ID, 0, end, 1, end, -1);
-    folder.ledger().change(Metadata.LOG, old -> reach);
+    folder.ledger().change(MetadataCopy.LOG, old -> reach);
   }
 
   private static MemoryRecords metadataBatch(long offset, ApiMessage... messages) {

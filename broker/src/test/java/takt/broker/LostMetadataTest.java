@@ -39,7 +39,7 @@ class LostMetadataTest {
     byte[] records = bytes(Folders.log(brokers.folder(3), 2, "011"));
     Folders.log(brokers.folder(4), 2, "011");
     for (int broker = 0; broker < 5; broker++) {
-      requireStop(broker, Metadata.LOG + " lacks any records from offset 2 on");
+      requireStop(broker, MetadataCopy.LOG + " lacks any records from offset 2 on");
     }
 
     for (int broker = 0; broker < 5; broker++) {
@@ -102,7 +102,7 @@ class LostMetadataTest {
 
   private void empty(int broker) throws IOException {
     BrokerProcesses.delete(brokers.dir(broker));
-    new Identity(brokers.options(broker), brokers.folder(broker)).establish();
+    new FolderIdentity(brokers.options(broker), brokers.folder(broker)).establish();
     brokers.folder(broker).takeOver();
   }
 
@@ -139,8 +139,8 @@ class LostMetadataTest {
     brokers.acceptLoss(0);
     brokers.catchUp(0);
 
-    assertThat(bytes(brokers.folder(0).path(Metadata.LOG)))
-        .isEqualTo(bytes(brokers.folder(1).path(Metadata.LOG)));
+    assertThat(bytes(brokers.folder(0).path(MetadataCopy.LOG)))
+        .isEqualTo(bytes(brokers.folder(1).path(MetadataCopy.LOG)));
     assertThat(brokers.folder(0).doubted()).isDirectoryRecursivelyContaining("glob:**03.log");
   }
 
@@ -204,7 +204,7 @@ class LostMetadataTest {
     for (int broker = 1; broker < 5; broker++) {
       Folders.addMetadata(brokers.folder(broker), 2, topic("second"));
       var reach = new RecordedLogEnd(Uuid.METADATA_TOPIC_ID, 0, 3, 1, 2, -1);
-      brokers.folder(broker).ledger().change(Metadata.LOG, old -> reach);
+      brokers.folder(broker).ledger().change(MetadataCopy.LOG, old -> reach);
     }
     Folders.snapshot(brokers.folder(0), 3, topic("other"));
 

@@ -137,7 +137,7 @@ class RebuildTest {
 
     assertThat(bytes(log)).isEqualTo(whole);
     assertThat(folder("a").survey(LOG, true).isWhole()).isTrue();
-    assertThat(Gaps.beside(KafkaSegment.path(log, 0))).hasSize(2 * Gaps.ENTRY_BYTES);
+    assertThat(GapList.beside(KafkaSegment.path(log, 0))).hasSize(2 * GapList.ENTRY_BYTES);
   }
 
   /** A log that has been through a start, and whose second batch lies between two gaps. */

@@ -26,7 +26,7 @@ final class StoppedBrokers implements AutoCloseable {
     ensemble = BrokerProcesses.onFreePorts(count);
     for (int index = 0; index < count; index++) {
       LogFolder folder = new LogFolder(dir(index));
-      new Identity(options(index), folder).establish();
+      new FolderIdentity(options(index), folder).establish();
       folders.add(folder);
       servers.add(new CatchUpServer(options(index), folder));
     }
@@ -78,7 +78,7 @@ final class StoppedBrokers implements AutoCloseable {
         folder.ledger().reset(Map.of());
       }
       var reach = new RecordedLogEnd(Uuid.METADATA_TOPIC_ID, 0, end, 1, end, -1);
-      folder.ledger().change(Metadata.LOG, old -> reach);
+      folder.ledger().change(MetadataCopy.LOG, old -> reach);
     }
   }
 

@@ -39,16 +39,19 @@ public final class AdminRequests implements Admin {
   }
 
   private final EventLoop loop;
-  private final Supplier<@Nullable Leader> current;
+  private final Supplier<@Nullable LeadingCoordinator> current;
   private final ChangeToken token;
   private final OptionalLong jobId;
 
-  AdminRequests(EventLoop loop, Supplier<@Nullable Leader> current) {
+  AdminRequests(EventLoop loop, Supplier<@Nullable LeadingCoordinator> current) {
     this(loop, current, ChangeToken.NONE, OptionalLong.empty());
   }
 
   private AdminRequests(
-      EventLoop loop, Supplier<@Nullable Leader> current, ChangeToken token, OptionalLong jobId) {
+      EventLoop loop,
+      Supplier<@Nullable LeadingCoordinator> current,
+      ChangeToken token,
+      OptionalLong jobId) {
     this.jobId = jobId;
     this.loop = loop;
     this.current = current;
@@ -83,7 +86,7 @@ public final class AdminRequests implements Admin {
 
   @Override
   public CompletableFuture<Boolean> handOver() {
-    return inTerm(Leader::handOver);
+    return inTerm(LeadingCoordinator::handOver);
   }
 
   @Override
@@ -382,7 +385,7 @@ public final class AdminRequests implements Admin {
         });
   }
 
-  private JobSupervisor find(Leader leader, String name) {
+  private JobSupervisor find(LeadingCoordinator leader, String name) {
     JobSupervisor found =
         leader.jobs().all().stream()
             .filter(job -> job.record().spec().name().equals(name))
@@ -398,11 +401,12 @@ public final class AdminRequests implements Admin {
     return found;
   }
 
-  private <T> CompletableFuture<T> inTerm(BiConsumer<Leader, CompletableFuture<T>> action) {
+  private <T> CompletableFuture<T> inTerm(
+      BiConsumer<LeadingCoordinator, CompletableFuture<T>> action) {
     CompletableFuture<T> done = new CompletableFuture<>();
     loop.execute(
         () -> {
-          Leader leader = current.get();
+          LeadingCoordinator leader = current.get();
           if (leader == null || !leader.term().isReady()) {
             done.completeExceptionally(new NotLeaderException());
             return;

@@ -41,13 +41,13 @@ import takt.store.client.BlockClient;
 
 /**
  * A coordinator process. As a standby it only listens to the workers; while it leads, a {@link
- * Leader} does the work. Make it on the loop.
+ * LeadingCoordinator} does the work. Make it on the loop.
  */
 public final class Coordinator {
   private final CoordinatorContext context;
   private final LeaderElection election;
   private final Admin admin;
-  private @Nullable Leader leader;
+  private @Nullable LeadingCoordinator leader;
 
   public Coordinator(World world, CoordinatorConfig config, JobLoader loader) {
     Messenger messenger = new Messenger(world);
@@ -195,7 +195,9 @@ public final class Coordinator {
     context
         .events()
         .add(ClusterView.Kind.LEADER, "", context.config().id() + " leads epoch " + epoch);
-    leader = new Leader(new Reign(context, epoch, context.scope().child(), election::resign));
+    leader =
+        new LeadingCoordinator(
+            new Reign(context, epoch, context.scope().child(), election::resign));
   }
 
   private int reach() {
@@ -212,7 +214,7 @@ public final class Coordinator {
     }
   }
 
-  private void inTerm(Consumer<Leader> action) {
+  private void inTerm(Consumer<LeadingCoordinator> action) {
     if (leader != null && leader.term().isReady()) {
       action.accept(leader);
     }

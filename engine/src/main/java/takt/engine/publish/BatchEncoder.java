@@ -56,9 +56,9 @@ final class BatchEncoder {
   }
 
   /** Calls back in a later turn of the loop, once it has room for more. */
-  void add(long[] ofEachLog, List<Stage.Section> own, Runnable taken) {
+  void add(long[] ofEachLog, List<GatherPlan.Section> own, Runnable taken) {
     Arrays.setAll(counts, log -> counts[log] + ofEachLog[log]);
-    for (Stage.Section section : own) {
+    for (GatherPlan.Section section : own) {
       sections.computeIfAbsent(section.log(), log -> new ArrayList<>()).add(section.rows());
       weight += section.weight();
     }

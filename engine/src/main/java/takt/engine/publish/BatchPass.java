@@ -105,7 +105,7 @@ final class BatchPass {
 
   /** Without a spread, the rows are left out. */
   private void split(Logs.@Nullable Spread spread, byte[] rows, long from, Runnable done) {
-    if (spread == null || from == Stage.END) {
+    if (spread == null || from == GatherPlan.END) {
       context.scope().execute(done);
       return;
     }
@@ -121,7 +121,7 @@ final class BatchPass {
         context.failed());
   }
 
-  private void take(Stage.Sections sections) {
+  private void take(GatherPlan.Sections sections) {
     encoder.add(sections.counts(), sections.own(), opening(sections.sizeBytes()));
   }
 

@@ -34,7 +34,7 @@ final class EarlyEncoding {
     long sizeBytes;
     boolean committed;
 
-    Guess(Stage.Blocks first) {
+    Guess(GatherPlan.Blocks first) {
       fence = first.refs().get(0).id().fence();
       spread = first.spread();
       pieces = usualPieces.getOrDefault(fence, 0);
@@ -42,7 +42,7 @@ final class EarlyEncoding {
       encoder = new BatchEncoder(own, first.batch(), null);
     }
 
-    void offer(Stage.Sections sections) {
+    void offer(GatherPlan.Sections sections) {
       List<BlockRef> refs = sections.of().refs();
       if (scope.isOpen()
           && !encoder.isSealed()
@@ -97,7 +97,7 @@ final class EarlyEncoding {
   }
 
   /** Takes rows of a batch that may never be committed, or not with these blocks. */
-  void offer(Stage.Sections sections) {
+  void offer(GatherPlan.Sections sections) {
     long batch = sections.of().batch();
     Fence fence = sections.of().refs().get(0).id().fence();
     Guess guess =

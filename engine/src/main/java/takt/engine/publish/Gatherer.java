@@ -17,8 +17,8 @@ import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.PublishTuning;
-import takt.engine.publish.Splitter.Split;
-import takt.engine.publish.Stage.Sections;
+import takt.engine.publish.GatherPlan.Sections;
+import takt.engine.publish.SectionDealer.Split;
 import takt.engine.worker.host.LogFollowers.Host;
 import takt.store.BlockRef;
 import takt.store.Blocks;
@@ -32,17 +32,17 @@ import takt.store.Blocks;
 final class Gatherer {
   private static final Logger LOG = LoggerFactory.getLogger(Gatherer.class);
 
-  private record Key(Stage.Blocks of, long from) {}
+  private record Key(GatherPlan.Blocks of, long from) {}
 
   /** Blocks that take several instalments, and their checksum. */
-  private record Large(Stage.Blocks of, List<byte[]> rows, long content) {}
+  private record Large(GatherPlan.Blocks of, List<byte[]> rows, long content) {}
 
-  private record Made(Split split, Stage.Instalment part) {}
+  private record Made(Split split, GatherPlan.Instalment part) {}
 
   /** One instalment of a set of blocks, and those who want its sections. */
   private final class Gathering {
     final Scope lifetime = scope.child();
-    final Stage.Blocks of;
+    final GatherPlan.Blocks of;
     final long from;
     final Map<Route, Integer> waiting = new LinkedHashMap<>();
     final Map<Route, Long> sentAtMs = new LinkedHashMap<>();
@@ -69,7 +69,7 @@ final class Gatherer {
         waiting.put(to, share);
       } else if (sentAt == null || scope.millis() - sentAt >= PublishTuning.CROSSING_MS) {
         sentAtMs.put(to, scope.millis());
-        List<Stage.Section> own =
+        List<GatherPlan.Section> own =
             made.split().sections().stream()
                 .filter(each -> stage.slot().shareOf(each.log()) == share)
                 .toList();
@@ -121,9 +121,10 @@ final class Gatherer {
           lifetime,
           () -> {
             Split split = thread.split(of.spread(), rows, from);
-            boolean isAll = from == 0 && split.next() == Stage.END;
+            boolean isAll = from == 0 && split.next() == GatherPlan.END;
             return new Made(
-                split, new Stage.Instalment(from, split.next(), isAll ? 0 : content.getAsLong()));
+                split,
+                new GatherPlan.Instalment(from, split.next(), isAll ? 0 : content.getAsLong()));
           },
           made -> {
             if (!made.part().isAll()) {
@@ -133,7 +134,7 @@ final class Gatherer {
           },
           cause -> {
             LOG.debug("Blocks of batch {} were not split", of.batch(), cause);
-            finish(new Made(Split.NONE, new Stage.Instalment(from, Stage.END, 0)));
+            finish(new Made(Split.NONE, new GatherPlan.Instalment(from, GatherPlan.END, 0)));
             forgetIf(this::equals);
           });
     }
@@ -150,7 +151,7 @@ final class Gatherer {
   private final Scope scope;
   private final Host host;
   private final OpenLogs openLogs;
-  private final Stage stage;
+  private final GatherPlan stage;
   private final PushedGroups pushed;
   private final List<Blocks.Request> subscriptions = new ArrayList<>();
 
@@ -167,7 +168,7 @@ final class Gatherer {
 
   private long askedAtMs;
 
-  Gatherer(Scope parent, Host host, JobRecord job, OpenLogs openLogs, Stage stage) {
+  Gatherer(Scope parent, Host host, JobRecord job, OpenLogs openLogs, GatherPlan stage) {
     scope = parent.child();
     this.host = host;
     this.openLogs = openLogs;
@@ -193,7 +194,7 @@ final class Gatherer {
     }
   }
 
-  void heard(Route from, Stage.Ask ask) {
+  void heard(Route from, GatherPlan.Ask ask) {
     if (ask.terms() != stage.terms()) {
       return;
     }
@@ -223,7 +224,8 @@ final class Gatherer {
       return; // The owners are too far behind to keep these sections until their turn.
     }
     var of =
-        new Stage.Blocks(batch, openLogs.usualSpread(batch, records), List.copyOf(blocks.keySet()));
+        new GatherPlan.Blocks(
+            batch, openLogs.usualSpread(batch, records), List.copyOf(blocks.keySet()));
     Key key = new Key(of, 0);
     Gathering gathering = gatherings.get(key);
     if (gathering == null && (gathering = begin(key)) != null) {

@@ -11,18 +11,18 @@ import java.util.function.Supplier;
 import takt.base.Messenger;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
-import takt.engine.publish.Stage.Sections;
+import takt.engine.publish.GatherPlan.Sections;
 
 /**
- * An owner's side of the {@link Stage}. It passes sections to the pass that waits for them, keeps
- * those that come before their turn, and knows which gatherers have fallen silent. Used on the
- * loop.
+ * An owner's side of the {@link GatherPlan}. It passes sections to the pass that waits for them,
+ * keeps those that come before their turn, and knows which gatherers have fallen silent. Used on
+ * the loop.
  */
 final class Gatherers {
   private final Scope scope;
   private final Messenger messenger;
   private final Relays relays;
-  private final Supplier<Stage> stage;
+  private final Supplier<GatherPlan> stage;
   private final long mostKeptBytes;
   private final Map<Long, Consumer<Sections>> passes = new HashMap<>();
   private final NavigableMap<Long, List<Sections>> kept = new TreeMap<>();
@@ -31,7 +31,7 @@ final class Gatherers {
   private long keptBytes;
   private long firstWanted;
 
-  Gatherers(Scope scope, Messenger messenger, Supplier<Stage> stage, long mostKeptBytes) {
+  Gatherers(Scope scope, Messenger messenger, Supplier<GatherPlan> stage, long mostKeptBytes) {
     this.scope = scope;
     this.messenger = messenger;
     this.stage = stage;
@@ -39,7 +39,7 @@ final class Gatherers {
     relays = new Relays(scope, messenger);
   }
 
-  Stage stage() {
+  GatherPlan stage() {
     return stage.get();
   }
 
@@ -89,10 +89,16 @@ final class Gatherers {
    * @param again whether the direct way has given no answer
    */
   void ask(
-      String gatherer, Stage.Blocks of, long from, long records, int groupSize, boolean again) {
-    Stage now = stage();
+      String gatherer,
+      GatherPlan.Blocks of,
+      long from,
+      long records,
+      int groupSize,
+      boolean again) {
+    GatherPlan now = stage();
     var ask =
-        new Stage.Ask(now.sink(), now.terms(), now.slot().share(), of, from, records, groupSize);
+        new GatherPlan.Ask(
+            now.sink(), now.terms(), now.slot().share(), of, from, records, groupSize);
     if (again && !gatherer.equals(messenger.address())) {
       relays.sendBothWays(gatherer, ask);
     } else {

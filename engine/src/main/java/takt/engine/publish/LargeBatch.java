@@ -22,11 +22,11 @@ final class LargeBatch {
   private final long batch;
   private final long memoryBytes;
   private final Rest.@Nullable After after;
-  private final NavigableSet<Page> pages =
-      new TreeSet<>(Comparator.comparing(Page::first).thenComparingLong(page -> page.serial));
+  private final NavigableSet<RowPage> pages =
+      new TreeSet<>(Comparator.comparing(RowPage::first).thenComparingLong(page -> page.serial));
 
   /** Those that are to leave the memory once they are filed. */
-  private final List<Page> surplus = new ArrayList<>();
+  private final List<RowPage> surplus = new ArrayList<>();
 
   /** The lowest rank of which it has dropped a row. */
   private @Nullable RowOrder cut;
@@ -48,19 +48,19 @@ final class LargeBatch {
   }
 
   /** Returns the pages that should be filed before the next call. */
-  List<Page> add(LogRows rows, Map<Integer, List<byte[]>> sectionsByLog) {
+  List<RowPage> add(LogRows rows, Map<Integer, List<byte[]>> sectionsByLog) {
     releaseFiled();
     sectionsByLog.forEach((log, sections) -> add(rows, log, sections));
     return List.copyOf(surplus);
   }
 
   /** Returns the pages that must be loaded before the next {@link #step}. */
-  List<Page> wanted() {
+  List<RowPage> wanted() {
     releaseFiled();
-    List<Page> wanted = new ArrayList<>();
+    List<RowPage> wanted = new ArrayList<>();
     long room = memoryBytes / 2;
     RowOrder last = null;
-    for (Page page : pages) {
+    for (RowPage page : pages) {
       if (room <= 0 && last != null && !belongTogether(last, page.first)) {
         break;
       }
@@ -153,7 +153,7 @@ final class LargeBatch {
     while (end < to && room > 0) {
       room -= rows.weight(end++);
     }
-    Page page = new Page(rows.rank(from), serial++, rows.write(from, end));
+    RowPage page = new RowPage(rows.rank(from), serial++, rows.write(from, end));
     pages.add(page);
     pageBytes += page.sizeBytes;
     if (isSurplus) {
@@ -167,7 +167,7 @@ final class LargeBatch {
   }
 
   private void releaseFiled() {
-    for (Page page : surplus) {
+    for (RowPage page : surplus) {
       if (page.filed != null && pages.contains(page)) {
         page.rows = null;
         page.sizeBytes -= page.length;
@@ -200,7 +200,7 @@ final class LargeBatch {
     return pages.size() < before;
   }
 
-  private Page remove(Page page) {
+  private RowPage remove(RowPage page) {
     pages.remove(page);
     pageBytes -= page.sizeBytes;
     return page;

@@ -36,7 +36,7 @@ final class LogRows {
   /** The number of each output's first row, as if the tables were joined end to end. */
   private final int[] firsts;
 
-  private final RadixSort order = new RadixSort();
+  private final ItemSort order = new ItemSort();
   private int levels;
   private int log;
   private long batch;

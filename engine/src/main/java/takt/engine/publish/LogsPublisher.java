@@ -36,7 +36,7 @@ final class LogsPublisher {
   /** What this needs of the {@link Publisher} that runs it. */
   interface Owner extends LogAppender.Trouble {
     /** Its workers change with the attempt, and its slot does not. */
-    Stage stage();
+    GatherPlan stage();
 
     WrittenBound written();
 
@@ -173,7 +173,7 @@ final class LogsPublisher {
     }
   }
 
-  void heard(Route route, Stage.Sections sections) {
+  void heard(Route route, GatherPlan.Sections sections) {
     steps.heard(route.address(), sections);
   }
 

@@ -143,11 +143,11 @@ final class OpenLogs {
   }
 
   /** The stage as the worker of a position sees it. */
-  Stage stageAmong(List<String> workers, int position) {
+  GatherPlan stageAmong(List<String> workers, int position) {
     int firstOwner = width > 1 && workers.size() > width ? 1 : 0;
     int shares = Math.min(width, workers.size()) + firstOwner;
     String terms = opened.plan() + route.outputs() + shares;
-    return new Stage(
+    return new GatherPlan(
         route.idOf(job.id()),
         RowFormat.hash(terms.getBytes(UTF_8)),
         workers,

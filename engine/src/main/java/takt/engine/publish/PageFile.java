@@ -32,7 +32,7 @@ final class PageFile {
     this.name = name;
   }
 
-  void add(List<Page> pages) throws IOException {
+  void add(List<RowPage> pages) throws IOException {
     long moreBytes = pages.stream().mapToLong(page -> page.length).sum();
     if (sizeBytes + moreBytes > disk.space().freeBytes() / PART_OF_FREE_SPACE) {
       throw new IOException("it is short of room");
@@ -40,7 +40,7 @@ final class PageFile {
     Disk.File open = file == null ? disk.open(name) : file;
     file = open;
     sizeBytes = open.size();
-    for (Page page : pages) {
+    for (RowPage page : pages) {
       byte[] rows = page.rows;
       if (rows != null) {
         open.append(Unpooled.wrappedBuffer(rows));
@@ -50,8 +50,8 @@ final class PageFile {
     }
   }
 
-  void load(List<Page> pages) throws IOException {
-    for (Page page : pages) {
+  void load(List<RowPage> pages) throws IOException {
+    for (RowPage page : pages) {
       Place place = Objects.requireNonNull(page.filed);
       byte[] rows = new byte[page.length];
       Objects.requireNonNull(file)

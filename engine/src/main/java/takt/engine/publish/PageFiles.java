@@ -37,7 +37,7 @@ final class PageFiles {
   }
 
   /** Calls back once the pages are filed, or have to stay in memory. */
-  void file(Scope scope, LargeBatch of, List<Page> pages, Runnable done) {
+  void file(Scope scope, LargeBatch of, List<RowPage> pages, Runnable done) {
     if (pages.isEmpty() || scope.millis() < shunnedUntilMs) {
       done.run();
     } else {
@@ -46,7 +46,7 @@ final class PageFiles {
   }
 
   void load(
-      Scope scope, LargeBatch of, List<Page> pages, Runnable done, Consumer<Throwable> failed) {
+      Scope scope, LargeBatch of, List<RowPage> pages, Runnable done, Consumer<Throwable> failed) {
     if (pages.isEmpty()) {
       done.run();
     } else {

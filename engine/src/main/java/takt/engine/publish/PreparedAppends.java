@@ -65,7 +65,7 @@ final class PreparedAppends {
     advance();
   }
 
-  void heard(String from, Stage.Sections sections) {
+  void heard(String from, GatherPlan.Sections sections) {
     // In a backlog, the threads and the memory are for the batches that are due.
     if (gatherers.heard(from, sections)
         && !sections.isRefusal()

@@ -69,7 +69,7 @@ public final class Publisher {
   private @Nullable CommittedBatches log;
   private @Nullable PublisherSlot slot;
   private @Nullable LogsPublisher share;
-  private @Nullable Stage stage;
+  private @Nullable GatherPlan stage;
   private @Nullable Gatherer gatherer;
 
   /** How many logs the sink has; 0 until that is known. */
@@ -149,7 +149,7 @@ public final class Publisher {
     stopGathering();
     OpenLogs open = openLogs;
     if (open != null && attempt.isOpen()) {
-      Stage now = open.stageAmong(place.workers(), place.rank());
+      GatherPlan now = open.stageAmong(place.workers(), place.rank());
       stage = now;
       gatherer = new Gatherer(attempt, host, job, open, now);
     }
@@ -164,7 +164,8 @@ public final class Publisher {
 
   /** Whether this worker may be an owner or a gatherer, as far as it can tell without the sink. */
   private boolean mayHaveAPart() {
-    return logCount == 0 || place.rank() < logCount + Stage.groupsAmong(place.workers().size());
+    return logCount == 0
+        || place.rank() < logCount + GatherPlan.groupsAmong(place.workers().size());
   }
 
   /** What its messages are addressed to. */
@@ -187,13 +188,13 @@ public final class Publisher {
     }
   }
 
-  void heard(Route from, Stage.Ask ask) {
+  void heard(Route from, GatherPlan.Ask ask) {
     if (gatherer != null) {
       gatherer.heard(from, ask);
     }
   }
 
-  void heard(Route from, Stage.Sections sections) {
+  void heard(Route from, GatherPlan.Sections sections) {
     if (share != null) {
       share.heard(from, sections);
     }
@@ -569,7 +570,7 @@ public final class Publisher {
     }
 
     @Override
-    public Stage stage() {
+    public GatherPlan stage() {
       return Objects.requireNonNull(stage);
     }
 

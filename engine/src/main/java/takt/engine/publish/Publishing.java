@@ -35,9 +35,10 @@ public final class Publishing {
     this.host = host;
     host.messenger()
         .on(PublisherPeers.News.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
-    host.messenger().on(Stage.Ask.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
     host.messenger()
-        .on(Stage.Sections.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
+        .on(GatherPlan.Ask.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
+    host.messenger()
+        .on(GatherPlan.Sections.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
     host.messenger()
         .on(WriterNotice.Plea.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
     host.messenger()

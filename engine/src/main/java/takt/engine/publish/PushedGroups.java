@@ -44,7 +44,7 @@ final class PushedGroups {
     this.listener = listener;
   }
 
-  void learn(Stage.Ask ask) {
+  void learn(GatherPlan.Ask ask) {
     if (ask.of().batch() < learnedOf) {
       return;
     }

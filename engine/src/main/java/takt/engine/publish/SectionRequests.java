@@ -16,19 +16,19 @@ import takt.api.connector.Logs.Spread;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
 import takt.engine.publish.CommittedBatch.Piece;
-import takt.engine.publish.Stage.Sections;
+import takt.engine.publish.GatherPlan.Sections;
 import takt.store.BlockRef;
 
 /**
  * Sees to it that each block which a {@link BatchPass} lacks is accounted for exactly once: by
  * sections, or by being left to the pass. A gatherer that falls silent has a {@linkplain
- * Stage#standIn stand-in}, at last this worker itself. So the stage decides how fast a batch is
- * published, and never whether.
+ * GatherPlan#standIn stand-in}, at last this worker itself. So the stage decides how fast a batch
+ * is published, and never whether.
  */
 final class SectionRequests {
   /** Blocks of one group that a gatherer has been asked about. */
   private static final class Request {
-    final Stage.Blocks of;
+    final GatherPlan.Blocks of;
 
     /** All who may be at work on its next instalment. The first answer counts. */
     final Set<String> atWork = new LinkedHashSet<>();
@@ -43,9 +43,9 @@ final class SectionRequests {
     boolean isDue;
 
     /** The last that was taken; null before the first. */
-    Stage.@Nullable Instalment taken;
+    GatherPlan.@Nullable Instalment taken;
 
-    Request(Stage.Blocks of) {
+    Request(GatherPlan.Blocks of) {
       this.of = of;
     }
 
@@ -120,7 +120,7 @@ final class SectionRequests {
         ask(request, false);
       }
     }
-    Stage stage = gatherers.stage();
+    GatherPlan stage = gatherers.stage();
     Map<Integer, List<BlockRef>> unasked = new TreeMap<>();
     for (BlockRef block : lacking.keySet()) {
       if (!asked.contains(block) && !requests.containsKey(stage.groupOf(block))) {
@@ -146,14 +146,15 @@ final class SectionRequests {
   }
 
   /** Every owner cuts a large group alike, so that a gatherer splits each part once. */
-  private Stage.Blocks firstOf(List<BlockRef> group) {
+  private GatherPlan.Blocks firstOf(List<BlockRef> group) {
     int count = 1;
     for (long bytes = group.get(0).sizeBytes();
         count < group.size() && bytes + group.get(count).sizeBytes() <= mostBytes;
         count++) {
       bytes += group.get(count).sizeBytes();
     }
-    return new Stage.Blocks(output.whole().batch(), spread, List.copyOf(group.subList(0, count)));
+    return new GatherPlan.Blocks(
+        output.whole().batch(), spread, List.copyOf(group.subList(0, count)));
   }
 
   private void heard(Sections sections) {
@@ -161,7 +162,7 @@ final class SectionRequests {
     if (!sections.of().spread().equals(spread) || !lacking.keySet().containsAll(refs)) {
       return;
     }
-    Stage.Instalment part = sections.part();
+    GatherPlan.Instalment part = sections.part();
     Request request =
         requests.values().stream()
             .filter(each -> each.of.equals(sections.of()))
@@ -191,7 +192,7 @@ final class SectionRequests {
   }
 
   private void takeNext(Request request, Sections sections) {
-    Stage.Instalment part = sections.part();
+    GatherPlan.Instalment part = sections.part();
     if (sections.isRefusal()
         || (request.taken != null && request.taken.content() != part.content())) {
       failed.accept(
@@ -203,7 +204,7 @@ final class SectionRequests {
     }
     request.taken = part;
     request.isDue = true;
-    if (part.next() == Stage.END) {
+    if (part.next() == GatherPlan.END) {
       request.of.refs().forEach(lacking::remove);
       dropAnswered();
     }
@@ -251,7 +252,7 @@ final class SectionRequests {
   }
 
   private void askNextGatherer(Request request) {
-    Stage stage = gatherers.stage();
+    GatherPlan stage = gatherers.stage();
     int group = stage.groupOf(request.of.refs().get(0));
     int untried = stage.standIns();
     do {
@@ -268,7 +269,7 @@ final class SectionRequests {
   }
 
   private void send(Request request, String gatherer, boolean again) {
-    Stage stage = gatherers.stage();
+    GatherPlan stage = gatherers.stage();
     int group = stage.groupOf(request.of.refs().get(0));
     int groupSize = 0;
     for (Piece piece : output.pieces()) {

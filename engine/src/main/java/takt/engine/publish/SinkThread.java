@@ -34,8 +34,8 @@ final class SinkThread {
   }
 
   /** This and the next are only for the sink thread. */
-  Splitter.Split split(Spread spread, List<byte[]> blocks, long from) {
-    return new Splitter(this, spread, openLogs.logCount, openLogs.mostSplitBytes())
+  SectionDealer.Split split(Spread spread, List<byte[]> blocks, long from) {
+    return new SectionDealer(this, spread, openLogs.logCount, openLogs.mostSplitBytes())
         .split(blocks, from);
   }
 

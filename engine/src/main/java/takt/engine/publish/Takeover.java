@@ -27,7 +27,7 @@ import takt.api.connector.WholeBatch;
  */
 final class Takeover {
   /** A read of the listing, with its entries decoded. */
-  private record Page(Logs.Listed found, List<WholeBatch> batches) {}
+  private record RowPage(Logs.Listed found, List<WholeBatch> batches) {}
 
   private final BatchPass.Context context;
   private final HeritableLogs logs;
@@ -95,15 +95,15 @@ final class Takeover {
         found -> ask(() -> CompletableFuture.completedFuture(decode(found)), this::take));
   }
 
-  private Page decode(Logs.Listed found) throws IOException {
+  private RowPage decode(Logs.Listed found) throws IOException {
     List<WholeBatch> batches = new ArrayList<>();
     for (Logs.Entry entry : found.entries()) {
       batches.add(logs.decode(entry));
     }
-    return new Page(found, batches);
+    return new RowPage(found, batches);
   }
 
-  private void take(Page page) {
+  private void take(RowPage page) {
     Logs.Listed found = page.found();
     page.batches().stream()
         .skip(Math.max(0, entries[listLog] - found.first()))

@@ -37,7 +37,7 @@ final class WriterNotice {
 
   private final Scope scope;
   private final Messenger messenger;
-  private final Supplier<Stage> stage;
+  private final Supplier<GatherPlan> stage;
   private final ProgressStore store;
   private final LongSupplier attempt;
   private final long[] known;
@@ -60,7 +60,7 @@ final class WriterNotice {
   WriterNotice(
       Scope scope,
       Messenger messenger,
-      Supplier<Stage> stage,
+      Supplier<GatherPlan> stage,
       ProgressStore store,
       AppendProgress from,
       LongSupplier attempt) {
@@ -96,7 +96,7 @@ final class WriterNotice {
       return;
     }
     awaitingTry = tried;
-    Stage now = stage.get();
+    GatherPlan now = stage.get();
     Plea plea = new Plea(now.sink(), now.terms(), logs.get(), attempt.getAsLong());
     if (now.slot().share() == 0 || pleas++ >= PublishTuning.MOST_PLEAS) {
       add(plea);
@@ -132,7 +132,7 @@ final class WriterNotice {
     }
     due.entrySet().removeIf(each -> known[each.getKey()] >= each.getValue());
     if (due.isEmpty()) {
-      Stage now = stage.get();
+      GatherPlan now = stage.get();
       pleaders.forEach(to -> messenger.send(to, new Given(now.sink(), now.terms(), known)));
       pleaders.clear();
       pleas = 0;

@@ -73,7 +73,7 @@ public final class FrameTransport {
   private final ShuffleRoutes routes;
   private final PeerPaths[] peers;
   private final FrameOutbox outbox;
-  private final Detours detours;
+  private final ThirdWorkers detours;
   private final Doubts doubts;
   private final NavigableMap<Long, AwaitedFrames> waits = new TreeMap<>();
   private Consumer<byte[]> onNews = body -> {};
@@ -102,7 +102,7 @@ public final class FrameTransport {
     this.routes = routes;
     this.doubts = doubts;
     cargo = new Cargo(scope.world().allocator(), routes.self(), routes::nextToLane);
-    detours = new Detours(routes, roster, scope.world().random());
+    detours = new ThirdWorkers(routes, roster, scope.world().random());
     peers = new PeerPaths[routes.size()];
     Arrays.setAll(peers, rank -> new PeerPaths(roster.get().member(routes.seat(rank)).address()));
     outbox = new FrameOutbox(scope, messenger, peers, wholeBytes);

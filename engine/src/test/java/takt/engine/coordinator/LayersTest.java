@@ -23,7 +23,7 @@ class LayersTest {
   @Test
   void theCoordinatorsFilesFormNoCircle() {
     Map<String, Set<String>> uses = uses();
-    assertThat(uses.get("Leader")).contains("LeaderTerm");
+    assertThat(uses.get("LeadingCoordinator")).contains("LeaderTerm");
     assertThat(uses.keySet().stream().filter(file -> reachedFrom(file, uses).contains(file)))
         .as("files that depend on themselves through others")
         .isEmpty();

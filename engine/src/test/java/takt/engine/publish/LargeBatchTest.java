@@ -81,10 +81,10 @@ class LargeBatchTest {
 
   private List<String> onePass(List<byte[]> sections, boolean files) {
     long memoryBytes = 200_000;
-    Map<Page, byte[]> disk = new HashMap<>();
+    Map<RowPage, byte[]> disk = new HashMap<>();
     LargeBatch pass = new LargeBatch(7, memoryBytes, null);
     for (int i = 0; i < sections.size(); i++) {
-      for (Page page : pass.add(rows, Map.of(i % 3, List.of(sections.get(i))))) {
+      for (RowPage page : pass.add(rows, Map.of(i % 3, List.of(sections.get(i))))) {
         disk.put(page, page.rows);
         page.filed = files ? new PageFile.Place(0, 0) : null;
       }

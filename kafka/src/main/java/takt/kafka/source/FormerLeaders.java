@@ -19,11 +19,11 @@ final class FormerLeaders implements AutoCloseable {
 
   private record Lead(ProducerPatience partition, Node broker) {}
 
-  private record Doubt(long leftAtMs, long sinceMs) {}
+  private record UnansweredProbe(long leftAtMs, long sinceMs) {}
 
   private final TopicHistory history;
   private final Map<Lead, Long> leftAtMs = new HashMap<>();
-  private final Map<Lead, Doubt> doubts = new HashMap<>();
+  private final Map<Lead, UnansweredProbe> doubts = new HashMap<>();
   private final Map<Node, FormerLeader> probes = new HashMap<>();
 
   FormerLeaders(TopicHistory history) {
@@ -42,7 +42,7 @@ final class FormerLeaders implements AutoCloseable {
    */
   void addIfSilent(ProducerPatience partition, Node broker, long atMs, long nowMs) {
     if (nowMs < atMs + ProducerPatience.STEADY_WAIT_MS) {
-      doubts.put(new Lead(partition, broker), new Doubt(atMs, nowMs));
+      doubts.put(new Lead(partition, broker), new UnansweredProbe(atMs, nowMs));
     }
   }
 

@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
-import takt.kafka.source.Subscriptions.Interest;
+import takt.kafka.source.GroupSubscriptions.Interest;
 
 /** Consumer groups without members, used to keep an offset and a few numbers for each partition. */
 final class Groups {
@@ -160,7 +160,7 @@ final class Groups {
     Set<String> committing = list.complete(() -> ConsumerGroupList.list(topics, every));
     // Members are asked for before offsets, so that one which commits and leaves shows in either.
     Map<String, Interest> interests = new HashMap<>();
-    try (Subscriptions subscriptions = new Subscriptions(topics, list, topic)) {
+    try (GroupSubscriptions subscriptions = new GroupSubscriptions(topics, list, topic)) {
       for (GroupListing group : every.values()) {
         interests.put(group.groupId(), subscriptions.of(group));
       }

@@ -91,24 +91,24 @@ record Census(int self, int members, Map<Integer, Report> reports) {
   }
 
   private Map<Integer, Report> kin() {
-    Origin origin = origin();
+    HistoryOrigin origin = origin();
     Map<Integer, Report> kin = new TreeMap<>(reports);
     kin.values().removeIf(report -> report.phase() == Phase.UNWRITABLE || !fits(report, origin));
     return kin;
   }
 
   /** This member's own, or else that of the member which has come furthest since its start. */
-  private Origin origin() {
+  private HistoryOrigin origin() {
     return !own().origin().isBlank()
         ? own().origin()
         : reports.values().stream()
             .filter(report -> !report.origin().isBlank())
             .max(Comparator.comparing(Report::phase))
             .map(Report::origin)
-            .orElse(Origin.BLANK);
+            .orElse(HistoryOrigin.BLANK);
   }
 
-  private static boolean fits(Report report, Origin origin) {
+  private static boolean fits(Report report, HistoryOrigin origin) {
     return report.origin().isBlank()
         ? origin.isBlank()
             || report.phase() == Phase.UNREADABLE

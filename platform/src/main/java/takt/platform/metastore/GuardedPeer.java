@@ -45,7 +45,7 @@ final class GuardedPeer extends QuorumPeer {
   private final Path dir;
   private final DataFolder folder;
   private final MemberDatabase database;
-  private volatile Origin lastOrigin = Origin.BLANK;
+  private volatile HistoryOrigin lastOrigin = HistoryOrigin.BLANK;
   private volatile boolean loaded;
   private volatile boolean joining;
   private volatile boolean caughtUp;
@@ -294,7 +294,7 @@ final class GuardedPeer extends QuorumPeer {
       } else {
         phase = joining ? Phase.JOINING : Phase.WAITING;
       }
-      Origin origin = Origin.of(database.tree(), root);
+      HistoryOrigin origin = HistoryOrigin.of(database.tree(), root);
       // A follower that takes a snapshot has no tree meanwhile.
       lastOrigin = origin.isBlank() ? lastOrigin : origin;
       long pid = ProcessHandle.current().pid();

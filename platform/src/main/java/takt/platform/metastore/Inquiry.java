@@ -53,7 +53,7 @@ final class Inquiry {
       Phase phase,
       MemberProgress progress,
       long acceptedEpoch,
-      Origin origin,
+      HistoryOrigin origin,
       long pid,
       String dir) {
     /** Whether it looks for a leader, and has promised to follow none as early as this. */

@@ -18,7 +18,7 @@ final class OpenDoorElection extends QuorumCnxManager {
   /** The pool is left to dialing, which takes a thread for each other member. */
   private static final int DIALING_THREADS = 20;
 
-  private final Strangers<Thread> strangers = new Strangers<>();
+  private final UnprovenConnections<Thread> strangers = new UnprovenConnections<>();
 
   /** {@code login} names the section of the JAAS configuration that has the password. */
   OpenDoorElection(QuorumPeer peer, String login) throws SaslException {

@@ -18,7 +18,7 @@ import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
  */
 final class OpenDoorLeader extends Leader {
   private final QuorumPeer peer;
-  private final Strangers<DataInputStream> strangers = new Strangers<>();
+  private final UnprovenConnections<DataInputStream> strangers = new UnprovenConnections<>();
 
   OpenDoorLeader(QuorumPeer peer, LeaderZooKeeperServer server) throws IOException {
     super(peer, server);

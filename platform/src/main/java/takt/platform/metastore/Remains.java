@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What can still be told of a folder that cannot be read whole. */
-record Remains(MemberProgress progress, Origin origin) {
-  static final Remains NONE = new Remains(MemberProgress.NONE, Origin.BLANK);
+record Remains(MemberProgress progress, HistoryOrigin origin) {
+  static final Remains NONE = new Remains(MemberProgress.NONE, HistoryOrigin.BLANK);
 
   private static final Logger LOG = LoggerFactory.getLogger(Remains.class);
 
@@ -36,6 +36,6 @@ record Remains(MemberProgress progress, Origin origin) {
     // A snapshot that is named after an epoch's start has no more than all who joined that epoch.
     long write = ZxidUtils.getCounterFromZxid(zxid) == 0 ? 0 : zxid;
     return new Remains(
-        new MemberProgress(ZxidUtils.getEpochFromZxid(zxid), write), Origin.of(tree, root));
+        new MemberProgress(ZxidUtils.getEpochFromZxid(zxid), write), HistoryOrigin.of(tree, root));
   }
 }

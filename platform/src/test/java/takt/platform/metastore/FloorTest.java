@@ -21,7 +21,7 @@ class FloorTest {
 
   private void hear(int member, Phase phase, long epoch, long zxid) {
     MemberProgress progress = new MemberProgress(epoch, zxid);
-    reports.put(member, new Report(phase, progress, epoch, Origin.BLANK, 0, ""));
+    reports.put(member, new Report(phase, progress, epoch, HistoryOrigin.BLANK, 0, ""));
   }
 
   @Test
@@ -94,7 +94,7 @@ class FloorTest {
   void aLeaderMakesWayForAnyMemberThatSeeksOneAndHasPromisedALaterEpoch() {
     MemberProgress progress = new MemberProgress(1, 9);
     for (Phase phase : Phase.values()) {
-      Report promised = new Report(phase, progress, 3, Origin.BLANK, 0, "");
+      Report promised = new Report(phase, progress, 3, HistoryOrigin.BLANK, 0, "");
       assertThat(promised.isShutOutOf(2))
           .as(phase.name())
           .isEqualTo(Set.of(JOINING, ELECTING).contains(phase));

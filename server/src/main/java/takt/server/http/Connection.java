@@ -243,7 +243,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     try {
-      Exchange exchange = new Exchange(this, head);
+      BlockingExchange exchange = new BlockingExchange(this, head);
       handlers.threads().execute(() -> exchange.serve(handlers.ofOthers()));
       current = exchange;
     } catch (URISyntaxException e) {

@@ -69,7 +69,7 @@ public final class HealthPort implements AutoCloseable {
     threads.close();
   }
 
-  private void answer(Exchange exchange) throws IOException {
+  private void answer(BlockingExchange exchange) throws IOException {
     try {
       require(String.valueOf(exchange.getRequestURI().getRawPath()));
       Request.reply(exchange, 200, Map.of());

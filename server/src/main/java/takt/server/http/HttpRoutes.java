@@ -53,7 +53,7 @@ public final class HttpRoutes {
     routes.add(new Route(method, segments(pattern), List.of(query), handler));
   }
 
-  void dispatch(Exchange exchange) throws IOException {
+  void dispatch(BlockingExchange exchange) throws IOException {
     List<String> segments = segments(String.valueOf(exchange.getRequestURI().getRawPath()));
     List<String> methods = new ArrayList<>();
     for (Route route : routes) {

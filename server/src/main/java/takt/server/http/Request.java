@@ -24,11 +24,11 @@ public final class Request {
   /** For a route that ignores its query, since links to a page pick up parameters on their way. */
   static final String ANY_QUERY = "*";
 
-  private final Exchange exchange;
+  private final BlockingExchange exchange;
   private final Map<String, String> variables;
   private final Query query;
 
-  Request(Exchange exchange, Map<String, String> variables, Collection<String> knownQuery) {
+  Request(BlockingExchange exchange, Map<String, String> variables, Collection<String> knownQuery) {
     this.exchange = exchange;
     this.variables = variables;
     String raw = knownQuery.contains(ANY_QUERY) ? null : exchange.getRequestURI().getRawQuery();
@@ -144,11 +144,11 @@ public final class Request {
     };
   }
 
-  static void reply(Exchange exchange, int status, Object value) throws IOException {
+  static void reply(BlockingExchange exchange, int status, Object value) throws IOException {
     reply(exchange, status, "application/json", (Json.text(value) + "\n").getBytes(UTF_8));
   }
 
-  private static void reply(Exchange exchange, int status, String contentType, byte[] body)
+  private static void reply(BlockingExchange exchange, int status, String contentType, byte[] body)
       throws IOException {
     boolean head = exchange.getRequestMethod().equals("HEAD");
     exchange.getResponseHeaders().set("Content-Type", contentType);

@@ -20,7 +20,7 @@ import takt.runtime.JobFailedException;
  * What every request passes: the check of the secret and of room on the way in, and errors on the
  * way out.
  */
-final class RequestFilter implements Exchange.Handler {
+final class RequestFilter implements BlockingExchange.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(RequestFilter.class);
   private static final Set<String> OPEN_PATHS = Set.of("/health", "/health/leader");
   private static final String POLICY =
@@ -47,7 +47,7 @@ final class RequestFilter implements Exchange.Handler {
   }
 
   @Override
-  public void handle(Exchange exchange) throws IOException {
+  public void handle(BlockingExchange exchange) throws IOException {
     Headers headers = exchange.getResponseHeaders();
     headers.set("Content-Security-Policy", POLICY);
     headers.set("X-Content-Type-Options", "nosniff");
@@ -80,7 +80,7 @@ final class RequestFilter implements Exchange.Handler {
     }
   }
 
-  private void serve(Exchange exchange) throws IOException {
+  private void serve(BlockingExchange exchange) throws IOException {
     if (OPEN_PATHS.contains(String.valueOf(exchange.getRequestURI().getRawPath()))) {
       dispatch(exchange);
     } else if (exchange.getRequestMethod().equals("OPTIONS")
@@ -92,7 +92,7 @@ final class RequestFilter implements Exchange.Handler {
     }
   }
 
-  private void serveBearer(Exchange exchange) throws IOException {
+  private void serveBearer(BlockingExchange exchange) throws IOException {
     Bearers.Verdict verdict = signIn.check(exchange);
     if (verdict != Bearers.Verdict.ALLOWED) {
       signIn.refuse(exchange, verdict);
@@ -114,7 +114,7 @@ final class RequestFilter implements Exchange.Handler {
         "connect-src 'self'", "connect-src 'self' " + String.join(" ", coordinators));
   }
 
-  private void dispatch(Exchange exchange) throws IOException {
+  private void dispatch(BlockingExchange exchange) throws IOException {
     try {
       routes.dispatch(exchange);
     } catch (NotLeaderException e) {

@@ -36,7 +36,7 @@ final class RequestShares {
   }
 
   /** Takes a place or throws {@link HttpError}, and returns what gives the place back. */
-  Runnable enter(Exchange exchange) {
+  Runnable enter(BlockingExchange exchange) {
     Kind kind = kindOf(exchange);
     Semaphore free = Objects.requireNonNull(places.get(kind));
     if (!free.tryAcquire()) {
@@ -49,11 +49,11 @@ final class RequestShares {
   }
 
   /** Refuses a request for now. To a sender of input, 503 would mean that it may be stored. */
-  static HttpError notBegun(Exchange exchange, String why) {
+  static HttpError notBegun(BlockingExchange exchange, String why) {
     return new HttpError(kindOf(exchange) == Kind.INGEST ? 429 : 503, why);
   }
 
-  private static Kind kindOf(Exchange exchange) {
+  private static Kind kindOf(BlockingExchange exchange) {
     String path = String.valueOf(exchange.getRequestURI().getRawPath());
     if (exchange.getRequestMethod().equals("GET")) {
       return path.matches("/v1/jobs/[^/]*/.*") ? Kind.OUTPUT : Kind.STATUS;

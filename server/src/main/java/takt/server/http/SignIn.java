@@ -30,7 +30,7 @@ record SignIn(Secret secret, Bearers bearers) {
     return secret.matchesToken(offered) ? readToken() : offered;
   }
 
-  Bearers.Verdict check(Exchange exchange) {
+  Bearers.Verdict check(BlockingExchange exchange) {
     String method = exchange.getRequestMethod();
     boolean reads = method.equals("GET");
     String offered = offered(header(exchange), reads);
@@ -74,7 +74,7 @@ record SignIn(Secret secret, Bearers bearers) {
    * A browser that is challenged asks for a password again, and shows nothing. So a wrong one gets
    * a page instead, whose link names that password by a small number, and has it challenged.
    */
-  void refuse(Exchange exchange, Bearers.Verdict verdict) throws IOException {
+  void refuse(BlockingExchange exchange, Bearers.Verdict verdict) throws IOException {
     if (verdict == Bearers.Verdict.UNSURE) {
       throw RequestShares.notBegun(exchange, verdict.why());
     }
@@ -111,7 +111,7 @@ record SignIn(Secret secret, Bearers bearers) {
     exchange.getResponseBody().write(page);
   }
 
-  private static String header(Exchange exchange) {
+  private static String header(BlockingExchange exchange) {
     String header = exchange.getRequestHeaders().getFirst("Authorization");
     return header == null ? "" : header.strip();
   }

@@ -53,7 +53,7 @@ final class WebServer implements AutoCloseable {
   /** Who answers what. */
   record Handlers(
       Function<HttpRequest, Optional<Call.Handler>> ofCalls,
-      Exchange.Handler ofOthers,
+      BlockingExchange.Handler ofOthers,
       Executor threads) {}
 
   /** What the bodies of calls take that have not come whole. */

@@ -95,12 +95,12 @@ public record InputFields(
   }
 
   /** What becomes of a revision's own fields on a topic whose records have no names. */
-  private interface Succession {
+  private interface FieldsOnTopic {
     InputFields of(InputFields own, int source, TopicLayout topic) throws IOException;
   }
 
   private static List<String> texts(
-      JobSpec spec, List<SourceContext> sources, Succession succession) {
+      JobSpec spec, List<SourceContext> sources, FieldsOnTopic onTopic) {
     List<String> texts = new ArrayList<>();
     try {
       for (Endpoint.Member part : spec.source().parts()) {
@@ -111,8 +111,7 @@ public record InputFields(
         int source = texts.size();
         TopicLayout topic = TopicLayout.of(part.pinned());
         InputFields own = of(sources.get(source), topic);
-        texts.add(
-            Pins.write(VERSION, topic.byPosition() ? succession.of(own, source, topic) : own));
+        texts.add(Pins.write(VERSION, topic.byPosition() ? onTopic.of(own, source, topic) : own));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

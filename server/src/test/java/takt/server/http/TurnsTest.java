@@ -22,7 +22,7 @@ class TurnsTest {
     Turns turns = new Turns(1, Duration.ofSeconds(2), "no turn");
     CompletableFuture<IOException> cut = new CompletableFuture<>();
     WebServer server = new WebServer("test", HostAndPort.loopback(0), Optional.empty());
-    Exchange.Handler endless =
+    BlockingExchange.Handler endless =
         exchange -> {
           try (Turns.Turn turn = turns.take()) {
             exchange.sendResponseHeaders(200, 0);

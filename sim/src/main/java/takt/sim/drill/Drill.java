@@ -92,7 +92,7 @@ public final class Drill {
   private final Consumer<String> out;
   private final Trial trial;
   private final SimCluster cluster;
-  private final Load load;
+  private final DrillInput load;
   private final CommitJudge ledger;
   private final DrillMeter meter;
   private final List<SimNode> struck = new ArrayList<>();
@@ -124,7 +124,7 @@ public final class Drill {
     long usualScale = recordsABatch / Math.max(partitions, RECORDS_A_LANE * lanes);
     RecordScale scale =
         new RecordScale(options.scale > 0 ? options.scale : (int) Math.max(1, usualScale));
-    load = new Load(partitions, scale.factor(), settings.intervalMs(), sim.seed());
+    load = new DrillInput(partitions, scale.factor(), settings.intervalMs(), sim.seed());
     load.setFrom(0, options.rate, options.hotShare);
 
     sim.setScale(scale);

@@ -13,8 +13,8 @@ import takt.base.Roster;
 import takt.base.World;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.ClusterView;
+import takt.sim.check.HeldResources;
 import takt.sim.check.Inventory;
-import takt.sim.check.Leftovers;
 import takt.sim.check.Reader;
 import takt.sim.check.RisingEpochs;
 import takt.sim.check.Violation;
@@ -161,7 +161,7 @@ public final class Trial {
   public void cleanUp() {
     owners.forEach(owner -> owner.request(Owner.Wish.DELETE));
     finish(PATIENCE_MS);
-    Leftovers leftovers = new Leftovers(cluster);
+    HeldResources leftovers = new HeldResources(cluster);
     runUntil(leftovers::areGone, PATIENCE_MS);
     leftovers.requireGone();
   }

@@ -59,7 +59,7 @@ class GatheringTest {
   private final Simulation sim = new Simulation(1);
   private final List<Throwable> failures = new ArrayList<>();
   private final List<Long> published = new ArrayList<>();
-  private Predicate<Stage.Ask> arrives = ask -> true;
+  private Predicate<GatherPlan.Ask> arrives = ask -> true;
   private List<Long> values;
   private byte[] block;
   private int originalBytes;
@@ -131,7 +131,7 @@ class GatheringTest {
     byte[] rows = blockOf(LongStream.range(0, 20_000).boxed().toList(), 50);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
-    Splitter.Split split = open.nextThread().split(new Logs.Spread(0, 1), List.of(rows), 0);
+    SectionDealer.Split split = open.nextThread().split(new Logs.Spread(0, 1), List.of(rows), 0);
     long bytes = threads.getCurrentThreadAllocatedBytes() - before;
     assertThat(split.sections()).hasSize(logs);
     return bytes;
@@ -202,10 +202,10 @@ class GatheringTest {
     Blocks blocks = fake(Blocks.class, Map.of("get", get));
     OpenLogs open =
         open(world, LOGS, 1, position == OWNER ? 16 << 20 : PublishTuning.LEAST_SPLIT_BYTES);
-    Stage stage = open.stageAmong(workers, position);
+    GatherPlan stage = open.stageAmong(workers, position);
     var gatherer = new Gatherer(scope, new Host(messenger, null, blocks, null), job(), open, stage);
     messenger.on(
-        Stage.Ask.class,
+        GatherPlan.Ask.class,
         (from, ask) -> {
           if (arrives.test(ask)) {
             gatherer.heard(from, ask);
@@ -215,7 +215,7 @@ class GatheringTest {
       owner = new BatchPass.Context(scope, blocks, open, failures::add);
       gatherers = new Gatherers(scope, messenger, () -> stage, 0);
       messenger.on(
-          Stage.Sections.class, (from, sections) -> gatherers.heard(from.address(), sections));
+          GatherPlan.Sections.class, (from, sections) -> gatherers.heard(from.address(), sections));
     }
   }
 

@@ -18,7 +18,7 @@ import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Tombstone;
 import takt.engine.policy.SpaceTuning;
 import takt.knownbugs.KnownBug;
-import takt.sim.check.Leftovers;
+import takt.sim.check.HeldResources;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
@@ -82,7 +82,7 @@ class IdentityTest {
     worker.machine().kill();
     disk.restore(old);
     startAll();
-    trial.await(new Leftovers(cluster)::areGone, 30_000, () -> "blocks are left");
+    trial.await(new HeldResources(cluster)::areGone, 30_000, () -> "blocks are left");
   }
 
   @Test
@@ -228,7 +228,7 @@ class IdentityTest {
     startAll();
 
     assertThat(cluster.job("cut")).isNull();
-    trial.await(new Leftovers(cluster)::areGone, 30_000, () -> "blocks are left");
+    trial.await(new HeldResources(cluster)::areGone, 30_000, () -> "blocks are left");
   }
 
   @Test

@@ -18,10 +18,10 @@ import takt.engine.protocol.Heartbeat;
 import takt.engine.worker.replay.ShuffleBackup;
 
 /**
- * Lets batches into this worker's {@link Pipeline} once they have closed, are planned and lie in
- * the committer's window, and hands on those that come out. Batches get no other scheduling.
+ * Lets batches into this worker's {@link StationChain} once they have closed, are planned and lie
+ * in the committer's window, and hands on those that come out. Batches get no other scheduling.
  */
-final class BatchSchedule implements Pipeline.Listener {
+final class BatchSchedule implements StationChain.Listener {
   private final AttemptContext context;
   private final CarryChain carries;
   private final CarryExchange carryExchange;
@@ -29,7 +29,7 @@ final class BatchSchedule implements Pipeline.Listener {
   private final StretchOutput output;
   private final ReceiptTree receipts;
   private @Nullable LiveBatches liveBatches;
-  private @Nullable Pipeline pipeline;
+  private @Nullable StationChain pipeline;
 
   /** The last batches of revisions, which the worker forgets once a checkpoint covers them. */
   private final NavigableSet<Long> revisionEnds = new TreeSet<>();
@@ -160,11 +160,11 @@ final class BatchSchedule implements Pipeline.Listener {
    */
   private void beginPipeline() {
     int[] lanes = requireNonNull(liveBatches).lanes();
-    pipeline = new Pipeline(context, lanes, handedOn + 1, carries, open, this);
+    pipeline = new StationChain(context, lanes, handedOn + 1, carries, open, this);
     again = true;
   }
 
-  private void proceed(Pipeline running) {
+  private void proceed(StationChain running) {
     long lastOfRevision = requireNonNull(revisionEnds.ceiling(running.firstBatch));
     boolean nextIsKnown = carries.knownThrough() > handedOn;
     if (nextIsKnown
@@ -184,7 +184,7 @@ final class BatchSchedule implements Pipeline.Listener {
   }
 
   /** Sets a timer for the next close, if the clock decides that. */
-  private long lastClosed(Pipeline running) {
+  private long lastClosed(StationChain running) {
     if (!context.job.mode().paced() || !running.readsSource) {
       // Input that ends without ending the job would be passed over without end.
       return context.job.traits().bounded() ? committed + CommitTuning.LONGEST_LEAP : limit;
@@ -214,7 +214,7 @@ final class BatchSchedule implements Pipeline.Listener {
     }
   }
 
-  private void handOn(Pipeline running, long through) {
+  private void handOn(StationChain running, long through) {
     long after = handedOn;
     handedOn = through;
     if (running.way == CarryChain.Way.THROUGH_ROOT) {

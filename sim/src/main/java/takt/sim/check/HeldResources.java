@@ -11,7 +11,7 @@ import takt.sim.cluster.SimNode;
 import takt.simworld.SimProcess;
 
 /** What a cluster that has no jobs still holds: entries, files, threads and buffers. */
-public record Leftovers(SimCluster cluster) {
+public record HeldResources(SimCluster cluster) {
 
   public boolean areGone() {
     return list().isEmpty();

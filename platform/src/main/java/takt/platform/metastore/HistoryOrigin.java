@@ -15,12 +15,12 @@ import takt.base.ClusterId;
  * @param foundedAtMs when the first coordinator was elected, or 0. It tells apart the folders of
  *     releases that had no ids
  */
-record Origin(ClusterId id, long foundedAtMs) {
+record HistoryOrigin(ClusterId id, long foundedAtMs) {
   /** Of a history that no coordinator has led, and that so has nothing to lose. */
-  static final Origin BLANK = new Origin(ClusterId.NONE, 0);
+  static final HistoryOrigin BLANK = new HistoryOrigin(ClusterId.NONE, 0);
 
   /** Reads the entries that {@code docs/formats/metastore.md} names. */
-  static Origin of(DataTree tree, String root) {
+  static HistoryOrigin of(DataTree tree, String root) {
     Stat lease = stat(tree, root + "/lease");
     if (lease == null || lease.getMzxid() == lease.getCzxid()) {
       return BLANK;
@@ -35,14 +35,14 @@ record Origin(ClusterId id, long foundedAtMs) {
               .flatMap(ClusterId::parse)
               .orElse(ClusterId.NONE);
     }
-    return new Origin(id, lease.getCtime());
+    return new HistoryOrigin(id, lease.getCtime());
   }
 
   boolean isBlank() {
     return equals(BLANK);
   }
 
-  boolean conflictsWith(Origin other) {
+  boolean conflictsWith(HistoryOrigin other) {
     return !isBlank()
         && !other.isBlank()
         && (foundedAtMs != other.foundedAtMs || id.conflictsWith(other.id));

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import takt.broker.KafkaSegment.Batch;
 
 /** The lists of gaps show each batch that has moved, and none that has not. */
-class GapsTest {
+class GapListTest {
   private GuardedLog log;
 
   @BeforeEach
@@ -94,7 +94,7 @@ class GapsTest {
   @Test
   void aStartListsTheGapsOfAFolderThatHasNoLists() throws IOException {
     log.follow("a", 0, 3, 3, 0);
-    Files.delete(Gaps.beside(log.firstSegment()));
+    Files.delete(GapList.beside(log.firstSegment()));
     log.restart();
     requireEveryMoveFound();
   }
@@ -114,11 +114,11 @@ class GapsTest {
   @Test
   void aListKeepsItsFormAndItsDamageCondemnsNothing() throws IOException {
     log.follow("a", 0, 3, 0);
-    Path list = Gaps.beside(log.firstSegment());
+    Path list = GapList.beside(log.firstSegment());
     assertThat(HexFormat.of().formatHex(Files.readAllBytes(list)))
         .isEqualTo("01" + "0000000000000001" + "0000000000000004" + "b6ad3ee1");
 
-    for (int bit = 0; bit < 8 * Gaps.ENTRY_BYTES; bit++) {
+    for (int bit = 0; bit < 8 * GapList.ENTRY_BYTES; bit++) {
       GuardedLog.flip(list, bit / 8, 1 << bit % 8);
       assertThat(log.fetch(0)).containsExactly("0=a", "4=a", "5=a");
       GuardedLog.flip(list, bit / 8, 1 << bit % 8);

@@ -16,7 +16,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.metadata.storage.Formatter;
 
 /** The files that say whose a folder is, and those with which Kafka formats it. */
-final class Identity {
+final class FolderIdentity {
   private static final String FILE = "meta.properties";
 
   /** Holds the cluster's id once more, with a checksum, and the id that it was confirmed for. */
@@ -36,7 +36,7 @@ final class Identity {
   private final BrokerOptions options;
   private final LogFolder folder;
 
-  Identity(BrokerOptions options, LogFolder folder) {
+  FolderIdentity(BrokerOptions options, LogFolder folder) {
     this.options = options;
     this.folder = folder;
   }
@@ -100,7 +100,7 @@ final class Identity {
     } catch (Exception e) {
       throw new IOException("cannot format " + fresh + ": " + e.getMessage(), e);
     }
-    for (Path snapshot : Metadata.snapshots(fresh.resolve(Metadata.LOG))) {
+    for (Path snapshot : MetadataCopy.snapshots(fresh.resolve(MetadataCopy.LOG))) {
       Files.move(snapshot, log.resolve(SmallFiles.name(snapshot)));
     }
     Utils.delete(fresh.toFile());

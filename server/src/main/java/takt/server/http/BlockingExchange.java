@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * A request whose handler has a thread, and reads and writes with streams that block. An interrupt
  * of a stream's wait ends the connection.
  */
-final class Exchange implements Connection.Receiver {
-  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+final class BlockingExchange implements Connection.Receiver {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockingExchange.class);
 
   /** No more of the body is read from the client while the handler has this much to read. */
   private static final int UNREAD_BYTES = 128 << 10;
@@ -45,7 +45,7 @@ final class Exchange implements Connection.Receiver {
 
   /** Answers a request. If it throws, the connection is cut. */
   interface Handler {
-    void handle(Exchange exchange) throws IOException;
+    void handle(BlockingExchange exchange) throws IOException;
   }
 
   private final Connection connection;
@@ -60,7 +60,7 @@ final class Exchange implements Connection.Receiver {
   private ChannelFuture lastWrite;
   private int status = -1;
 
-  Exchange(Connection connection, HttpRequest head) throws URISyntaxException {
+  BlockingExchange(Connection connection, HttpRequest head) throws URISyntaxException {
     this.connection = connection;
     this.head = head;
     channel = connection.channel;

@@ -3,7 +3,7 @@ package takt.engine.publish;
 import java.util.Arrays;
 
 /** Sorts numbered items by a long each. It looks only at the bits in which those differ. */
-final class RadixSort {
+final class ItemSort {
   private static final int MOST_DIGIT_BITS = 11;
   private static final int FEW = 24;
 

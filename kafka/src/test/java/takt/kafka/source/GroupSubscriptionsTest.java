@@ -46,7 +46,7 @@ import takt.kafka.BrokerRequests;
  * by request, so that they stay in the states that a real client passes through.
  */
 @Timeout(120)
-class SubscriptionsTest {
+class GroupSubscriptionsTest {
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
   private static final int PATIENT_MS = 600_000;
   private static final String MEMBER = "member";

@@ -13,15 +13,15 @@ import takt.runtime.codec.ByteWriter;
  * Deals the rows of some blocks out to sections by log, until those are large enough for one
  * instalment. Rows that came in many small blocks leave in few large ones. For a sink thread.
  */
-final class Splitter {
+final class SectionDealer {
   /**
    * One instalment.
    *
    * @param counts its rows for each of the sink's logs
-   * @param next how many rows come before the next instalment, or {@link Stage#END}
+   * @param next how many rows come before the next instalment, or {@link GatherPlan#END}
    */
-  record Split(long[] counts, List<Stage.Section> sections, long next, long sizeBytes) {
-    static final Split NONE = new Split(new long[0], List.of(), Stage.END, 0);
+  record Split(long[] counts, List<GatherPlan.Section> sections, long next, long sizeBytes) {
+    static final Split NONE = new Split(new long[0], List.of(), GatherPlan.END, 0);
   }
 
   private final SinkThread thread;
@@ -35,7 +35,7 @@ final class Splitter {
   /** The rows that it has passed or dealt out. */
   private long position;
 
-  Splitter(SinkThread thread, Spread spread, int logCount, long mostBytes) {
+  SectionDealer(SinkThread thread, Spread spread, int logCount, long mostBytes) {
     this.thread = thread;
     this.spread = spread;
     this.mostBytes = mostBytes;
@@ -62,7 +62,7 @@ final class Splitter {
         return finish(position);
       }
     }
-    return finish(Stage.END);
+    return finish(GatherPlan.END);
   }
 
   /** Empties an output's table. Returns false if the instalment had no room for all of it. */
@@ -113,8 +113,9 @@ final class Splitter {
 
   private Split finish(long next) {
     thread.rows.clear();
-    List<Stage.Section> made = new ArrayList<>();
-    sections.forEach((log, out) -> made.add(new Stage.Section(log, weights[log], out.toArray())));
+    List<GatherPlan.Section> made = new ArrayList<>();
+    sections.forEach(
+        (log, out) -> made.add(new GatherPlan.Section(log, weights[log], out.toArray())));
     return new Split(counts, made, next, sizeBytes + (long) Long.BYTES * counts.length);
   }
 }

@@ -14,7 +14,7 @@ import takt.store.BlockRef;
  * @param terms a digest of all but the rows that decides what a section holds
  * @param workers their addresses, as the {@link Seating} has them
  */
-record Stage(long sink, long terms, List<String> workers, PublisherSlot slot) {
+record GatherPlan(long sink, long terms, List<String> workers, PublisherSlot slot) {
   /** Stands for the next instalment after the last. */
   static final long END = -1;
 

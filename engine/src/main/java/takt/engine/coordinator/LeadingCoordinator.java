@@ -27,7 +27,7 @@ import takt.store.TrimMarks;
 /**
  * A coordinator while it leads. It has the jobs' supervisors, and passes the workers' news to them.
  */
-final class Leader {
+final class LeadingCoordinator {
   private final Jobs jobs = new Jobs((term, job) -> new SemanticsUpgrader(term, job).review());
   private final LeaderTerm term;
   private final Reign reign;
@@ -36,7 +36,7 @@ final class Leader {
   /** Jobs of which workers hold blocks, and the metastore knows nothing. */
   private final Set<Long> strays = new HashSet<>();
 
-  Leader(Reign reign) {
+  LeadingCoordinator(Reign reign) {
     this.reign = reign;
     term = new LeaderTerm(reign, jobs.all());
     MetastoreCalls meta = new MetastoreCalls(reign.scope());

@@ -27,7 +27,7 @@ import takt.runtime.Step;
  * Station} for each, and an {@link Exchange} between each two. Batches flow through in order, and
  * each part takes on at once all that have reached it.
  */
-final class Pipeline {
+final class StationChain {
   /** Hears, on the loop, what the lanes have done. */
   interface Listener {
     /** Something has happened that may let a station or an exchange go on. */
@@ -55,7 +55,7 @@ final class Pipeline {
   private final List<LaterStage> later = new ArrayList<>();
   private final Partials partials = new Partials();
 
-  Pipeline(
+  StationChain(
       AttemptContext context,
       int[] lanes,
       long firstBatch,
@@ -178,7 +178,7 @@ final class Pipeline {
     }
 
     void maybeShuffle() {
-      long own = Pipeline.this.ripeThrough(stage - 1, entrance.through());
+      long own = StationChain.this.ripeThrough(stage - 1, entrance.through());
       if (entrance.canTake(own)) {
         long from = entrance.through() + 1;
         Long lastSplit = split.floor(own);

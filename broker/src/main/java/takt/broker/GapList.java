@@ -20,11 +20,11 @@ import org.slf4j.LoggerFactory;
  * also be older than its segment, since compaction only widens gaps. {@link GapWriter} cuts it
  * before Kafka fills one. For one thread.
  */
-final class Gaps implements Closeable {
+final class GapList implements Closeable {
   static final String SUFFIX = ".gaps";
   static final int ENTRY_BYTES = 21;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Gaps.class);
+  private static final Logger LOG = LoggerFactory.getLogger(GapList.class);
   private static final byte VERSION = 1;
   private static final int CHECKED_BYTES = ENTRY_BYTES - Integer.BYTES;
   private static final int WINDOW_ENTRIES = 128;
@@ -39,13 +39,13 @@ final class Gaps implements Closeable {
 
   private long asked = Long.MAX_VALUE;
 
-  private Gaps(@Nullable RandomAccessFile file, long sizeBytes) {
+  private GapList(@Nullable RandomAccessFile file, long sizeBytes) {
     this.file = file;
     count = sizeBytes / ENTRY_BYTES;
   }
 
-  static Gaps none() {
-    return new Gaps(null, 0);
+  static GapList none() {
+    return new GapList(null, 0);
   }
 
   static Path beside(Path segment) {
@@ -53,12 +53,12 @@ final class Gaps implements Closeable {
   }
 
   /** Must be opened before the segment is, or it could be that of a later compaction. */
-  static Gaps of(Path segment) {
+  static GapList of(Path segment) {
     long sizeBytes = beside(segment).toFile().length();
     try {
       return sizeBytes == 0
           ? none()
-          : new Gaps(new RandomAccessFile(beside(segment).toFile(), "r"), sizeBytes);
+          : new GapList(new RandomAccessFile(beside(segment).toFile(), "r"), sizeBytes);
     } catch (IOException e) {
       LOG.debug("The gaps of {} cannot be read", segment, e);
       return none();
@@ -66,8 +66,8 @@ final class Gaps implements Closeable {
   }
 
   /** A segment that a compaction replaces is renamed before its list is replaced too. */
-  static Gaps of(LogSegment segment) throws IOException {
-    Gaps gaps = of(Guards.pathOf(segment));
+  static GapList of(LogSegment segment) throws IOException {
+    GapList gaps = of(Guards.pathOf(segment));
     if (segment.log().file().getName().endsWith(".deleted")) {
       gaps.close();
       return none();
@@ -86,7 +86,7 @@ final class Gaps implements Closeable {
   /** Drops the gaps that end after an offset. Durable on return. */
   static void cut(Path segment, long offset) throws IOException {
     long keptBytes;
-    try (Gaps gaps = of(segment)) {
+    try (GapList gaps = of(segment)) {
       keptBytes = gaps.firstEndingAfter(offset) * ENTRY_BYTES;
     }
     if (keptBytes < beside(segment).toFile().length()) {

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
-class DoorsTest {
+class ConnectionGateTest {
   private static final byte[] REQUEST = {0, 0, 0, 1, 7};
   private final Queue<Runnable> readings = new ArrayDeque<>();
 
@@ -48,23 +48,24 @@ class DoorsTest {
       while (accepted.socket().getInputStream().available() < REQUEST.length) {
         Thread.onSpinWait();
       }
-      Doors.accepted(accepted);
+      ConnectionGate.accepted(accepted);
       selector.register("client", accepted);
-      Doors.poll(selector, 0);
+      ConnectionGate.poll(selector, 0);
       assertThat(selector.completedReceives()).as("before the verdict").isEmpty();
 
       while (!readings.isEmpty()) {
         readings.remove().run();
       }
       while (selector.completedReceives().isEmpty() && selector.disconnected().isEmpty()) {
-        Doors.poll(selector, 100);
+        ConnectionGate.poll(selector, 100);
       }
       assertThat(selector.completedReceives()).hasSize(letIn ? 1 : 0);
     }
   }
 
-  private static Doors doors(int port, LoopbackPeers peers) {
-    return new Doors(new Ensemble.Member("127.0.0.1", port, 1, 2), Optional.of(peers), () -> true);
+  private static ConnectionGate doors(int port, LoopbackPeers peers) {
+    return new ConnectionGate(
+        new Ensemble.Member("127.0.0.1", port, 1, 2), Optional.of(peers), () -> true);
   }
 
   private static int port(ServerSocketChannel listener) {

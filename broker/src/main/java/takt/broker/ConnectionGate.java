@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * Decides who stays connected to one broker's two Kafka ports; see {@link Patches}. A connection is
  * ended by shutting it down, so that Kafka sees it end as if its peer had left.
  */
-public final class Doors implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Doors.class);
+public final class ConnectionGate implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionGate.class);
 
   /** By port, since tests run several brokers in a process. */
   private static final Map<Integer, Door> BY_PORT = new ConcurrentHashMap<>();
@@ -81,7 +81,7 @@ public final class Doors implements AutoCloseable {
   private final Lobby lobby = new Lobby();
 
   /** Clients are served only while {@code inTouch} holds. The metadata's voters always are. */
-  Doors(Ensemble.Member self, Optional<LoopbackPeers> peers, BooleanSupplier inTouch) {
+  ConnectionGate(Ensemble.Member self, Optional<LoopbackPeers> peers, BooleanSupplier inTouch) {
     add(self.clientPort(), new Door(lobby, peers, inTouch));
     add(self.controllerPort(), new Door(lobby, peers, () -> true));
   }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import takt.platform.Daemons;
 
 /** The connections to one port that have not proved the secret yet, each with what goes with it. */
-final class Strangers<T> {
+final class UnprovenConnections<T> {
   /** Past this many, the oldest is closed. */
   private static final int MOST = 512;
 

@@ -7,7 +7,7 @@ import takt.sim.input.Traffic;
 import takt.sim.workload.SkewedFraud;
 
 /** A drill's input, whose rate and hot merchant may change as it runs. */
-final class Load {
+final class DrillInput {
   /** Every partition has the same records in it, but starts at another point between two. */
   private record Phase(
       long firstBatch, double firstOffset, double recordsABatch, double hotShare) {}
@@ -17,7 +17,7 @@ final class Load {
   private final long seed;
   private final List<Phase> phases = new ArrayList<>();
 
-  Load(int partitions, int scale, long intervalMs, long seed) {
+  DrillInput(int partitions, int scale, long intervalMs, long seed) {
     this.partitions = partitions;
     this.seed = seed;
     recordsABatchPerRate = intervalMs / 1000.0 / partitions / scale;

@@ -39,7 +39,7 @@ import takt.kafka.Topics;
  * Asks the brokers whether a group's members have subscribed to a topic. Kafka's admin client shows
  * only their assignments, which are empty at first and during a rebalance. For one thread.
  */
-final class Subscriptions implements Closeable {
+final class GroupSubscriptions implements Closeable {
   /** Whether a group's members want the topic. */
   enum Interest {
     SOME,
@@ -59,7 +59,7 @@ final class Subscriptions implements Closeable {
   private final String topic;
   private final BrokerRequests wire;
 
-  Subscriptions(Topics topics, ConsumerGroupList groups, String topic) throws IOException {
+  GroupSubscriptions(Topics topics, ConsumerGroupList groups, String topic) throws IOException {
     this.groups = groups;
     this.topic = topic;
     wire = new BrokerRequests(topics.connection(), ConsumerGroupList.OFFSETS);

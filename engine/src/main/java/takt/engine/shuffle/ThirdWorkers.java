@@ -11,13 +11,13 @@ import takt.base.Detour;
 import takt.base.Roster;
 
 /** Picks the third worker through which to reach a peer. */
-final class Detours {
+final class ThirdWorkers {
   private final ShuffleRoutes routes;
   private final Supplier<Roster> roster;
   private final RandomGenerator random;
   private final Map<Integer, int[]> between = new HashMap<>();
 
-  Detours(ShuffleRoutes routes, Supplier<Roster> roster, RandomGenerator random) {
+  ThirdWorkers(ShuffleRoutes routes, Supplier<Roster> roster, RandomGenerator random) {
     this.routes = routes;
     this.roster = roster;
     this.random = random;

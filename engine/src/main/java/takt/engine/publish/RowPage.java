@@ -3,7 +3,7 @@ package takt.engine.publish;
 import org.jspecify.annotations.Nullable;
 
 /** Sorted rows of one log, packed, which are in memory or in a {@link PageFile} or both. */
-final class Page {
+final class RowPage {
   /** None of its rows comes before this. */
   final RowOrder first;
 
@@ -18,7 +18,7 @@ final class Page {
   /** What it counts for in its batch's memory. */
   long sizeBytes;
 
-  Page(RowOrder first, long serial, byte[] rows) {
+  RowPage(RowOrder first, long serial, byte[] rows) {
     this.first = first;
     this.serial = serial;
     this.rows = rows;

@@ -29,7 +29,7 @@ import takt.broker.KafkaSegment.Piece;
  * A metadata log, in memory: its newest sound snapshot, and the sound batches after it. Kafka takes
  * a snapshot every 20 MB.
  */
-final class Metadata {
+final class MetadataCopy {
   static final String LOG = "__cluster_metadata-0";
 
   /**
@@ -50,7 +50,7 @@ final class Metadata {
   /** The end that the ledger or a damaged snapshot shows, if the spans do not reach it. */
   private final Span furthest;
 
-  private Metadata(
+  private MetadataCopy(
       byte[] snapshot, byte[] batches, List<Span> spans, RecordedLogEnd reach, Span furthest) {
     this.snapshot = snapshot;
     this.batches = batches;
@@ -59,7 +59,7 @@ final class Metadata {
     this.furthest = furthest;
   }
 
-  static Metadata read(Path log, RecordedLogEnd reach) throws IOException {
+  static MetadataCopy read(Path log, RecordedLogEnd reach) throws IOException {
     byte[] snapshot = {};
     List<Span> spans = new ArrayList<>(List.of(new Span(0, 0, Span.NO_EPOCH)));
     List<Span> ends = new ArrayList<>(List.of(new Span(0, reach.end(), reach.lastEpoch())));
@@ -78,7 +78,7 @@ final class Metadata {
     Epochs epochs = new Epochs(log);
     for (Path file : KafkaSegment.list(log)) {
       try (KafkaSegment segment = new KafkaSegment(file)) {
-        for (Piece piece : segment.scan(KafkaSegment.OPEN, epochs, Gaps.none()).pieces()) {
+        for (Piece piece : segment.scan(KafkaSegment.OPEN, epochs, GapList.none()).pieces()) {
           Span span = piece.span();
           Span last = spans.get(spans.size() - 1);
           if (span.to() > last.to() && span.epoch() >= last.epoch()) {
@@ -92,24 +92,24 @@ final class Metadata {
       ends.addAll(spans);
     }
     Span furthest = Collections.max(ends, BY_PROGRESS);
-    return new Metadata(snapshot, batches.toByteArray(), spans, reach, furthest);
+    return new MetadataCopy(snapshot, batches.toByteArray(), spans, reach, furthest);
   }
 
   /** The furthest of some logs, without holes, as far as all the copies together make it. */
-  static Metadata newest(List<Metadata> candidates, List<Metadata> copies) {
+  static MetadataCopy newest(List<MetadataCopy> candidates, List<MetadataCopy> copies) {
     return candidates.stream()
         .map(copy -> copy.filledFrom(copies))
-        .max(Comparator.comparing(Metadata::last, BY_PROGRESS))
+        .max(Comparator.comparing(MetadataCopy::last, BY_PROGRESS))
         .orElseThrow();
   }
 
   /** Whether this holds all that a voter has synced, and so all that it helped to commit. */
-  boolean covers(Metadata voter) {
+  boolean covers(MetadataCopy voter) {
     return voter.reach.isKnown() && BY_PROGRESS.compare(last(), voter.furthest) >= 0;
   }
 
   /** Whether a copy shows that more was committed than this holds. */
-  boolean fallsShortOf(Metadata copy) {
+  boolean fallsShortOf(MetadataCopy copy) {
     return last().to() < copy.reach.acknowledged();
   }
 
@@ -118,7 +118,7 @@ final class Metadata {
    * not show that, if one of the two was written by brokers that took themselves for the whole
    * cluster. Where a snapshot has replaced the batches, the topics at its end are compared.
    */
-  OptionalLong contradiction(Metadata copy) throws IOException {
+  OptionalLong contradiction(MetadataCopy copy) throws IOException {
     long start = Math.max(snapshotEnd(), copy.snapshotEnd());
     if (start > 0 && start <= Math.max(copy.snapshotEnd(), copy.reach.acknowledged())) {
       Optional<Set<Uuid>> topics = topicsAt(start);
@@ -142,7 +142,7 @@ final class Metadata {
   }
 
   /** Whether a copy has topics up to the end of this one's snapshot, and this knows none. */
-  boolean hasNoTraceOf(Metadata copy) throws IOException {
+  boolean hasNoTraceOf(MetadataCopy copy) throws IOException {
     Set<Uuid> theirs =
         copy.last().to() < snapshotEnd()
             ? copy.filledFrom(List.of(copy)).partitions().topicsAliveOrDeleted()
@@ -190,11 +190,12 @@ final class Metadata {
         || BY_PROGRESS.compare(last(), furthest) < 0;
   }
 
-  private Metadata filledFrom(List<Metadata> copies) {
-    Metadata base = Collections.max(copies, Comparator.comparingLong(Metadata::snapshotEnd));
+  private MetadataCopy filledFrom(List<MetadataCopy> copies) {
+    MetadataCopy base =
+        Collections.max(copies, Comparator.comparingLong(MetadataCopy::snapshotEnd));
     long start = base.snapshotEnd();
     NavigableMap<Long, MutableRecordBatch> known = new TreeMap<>();
-    for (Metadata copy : copies) {
+    for (MetadataCopy copy : copies) {
       long agreed = Span.agreement(spans, copy.spans);
       for (var batch : copy.batches()) {
         if (batch.nextOffset() > start && batch.nextOffset() <= agreed) {
@@ -214,7 +215,7 @@ final class Metadata {
       last.addTo(joined);
     }
     joined.add(0, base.spans.get(0));
-    return new Metadata(
+    return new MetadataCopy(
         base.snapshot, Utils.toArray(bytes.buffer().flip()), joined, RecordedLogEnd.NONE, last);
   }
 
@@ -239,7 +240,7 @@ final class Metadata {
   }
 
   /** Fills an empty folder. */
-  void store(Path log, Identity identity) throws IOException {
+  void store(Path log, FolderIdentity identity) throws IOException {
     Span start = spans.get(0);
     if (start.to() == 0) {
       identity.found(log);
@@ -266,8 +267,8 @@ final class Metadata {
     Span.write(List.of(furthest), out);
   }
 
-  static Metadata receive(DataInputStream in) throws IOException {
-    return new Metadata(
+  static MetadataCopy receive(DataInputStream in) throws IOException {
+    return new MetadataCopy(
         in.readNBytes(in.readInt()),
         in.readNBytes(in.readInt()),
         Span.read(in),
@@ -278,7 +279,7 @@ final class Metadata {
   /** Its batches lead from a header to a footer. */
   private static boolean isWhole(Path snapshot) throws IOException {
     try (KafkaSegment file = new KafkaSegment(snapshot, 0)) {
-      if (!file.scan(KafkaSegment.OPEN, new Epochs(), Gaps.none()).whole()) {
+      if (!file.scan(KafkaSegment.OPEN, new Epochs(), GapList.none()).whole()) {
         return false;
       }
     }
