@@ -1,9 +1,7 @@
 package takt.runtime.state;
 
 import java.util.Arrays;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -237,32 +235,28 @@ public final class StoreCursor {
 
   /** For keys that a time follows: turns to that key's last entry up to the time, if it has one. */
   public boolean seekAtOrBefore(Words timedKey) {
-    return seekNear(timedKey, NavigableSet::floor);
+    return seekNear(timedKey, TimedKeys::atOrBefore);
   }
 
   /** Like {@link #seekAtOrBefore}, for its first entry from the time on. */
   public boolean seekAtOrAfter(Words timedKey) {
-    return seekNear(timedKey, NavigableSet::ceiling);
+    return seekNear(timedKey, TimedKeys::atOrAfter);
   }
 
-  private boolean seekNear(
-      Words sought, BiFunction<NavigableSet<long[]>, long[], long @Nullable []> near) {
-    int last = sought.size - sought.at - 1;
-    long itsHash = store.keyHash.of(sought.array, sought.at, last + 1);
+  private boolean seekNear(Words sought, BiFunction<TimedKeys, long[], long @Nullable []> near) {
+    long itsHash = store.keyHash.of(sought.array, sought.at, sought.size - sought.at);
     int group = Hashes.group(itsHash, store.tables.length);
     Table table = store.table(group);
-    NavigableSet<long[]> ordered = table.ordered;
+    TimedKeys ordered = table.ordered;
     if (ordered == null) {
       store.cold().recallAll(store, group);
-      // No key's words are the start of another's, so each key's entries lie together.
-      NavigableSet<long[]> made = new TreeSet<>(Arrays::compare);
+      TimedKeys made = new TimedKeys();
       scan(table, entry -> made.add(copyOf(keyOf(entry))));
       table.ordered = made;
       ordered = made;
     }
     long[] found = near.apply(ordered, copyOf(sought));
-    if (found == null
-        || !Arrays.equals(found, 0, found.length - 1, sought.array, sought.at, sought.at + last)) {
+    if (found == null) {
       return false;
     }
     seek(new Words(found, 0, found.length));

@@ -1,7 +1,6 @@
 package takt.runtime.state;
 
 import java.util.Arrays;
-import java.util.NavigableSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Hashes;
@@ -54,8 +53,8 @@ final class Table {
   /** Kept by a {@link StoreCursor}. Any other change to the entries drops it. */
   @Nullable DueHeap due;
 
-  /** The keys that have values, in order. Kept and dropped as {@link #due} is, once asked for. */
-  @Nullable NavigableSet<long[]> ordered;
+  /** The keys that have values. Kept and dropped as {@link #due} is, once asked for. */
+  @Nullable TimedKeys ordered;
 
   Table(Arena arena, int entryWords, int group) {
     this.fullShare = 115 + Math.floorMod(Hashes.finish(group), 52);
