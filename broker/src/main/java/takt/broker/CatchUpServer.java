@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class CatchUpServer implements Closeable {
   static final int VERSION = 3;
-  static final int STATE = 0;
   static final int METADATA = 1;
   static final int COPY = 2;
   static final int READ = 3;
@@ -135,7 +134,6 @@ final class CatchUpServer implements Closeable {
       var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16));
       switch (request) {
         case STANDING -> now.write(out);
-        case STATE -> out.writeBoolean(now.serving());
         case ROOM -> out.writeByte(now.serving() ? DiskReserve.of(folder.root()).ordinal() : 0);
         default -> admitReader(accepted, request, in, out);
       }

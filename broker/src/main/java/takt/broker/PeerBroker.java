@@ -80,15 +80,6 @@ final class PeerBroker implements Donor {
   private BrokerStatus askStanding() throws IOException {
     try (Call call = new Call(CatchUpServer.STANDING, ANSWER_TIMEOUT_MS)) {
       return BrokerStatus.read(call.answer());
-    } catch (EOFException unknownRequest) {
-      // A broker of an earlier release answers this one, and only to its own cluster's id.
-      try (Call call = new Call(CatchUpServer.STATE, ANSWER_TIMEOUT_MS)) {
-        int state = call.answer().readUnsignedByte();
-        if (state > 1) {
-          throw new IOException("no broker answers there", unknownRequest);
-        }
-        return new BrokerStatus(index, clusterId, true, state == 1, false);
-      }
     }
   }
 

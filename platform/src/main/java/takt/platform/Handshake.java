@@ -150,7 +150,7 @@ final class Handshake extends ByteToMessageDecoder {
     ByteBuffer peer = ByteBuffer.wrap(challenge);
     return peer.getInt() == VERSIONS_FOLLOW
         ? new Protocol(Byte.toUnsignedInt(peer.get()), Byte.toUnsignedInt(peer.get()))
-        : FirstRelease.PROTOCOL;
+        : new Protocol(1, 1);
   }
 
   /** As it is sent to this peer, whose own is as long. */

@@ -112,10 +112,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
 
   private void refuse(String name, Protocol peer) {
     Protocol own = network.protocol();
-    if (!dialed && peer.equals(FirstRelease.PROTOCOL)) {
-      send(FirstRelease.refusal());
-      flush();
-    }
     String reason =
         "it runs %s release of Takt, with protocol %s, and this one has %s; upgrade %s"
             .formatted(

@@ -78,7 +78,7 @@ class VersionsTest {
   }
 
   @Test
-  void theFirstReleaseIsSentANoticeAndHungUpOn() throws Exception {
+  void aPeerThatNamesNoVersionIsHungUpOnAfterTheHandshake() throws Exception {
     try (Socket socket = new Socket()) {
       socket.connect(HostAndPort.parse(node.address()).resolve());
       byte[] challenge = Arrays.copyOfRange(socket.getInputStream().readNBytes(21), 5, 21);
@@ -89,8 +89,8 @@ class VersionsTest {
       socket
           .getOutputStream()
           .write(Unpooled.copiedBuffer(nonce, proof, new byte[] {1}, name, message).array());
-      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .contains("the cluster runs a later release of Takt");
+      assertThat(socket.getInputStream().readAllBytes())
+          .isEqualTo(access.secret().sign("accept", challenge, nonce, name));
     }
     assertThat(node.messages).isEmpty();
   }

@@ -181,9 +181,6 @@ public final class Coordinator {
     return context.messenger().sent();
   }
 
-  public long messagesReceived() {
-    return context.messenger().received();
-  }
 
   private void heard(Heartbeat heartbeat) {
     if (context.heartbeatTable().record(heartbeat)) {

@@ -94,9 +94,4 @@ public final class ByteReader {
     return new String(getBytes(), UTF_8);
   }
 
-  public void expectEnd() {
-    if (remaining() != 0) {
-      throw damaged(remaining() + " bytes are left over");
-    }
-  }
 }

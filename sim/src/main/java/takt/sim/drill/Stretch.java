@@ -74,9 +74,6 @@ public record Stretch(
     }
   }
 
-  public long worstLagMs() {
-    return lagsMs.stream().mapToLong(lag -> lag).max().orElse(0);
-  }
 
   @Override
   public String toString() {
