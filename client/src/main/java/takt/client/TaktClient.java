@@ -1,10 +1,11 @@
 package takt.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static takt.client.LeaderRequests.about;
+import static takt.client.LeaderRequests.encode;
+import static takt.client.LeaderRequests.jobPath;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +14,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import takt.base.Messenger;
 import takt.base.Metastore;
 import takt.base.Roster;
@@ -57,7 +56,7 @@ public final class TaktClient implements AutoCloseable {
   private final RowPicks picks;
   private final LostCheckpoints lostCheckpoints;
   private final KeyReader keys;
-  private @Nullable LeaderLink link;
+  private final LeaderRequests requests;
 
   /** For the loop. */
   private Roster roster = Roster.EMPTY;
@@ -67,6 +66,7 @@ public final class TaktClient implements AutoCloseable {
     this.access = access;
     world = RealWorld.client(access, cause -> abort(Waits.failed(cause)));
     catalog = new MetastoreReads(world, PATIENCE, breakdown);
+    requests = new LeaderRequests(access, catalog);
     Messenger messenger = world.call(() -> new Messenger(world));
     pinger = world.call(() -> new Pinger(world, messenger, breakdown));
     standstills = world.call(() -> new Standstills(world, messenger, breakdown));
@@ -105,8 +105,7 @@ public final class TaktClient implements AutoCloseable {
 
   /** What the leader knows of load and progress; see {@code /v1/overview} in docs/http-api.md. */
   public JsonNode overview() {
-    return LeaderLink.parse(
-        link().send("GET", "/v1/overview", "", Map.of(), Optional::empty), JsonNode.class);
+    return LeaderLink.parse(requests.send("GET", "/v1/overview", "", Map.of()), JsonNode.class);
   }
 
   /** Needs no coordinator, and so leaves {@link JobStatus#waitingFor} empty. */
@@ -249,7 +248,7 @@ public final class TaktClient implements AutoCloseable {
     String token = submission.token().isEmpty() ? UUID.randomUUID().toString() : submission.token();
     Api.Submit body = Api.Submit.of(submission, token);
     // The token lets the leader tell a repeat from another job of the same name.
-    String answer = link().send("POST", "/v1/jobs", Json.text(body), Map.of(), Optional::empty);
+    String answer = requests.send("POST", "/v1/jobs", Json.text(body), Map.of());
     Optional.ofNullable(LeaderLink.parse(answer, Api.Submitted.class).notices())
         .ifPresent(lines -> lines.forEach(notices));
     return token;
@@ -326,7 +325,8 @@ public final class TaktClient implements AutoCloseable {
     JobRecord before = latest(seen);
     String name = before.spec().name();
     String token = UUID.randomUUID().toString();
-    changeOnce(before, "POST", "upgrade", Json.text(new Api.Upgrade(code, options, jar)), token);
+    requests.changeOnce(
+        before, "POST", "upgrade", Json.text(new Api.Upgrade(code, options, jar)), token);
     long revision = ChangeToken.of(token).resultIn(latest(before)).orElse(0);
     if (!before.state().isActive()) {
       return job(name);
@@ -367,13 +367,13 @@ public final class TaktClient implements AutoCloseable {
   /** What a job from this job's export must keep of its sources and sinks. */
   Export.Connectors connectorFacts(JobRecord job) {
     String path = jobPath(job.spec().name()) + "/connector-facts";
-    String answer = link().send("POST", path, "", about(job, ""), Optional::empty);
+    String answer = requests.send("POST", path, "", about(job, ""));
     return LeaderLink.parse(answer, Export.Connectors.class);
   }
 
   /** Has a running job take a checkpoint soon, if it has been upgraded live since its last. */
   void hastenCheckpoint(String name) {
-    change("POST", jobPath(name) + "/checkpoint", Map.of(), () -> false);
+    requests.change("POST", jobPath(name) + "/checkpoint", Map.of(), () -> false);
   }
 
   /** Changes how long a job's output is kept. What is older then goes, whatever the job's state. */
@@ -393,7 +393,7 @@ public final class TaktClient implements AutoCloseable {
 
   void delete(JobRecord job) {
     String name = job.spec().name();
-    change(
+    requests.change(
         "DELETE",
         jobPath(name),
         about(job, ""),
@@ -402,7 +402,7 @@ public final class TaktClient implements AutoCloseable {
 
   /** Sets a job's parameter, and gives the first batch that has the value. */
   public long setParameter(String name, String parameter, String json) {
-    return set(catalog.jobOrThrow(name), encode(parameter), json);
+    return requests.apply(catalog.jobOrThrow(name), "PUT", "parameters/" + encode(parameter), json);
   }
 
   /** Like {@link #setParameter}, for a file parameter. */
@@ -411,7 +411,8 @@ public final class TaktClient implements AutoCloseable {
   }
 
   long setFile(JobRecord job, String parameter, byte[] file) {
-    return set(job, encode(parameter) + "/file", Json.text(new Api.ParameterFile(file)));
+    String action = "parameters/" + encode(parameter) + "/file";
+    return requests.apply(job, "PUT", action, Json.text(new Api.ParameterFile(file)));
   }
 
   /**
@@ -422,9 +423,7 @@ public final class TaktClient implements AutoCloseable {
    */
   public long skip(String name, String record) {
     String body = Json.text(new Api.Skip(record));
-    String answer =
-        changeOnce(catalog.jobOrThrow(name), "POST", "skip", body, UUID.randomUUID().toString());
-    return LeaderLink.parse(answer, Api.Applied.class).fromBatch();
+    return requests.apply(catalog.jobOrThrow(name), "POST", "skip", body);
   }
 
   /** Has a worker hand over its work and its copies, and returns once it may be shut down. */
@@ -442,7 +441,7 @@ public final class TaktClient implements AutoCloseable {
   public void retire(String worker, boolean forced, Consumer<String> notices) {
     Retirement retirement = new Retirement(catalog, worker);
     String path = "/v1/workers/" + encode(worker) + (forced ? "/retire-by-force" : "/retire");
-    change("POST", path, Map.of(), forced ? retirement::isUnderWay : retirement::isStored);
+    requests.change("POST", path, Map.of(), forced ? retirement::isUnderWay : retirement::isStored);
     retirement.await(notices);
   }
 
@@ -483,61 +482,12 @@ public final class TaktClient implements AutoCloseable {
   }
 
   void act(JobRecord job, String action, String body) {
-    changeOnce(job, "POST", action, body, UUID.randomUUID().toString());
-  }
-
-  private long set(JobRecord job, String path, String body) {
-    String token = UUID.randomUUID().toString();
-    String answer = changeOnce(job, "PUT", "parameters/" + path, body, token);
-    return LeaderLink.parse(answer, Api.Applied.class).fromBatch();
-  }
-
-  /** Sends a change again until the leader answers, or the job's record shows that it is made. */
-  private String changeOnce(
-      JobRecord job, String method, String action, String body, String token) {
-    return link()
-        .send(
-            method,
-            jobPath(job.spec().name()) + "/" + action,
-            body,
-            about(job, token),
-            () ->
-                ChangeToken.of(token).resultIn(latest(job)).stream()
-                    .mapToObj(result -> Json.text(new Api.Applied(result)))
-                    .findAny());
-  }
-
-  /** The headers of a request for this very job. The token may be empty. */
-  private static Map<String, String> about(JobRecord job, String token) {
-    return Map.of(Api.JOB_ID_HEADER, Long.toString(job.id()), ChangeToken.HEADER, token);
+    requests.changeOnce(job, "POST", action, body, UUID.randomUUID().toString());
   }
 
   /** The same job as it is now, and not a later one of its name. */
   JobRecord latest(JobRecord job) {
-    String name = job.spec().name();
-    return catalog
-        .latestJob(name)
-        .filter(now -> now.id() == job.id())
-        .orElseThrow(() -> NotFoundException.deleted(name));
-  }
-
-  private void change(
-      String method, String path, Map<String, String> headers, BooleanSupplier done) {
-    link()
-        .send(
-            method,
-            path,
-            "",
-            headers,
-            () -> done.getAsBoolean() ? Optional.of("") : Optional.empty());
-  }
-
-  /** Made on first use, since readers need no HTTP and its start is slow. */
-  private synchronized LeaderLink link() {
-    if (link == null) {
-      link = new LeaderLink(access, catalog);
-    }
-    return link;
+    return requests.latest(job);
   }
 
   private void abort(TaktException cause) {
@@ -553,13 +503,5 @@ public final class TaktClient implements AutoCloseable {
           store.use(next);
         });
     return store;
-  }
-
-  private static String jobPath(String name) {
-    return "/v1/jobs/" + encode(name);
-  }
-
-  private static String encode(String segment) {
-    return URLEncoder.encode(segment, UTF_8).replace("+", "%20");
   }
 }

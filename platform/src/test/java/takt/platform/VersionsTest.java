@@ -1,6 +1,5 @@
 package takt.platform;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static takt.platform.TestNode.next;
 

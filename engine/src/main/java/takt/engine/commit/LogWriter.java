@@ -2,7 +2,6 @@ package takt.engine.commit;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -20,9 +19,7 @@ import takt.engine.log.Budgets;
 import takt.engine.log.Head;
 import takt.engine.log.Holdup;
 import takt.engine.log.LogReader;
-import takt.engine.log.LogSegment;
 import takt.engine.log.Manifest;
-import takt.engine.log.Totals;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
@@ -404,7 +401,6 @@ final class LogWriter {
     private final List<Edit> applied;
     private Head next = head;
     private List<Manifest> manifests = List.of();
-    private int sizeBytes;
 
     Write(List<Entry> taken, List<Edit> applied) {
       this.taken = taken;
@@ -448,78 +444,26 @@ final class LogWriter {
         next = edit.change().apply(next);
         changes.addAll(edit.also());
       }
-      List<Change> created = new ArrayList<>();
-      if (!taken.isEmpty()) {
-        long nowMs = clock.millis();
-        manifests = new ArrayList<>();
-        boolean owes = owesOwners;
-        Holdup before = lastHoldup;
-        Counts counts = head.counts();
-        for (Entry entry : taken) {
-          counts = counts.plus(entry.added());
-          Holdup wait = new Holdup(Holdup.Kind.METASTORE, nowMs - entry.readyAtMs(), -1, -1, 0);
-          Manifest manifest =
-              entry
-                  .manifest()
-                  .committed(job.fence().attempt(), nowMs, wait)
-                  .following(before)
-                  .withCounts(counts);
-          before = manifest.isSkipped() ? before : manifest.holdup();
-          manifests.add(owes && !manifest.isSkipped() ? owners.note(manifest) : manifest);
-          owes &= manifest.isSkipped();
-        }
-        byte[] bytes = LogSegment.FORMAT.encode(new LogSegment(manifests, List.of()));
-        sizeBytes = bytes.length;
-        created.add(
-            new Metastore.Create(MetastorePaths.tail(job.id(), manifests.get(0).batch()), bytes));
-      }
-      next = withEntries(next);
+      TailEntry entry =
+          TailEntry.of(
+              taken, head, job.fence(), clock.millis(), lastHoldup, owesOwners ? owners : null);
+      manifests = entry.manifests();
+      boolean keepsWriter =
+          taken.isEmpty() && (role != TwinRole.ALONE || confirmed < next.committed());
+      next =
+          entry.appendedTo(
+              next,
+              keepsWriter ? next.writtenBy() : job.fence(),
+              !taken.isEmpty() && host.mayBeOnOneHost());
       changes.add(
           new Metastore.Update(
               MetastorePaths.head(job.id()), headVersion, Head.FORMAT.encode(next)));
-      changes.addAll(created);
-      return changes;
-    }
-
-    private Head withEntries(Head from) {
-      long committed = from.committed();
-      long firstIteration = from.firstIteration();
-      boolean ended = from.ended();
-      Totals totals = from.totals();
-      for (Entry entry : taken) {
-        if (entry.manifest().batch() != committed + 1) {
-          throw new IllegalStateException(
-              "batch " + entry.manifest().batch() + " does not follow " + committed);
-        }
-        committed = entry.manifest().lastBatch();
-        firstIteration = firstIteration < 0 && entry.iteration() ? committed : firstIteration;
-        ended = entry.last();
-        totals = totals.plus(entry.manifest().totals());
-      }
-      long[] tail = from.tail();
       if (!taken.isEmpty()) {
-        tail = Arrays.copyOf(tail, tail.length + 1);
-        tail[tail.length - 1] = from.committed() + 1;
+        changes.add(
+            new Metastore.Create(
+                MetastorePaths.tail(job.id(), manifests.get(0).batch()), entry.bytes()));
       }
-      return new Head(
-          taken.isEmpty() && (role != TwinRole.ALONE || confirmed < committed)
-              ? from.writtenBy()
-              : job.fence(),
-          committed,
-          ended,
-          firstIteration,
-          totals,
-          from.checkpoint(),
-          from.older(),
-          from.pages(),
-          tail,
-          from.tailBytes() + sizeBytes,
-          from.firstOutput(),
-          from.anchors(),
-          from.held(),
-          taken.isEmpty() ? from.budgets() : taken.get(taken.size() - 1).budgets(),
-          from.heldForHost() || (!taken.isEmpty() && host.mayBeOnOneHost()),
-          taken.isEmpty() ? from.counts() : manifests.get(manifests.size() - 1).counts());
+      return changes;
     }
 
     private void finish() {

@@ -181,7 +181,6 @@ public final class Coordinator {
     return context.messenger().sent();
   }
 
-
   private void heard(Heartbeat heartbeat) {
     if (context.heartbeatTable().record(heartbeat)) {
       inTerm(now -> now.heard(heartbeat));

@@ -42,7 +42,6 @@ public final class FrameTransport {
   /** The most that a frame's body may have. The rest of a message is for what frames it. */
   public static final long MOST_BYTES = Network.MAX_MESSAGE_BYTES - (1 << 20);
 
-
   /** Hears of peers that do not answer. */
   public interface Doubts {
     /**

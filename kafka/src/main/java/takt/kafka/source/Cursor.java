@@ -51,7 +51,7 @@ final class Cursor {
       this(what, certain, null);
     }
 
-    private Flaw(String what, boolean certain, @Nullable Gap gap) {
+    Flaw(String what, boolean certain, @Nullable Gap gap) {
       super(what, null, false, false);
       this.certain = certain;
       this.gap = gap;
@@ -71,6 +71,7 @@ final class Cursor {
   final FetchSize size;
   final GapsByCopy gapsByCopy = new GapsByCopy();
   private final boolean gaps;
+  private final BatchChain chain;
 
   /** Records before this are not handed out. */
   private long wanted;
@@ -114,6 +115,7 @@ final class Cursor {
   Cursor(int partition, long offset, boolean gaps, int limitBytes) {
     this.partition = partition;
     this.gaps = gaps;
+    chain = new BatchChain(gaps);
     size = new FetchSize(limitBytes);
     wanted = offset;
     next = offset;
@@ -236,7 +238,11 @@ final class Cursor {
     try {
       List<RecordBatch> batches = proven(answer);
       return sift(
-          unpack(gaps ? beforeGapInDoubt(batches, rule) : batches, answer, leaderEpoch, unpacker));
+          unpack(
+              gaps ? BatchChain.beforeGapInDoubt(batches, offset(), rule) : batches,
+              answer,
+              leaderEpoch,
+              unpacker));
     } catch (Flaw flaw) {
       if (!doubting || !(witness == ANY_RECORD || (gaps && !flaw.certain))) {
         throw flaw;
@@ -371,7 +377,7 @@ final class Cursor {
     }
     boolean cutShort = records.sizeInBytes() >= limitBytes() || wholeBytes < records.sizeInBytes();
     // A broker caps its answer by its own limit and by quotas, so two batches may never fit.
-    boolean followed = batches.size() == 1 && isFollowed(batches.get(0), records);
+    boolean followed = batches.size() == 1 && chain.isFollowed(batches.get(0), records);
     cutShort &= !(batches.size() == 1 && isCappedByBroker(records, wholeBytes));
     if (batches.isEmpty()
         || (batches.size() == 1 && cutShort && !followed && batches.get(0).isValid())) {
@@ -381,9 +387,9 @@ final class Cursor {
     RecordBatch first = batches.get(0);
     first.ensureValid();
     if (first.lastOffset() < next
-        || (first.baseOffset() > next && !(gaps && isInLog(first, answer)))
+        || (first.baseOffset() > next && !(gaps && BatchChain.isInLog(first, answer)))
         || (first.baseOffset() < next && atBoundary)) {
-      throw jump(next, batches, answer);
+      throw BatchChain.jump(next, batches, answer);
     }
     if (followed) {
       return batches;
@@ -398,44 +404,14 @@ final class Cursor {
     }
     int count = 0;
     while (count < batches.size()
-        && isVouchedFor(batches, count, cutShort)
-        && (!gaps || count == 0 || isInLog(batches.get(count), answer))) {
+        && chain.isVouchedFor(batches, count, cutShort)
+        && (!gaps || count == 0 || BatchChain.isInLog(batches.get(count), answer))) {
       count++;
     }
     if (count == 0) {
-      throw jump(first.nextOffset(), batches.subList(1, batches.size()), answer);
+      throw BatchChain.jump(first.nextOffset(), batches.subList(1, batches.size()), answer);
     }
     return batches.subList(0, count);
-  }
-
-  private List<RecordBatch> beforeGapInDoubt(List<RecordBatch> batches, GapRule rule) throws Flaw {
-    List<Gap> found = new ArrayList<>();
-    long expected = offset();
-    for (RecordBatch batch : batches) {
-      if (batch.baseOffset() > expected) {
-        found.add(new Gap(expected, batch.baseOffset() - 1));
-      }
-      expected = Math.max(expected, batch.nextOffset());
-    }
-    Gap gap = found.isEmpty() ? null : rule.firstInDoubt(found).orElse(null);
-    if (gap == null) {
-      return batches;
-    }
-    if (batches.get(0).baseOffset() > gap.last()) {
-      throw new Flaw("lacks offsets %d to %d".formatted(gap.first(), gap.last()), false, gap);
-    }
-    return batches.stream().takeWhile(batch -> batch.baseOffset() < gap.first()).toList();
-  }
-
-  /** Whether the answer has, after its only whole batch, the start of one that follows it. */
-  private boolean isFollowed(RecordBatch batch, Records records) {
-    if (records.sizeInBytes() - batch.sizeInBytes() < Long.BYTES
-        || !(records instanceof MemoryRecords inMemory)
-        || !batch.isValid()) {
-      return false;
-    }
-    ByteBuffer bytes = inMemory.buffer();
-    return follows(batch, bytes.getLong(bytes.position() + batch.sizeInBytes()));
   }
 
   /** Whether the answer ends too soon to show the next offset, though more was asked for. */
@@ -443,46 +419,10 @@ final class Cursor {
     return records.sizeInBytes() < limitBytes() && records.sizeInBytes() - wholeBytes < Long.BYTES;
   }
 
-  private boolean isVouchedFor(List<RecordBatch> batches, int index, boolean cutShort) {
-    RecordBatch batch = batches.get(index);
-    boolean last = index == batches.size() - 1;
-    if (last && !batch.isValid()) {
-      return false;
-    }
-    if (index > 0 && !follows(batches.get(index - 1), batch.baseOffset())) {
-      return false;
-    }
-    if (index > 0 && batch.baseOffset() == batches.get(index - 1).nextOffset()) {
-      return true;
-    }
-    return last ? !cutShort : follows(batch, batches.get(index + 1).baseOffset());
-  }
-
-  private boolean follows(RecordBatch before, long baseOffset) {
-    long skipped = baseOffset - before.nextOffset();
-    return skipped == 0 || (gaps && skipped > 0);
-  }
-
   private void askForMore(int answerBytes) throws Flaw {
     if (!size.growBeyond(answerBytes)) {
       throw new Flaw("has no whole batch at offset " + next, answerBytes > 0);
     }
-  }
-
-  /** Where gaps are allowed, only this shows that the last batch's offset is far too high. */
-  private static boolean isInLog(RecordBatch batch, PartitionData answer) {
-    return batch.baseOffset() < answer.lastStableOffset();
-  }
-
-  /** A damaged offset that is too high makes its batch overlap the next, or the log's end. */
-  private static Flaw jump(long expected, List<RecordBatch> rest, PartitionData answer) {
-    RecordBatch found = rest.get(0);
-    long bound = rest.size() > 1 ? rest.get(1).baseOffset() : answer.lastStableOffset();
-    boolean isGap = found.baseOffset() > expected && found.nextOffset() <= bound;
-    return new Flaw(
-        "has offset %d where %d should be".formatted(found.baseOffset(), expected),
-        true,
-        isGap ? new Gap(expected, found.baseOffset() - 1) : null);
   }
 
   /** Changes the cursor only once nothing more can fail. */

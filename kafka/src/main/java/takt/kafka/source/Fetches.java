@@ -1,7 +1,5 @@
 package takt.kafka.source;
 
-import static java.util.Comparator.comparingLong;
-
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -14,12 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -30,8 +25,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import takt.kafka.BrokerRequests;
 
 /**
@@ -39,14 +32,12 @@ import takt.kafka.BrokerRequests;
  * reads another copy where the leader's has a flaw or is out of reach. For one thread.
  */
 final class Fetches implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Fetches.class);
 
   /** The last version of a fetch that names its topic, for brokers without ids. */
   private static final short BY_NAME = 12;
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
   private static final Duration VERIFY_EVERY = Duration.ofSeconds(1);
-  private static final Duration WARN_EVERY = Duration.ofSeconds(10);
   private static final int POLL_MS = 20;
 
   /**
@@ -133,29 +124,18 @@ final class Fetches implements AutoCloseable {
 
   private record Answer(Request request, @Nullable FetchResponse body) {}
 
-  /** The search for a sound copy of one offset. */
-  private static final class Search {
-    /** By broker. */
-    final Map<Integer, Cursor.Flaw> flaws = new TreeMap<>();
-
-    int turn;
-    long turnSinceNanos;
-    String reason = "";
-  }
-
   private final BrokerRequests wire;
   private final Subject subject;
   private final LongSupplier clockMs;
   private final @Nullable BrokerPauses pauses;
   private final OverduePartitions delays;
+  private final CopySearches searches;
   private final Unpacker unpacker;
   private final Map<Cursor, Request> underWay = new HashMap<>();
-  private final Map<Cursor, Search> searches = new HashMap<>();
   private final Map<Integer, Node> servedBy = new HashMap<>();
   private final Queue<Answer> answers = new ArrayDeque<>();
   private long throttledUntilNanos = System.nanoTime();
   private long verifiedNanos = System.nanoTime() - VERIFY_EVERY.toNanos();
-  private long warnedNanos = System.nanoTime() - WARN_EVERY.toNanos();
 
   Fetches(BrokerRequests wire, Subject subject, LongSupplier clockMs) {
     this(wire, subject, clockMs, null);
@@ -170,6 +150,7 @@ final class Fetches implements AutoCloseable {
     unpacker = new Unpacker(subject::keepsMetadata);
     this.clockMs = clockMs;
     delays = new OverduePartitions(wire);
+    searches = new CopySearches(wire, subject, delays);
   }
 
   /**
@@ -286,7 +267,7 @@ final class Fetches implements AutoCloseable {
         goOnInBatch(cursor, fetched);
         continue;
       }
-      Node broker = delays.mayAsk(cursor.partition) ? brokerFor(cursor) : null;
+      Node broker = delays.mayAsk(cursor.partition) ? searches.brokerFor(cursor) : null;
       Request earlier = underWay.get(cursor);
       if (broker != null && (earlier == null || earlier.broker().id() != broker.id())) {
         byBroker.computeIfAbsent(broker, unused -> new ArrayList<>()).add(cursor);
@@ -309,7 +290,7 @@ final class Fetches implements AutoCloseable {
           new Fetched(
               cursor.partition, messages, cursor.offset(), false, 0, cursor.hasBrokersTime()));
     } catch (Cursor.Flaw flaw) {
-      flawed(cursor, servedBy.getOrDefault(cursor.partition, Node.noNode()), flaw);
+      searches.flawed(cursor, servedBy.getOrDefault(cursor.partition, Node.noNode()), flaw);
     }
   }
 
@@ -324,21 +305,6 @@ final class Fetches implements AutoCloseable {
       }
     }
     return same;
-  }
-
-  private @Nullable Node brokerFor(Cursor cursor) {
-    Search search = searches.get(cursor);
-    List<Node> copies = search == null ? List.of() : wire.copies(cursor.partition);
-    if (search == null || copies.isEmpty()) {
-      return usualBroker(wire, cursor);
-    }
-    Node copy = copies.get(search.turn % copies.size());
-    if (copy.isEmpty()
-        || (System.nanoTime() - search.turnSinceNanos > wire.timeoutMs() * 1_000_000L
-            && !wire.isExcused(copy))) {
-      nextCopy(cursor, search);
-    }
-    return copies.get(search.turn % copies.size());
   }
 
   private void send(Node broker, List<Cursor> cursors, Function<List<Cursor>, Hold> holds) {
@@ -401,7 +367,7 @@ final class Fetches implements AutoCloseable {
         try {
           take(cursor, parts.get(cursor.partition), answer.request(), into);
         } catch (Cursor.Flaw flaw) {
-          flawed(cursor, answer.request().broker(), flaw);
+          searches.flawed(cursor, answer.request().broker(), flaw);
         }
       }
     }
@@ -412,7 +378,6 @@ final class Fetches implements AutoCloseable {
       throws Cursor.Flaw {
     Errors error = part == null ? Errors.NETWORK_EXCEPTION : Errors.forCode(part.errorCode());
     long from = cursor.fetchOffset();
-    Search search = searches.get(cursor);
     if (error == Errors.OFFSET_OUT_OF_RANGE) {
       if (cursor.returnToStart()) {
         return;
@@ -429,10 +394,8 @@ final class Fetches implements AutoCloseable {
       if (part != null) {
         cursor.doubt();
       }
-      if (search == null) {
+      if (!searches.maybeTurn(cursor)) {
         delays.refused(cursor.partition, error, null);
-      } else {
-        nextCopy(cursor, search);
       }
       return;
     }
@@ -448,7 +411,9 @@ final class Fetches implements AutoCloseable {
             unpacker,
             gaps -> {
               cursor.gapsByCopy.note(request.broker().id(), gaps);
-              return gaps.stream().filter(gap -> !copiesToAsk(cursor, gap).isEmpty()).findFirst();
+              return gaps.stream()
+                  .filter(gap -> !searches.copiesToAsk(cursor, gap).isEmpty())
+                  .findFirst();
             });
     if (pauses != null) {
       pauses.gave(request.broker(), messages, clockMs.getAsLong());
@@ -459,10 +424,10 @@ final class Fetches implements AutoCloseable {
             && !cursor.isDoubting()
             && (leads || request.broker().equals(wire.standIn(cursor.partition)));
     if (atEnd || cursor.offset() > reached) {
-      searches.remove(cursor);
+      searches.end(cursor);
       delays.end(cursor.partition);
-    } else if (search != null && part.lastStableOffset() <= from) {
-      nextCopy(cursor, search);
+    } else if (part.lastStableOffset() <= from) {
+      searches.maybeTurn(cursor);
     }
     long knownAtMs = request.askedAtMs() - (leads ? 0 : FOLLOWER_LAG_MS);
     into.add(
@@ -473,93 +438,5 @@ final class Fetches implements AutoCloseable {
             atEnd,
             knownAtMs,
             cursor.hasBrokersTime()));
-  }
-
-  /**
-   * The copies that may have the records of an accepted gap. It is empty once most copies, and all
-   * that are in sync, have shown that they cannot give them. So a broker that is down stops no job.
-   */
-  private List<Node> copiesToAsk(Cursor cursor, Cursor.Gap gap) {
-    Search search = searches.get(cursor);
-    List<Node> copies = wire.copies(cursor.partition);
-    List<Node> unheard =
-        copies.stream()
-            .filter(copy -> !cursor.gapsByCopy.lacks(copy.id(), gap))
-            .filter(copy -> search == null || !search.flaws.containsKey(copy.id()))
-            .toList();
-    List<Node> outOfSync = wire.copiesOutOfSync(cursor.partition);
-    List<Node> inSync = unheard.stream().filter(copy -> !outOfSync.contains(copy)).toList();
-    return inSync.isEmpty() && 2 * unheard.size() >= copies.size() ? unheard : inSync;
-  }
-
-  /** Turns to a copy that may have what this one lacks. That is routine, so it needs no pause. */
-  private void askAbout(Cursor cursor, Node broker, Cursor.Gap gap, String said) {
-    Search search = searches.computeIfAbsent(cursor, unused -> new Search());
-    search.reason =
-        "the other copies of partition %d of %s, since %s".formatted(cursor.partition, wire, said);
-    search.turnSinceNanos = System.nanoTime();
-    List<Node> copies = wire.copies(cursor.partition);
-    int last = copies.indexOf(broker);
-    // In a circle, so that a copy that is silent does not hide one that has the records.
-    search.turn =
-        copiesToAsk(cursor, gap).stream()
-            .mapToInt(copies::indexOf)
-            .map(index -> index > last ? index : index + copies.size())
-            .min()
-            .orElse(0);
-    delays.postpone(cursor.partition, search.reason);
-  }
-
-  /**
-   * Notes a flaw and turns to another copy. Only a flaw in all copies is final, since a broker that
-   * is cut off answers from what it last knew.
-   */
-  private void flawed(Cursor cursor, Node broker, Cursor.Flaw flaw) throws IOException {
-    String said = describe(broker.id(), flaw);
-    if (flaw.gap != null && !flaw.certain) {
-      askAbout(cursor, broker, flaw.gap, said);
-      return;
-    }
-    cursor.doubt();
-    Search search = searches.computeIfAbsent(cursor, unused -> new Search());
-    if (flaw.certain) {
-      search.flaws.put(broker.id(), flaw);
-    }
-    List<Node> copies = wire.copies(cursor.partition);
-    if (!copies.isEmpty() && copies.stream().allMatch(at -> search.flaws.containsKey(at.id()))) {
-      throw verdict(cursor, search.flaws);
-    }
-    search.reason =
-        "a sound copy of partition %d of %s, since %s".formatted(cursor.partition, wire, said);
-    if (System.nanoTime() - warnedNanos >= WARN_EVERY.toNanos()) {
-      warnedNanos = System.nanoTime();
-      LOG.warn("Looking for {}", search.reason);
-    }
-    search.turn = Math.max(0, copies.indexOf(broker));
-    nextCopy(cursor, search);
-  }
-
-  private IOException verdict(Cursor cursor, Map<Integer, Cursor.Flaw> flaws) throws IOException {
-    String said =
-        flaws.entrySet().stream()
-            .map(each -> describe(each.getKey(), each.getValue()))
-            .collect(Collectors.joining(", "));
-    List<Cursor.Gap> gaps =
-        flaws.values().stream().flatMap(flaw -> Stream.ofNullable(flaw.gap)).toList();
-    // Each copy is compacted by itself, so their gaps may end at different offsets.
-    return gaps.size() < flaws.size()
-        ? subject.unreadable(cursor.partition, cursor.offset(), said)
-        : subject.gapped(
-            cursor.partition, Collections.min(gaps, comparingLong(Cursor.Gap::last)), said);
-  }
-
-  private static String describe(int broker, Cursor.Flaw flaw) {
-    return "the copy on broker %d %s".formatted(broker, flaw.getMessage());
-  }
-
-  private void nextCopy(Cursor cursor, Search search) {
-    search.turn++;
-    search.turnSinceNanos = System.nanoTime();
-    delays.failed(cursor.partition, search.reason);
   }
 }

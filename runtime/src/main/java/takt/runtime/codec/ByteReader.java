@@ -93,5 +93,4 @@ public final class ByteReader {
   public String getText() {
     return new String(getBytes(), UTF_8);
   }
-
 }

@@ -114,7 +114,7 @@ public final class Pairs {
       try {
         return reject(match, first, second, failure, retries);
       } catch (RuntimeException | Error verdict) {
-        throw new Stage.Judged(verdict);
+        throw new FailedRecords.Judged(verdict);
       }
     }
   }
@@ -125,18 +125,18 @@ public final class Pairs {
     long[] both = {hash(1, firstJson), hash(2, secondJson)};
     long[] known = Arrays.stream(both).filter(match::isSuspect).toArray();
     String pair = asJson(firstJson, secondJson);
-    Stage.Outcome outcome =
-        stage.judge(
+    FailedRecords.Outcome outcome =
+        stage.failed.judge(
             failure,
             retries,
             false,
             pair,
             known.length > 0,
             () -> stage.skips.ofPair(join.name, pair));
-    if (outcome != Stage.Outcome.TRY_AGAIN) {
-      Arrays.stream(outcome == Stage.Outcome.STRUCK ? both : known).forEach(match::suspect);
+    if (outcome != FailedRecords.Outcome.TRY_AGAIN) {
+      Arrays.stream(outcome == FailedRecords.Outcome.STRUCK ? both : known).forEach(match::suspect);
     }
-    return outcome != Stage.Outcome.TRY_AGAIN;
+    return outcome != FailedRecords.Outcome.TRY_AGAIN;
   }
 
   private static String asJson(String first, String second) {

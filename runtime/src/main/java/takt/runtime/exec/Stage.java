@@ -1,9 +1,6 @@
 package takt.runtime.exec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,14 +13,12 @@ import org.jspecify.annotations.Nullable;
 import takt.api.MessageKey;
 import takt.api.connector.Semantics;
 import takt.runtime.Activity;
-import takt.runtime.BatchHeldException;
 import takt.runtime.ContextLoader;
 import takt.runtime.DamagedDataException;
 import takt.runtime.Errors;
 import takt.runtime.Lane;
 import takt.runtime.Parcel;
 import takt.runtime.Remainder;
-import takt.runtime.Skip;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.runtime.broadcast.LaneAddresses;
@@ -32,11 +27,7 @@ import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
-import takt.runtime.exec.RejectRule.Verdict;
 import takt.runtime.input.CombinedSource;
-import takt.runtime.input.InputSchema;
-import takt.runtime.input.PartitionSet;
-import takt.runtime.rows.Output;
 import takt.runtime.rows.RowEncoder;
 import takt.runtime.scan.Handouts;
 import takt.runtime.scan.Splitter;
@@ -51,12 +42,6 @@ public final class Stage {
   /** 256 KB, so that a tape is still in the core's own cache when it is drained. */
   private static final int FULL_TAPE_WORDS = 1 << 15;
 
-  /**
-   * How often a record is tried again, without a pause, before it holds its batch. Otherwise a call
-   * that fails now and then would hold every large batch, at another record each time.
-   */
-  private static final int QUICK_RETRIES = 6;
-
   private static final int LEAST_NANOS_PER_RECORD = 20;
   private static final byte[] NO_PARTIAL = {};
   private static final String SOURCE = "source";
@@ -66,31 +51,11 @@ public final class Stage {
     void run() throws IOException;
   }
 
-  /** What a throw has led to, unless it has ended the batch. */
-  enum Outcome {
-    TRY_AGAIN,
-    REJECTED,
-    /** Rejected, and counted in the balances. */
-    STRUCK
-  }
-
-  /**
-   * Carries what a part's throw has led to past its record's loop, which must not judge it again.
-   */
-  static final class Judged extends RuntimeException {
-    private static final long serialVersionUID = 1;
-    private final Throwable verdict;
-
-    Judged(Throwable verdict) {
-      super(null, null, false, false);
-      this.verdict = verdict;
-    }
-  }
-
   public final Frame frame;
   public final SkipCheck skips;
   public final Counters counters;
   final ClassLoader classes;
+  final FailedRecords failed;
 
   /** In stage 0, those that had any record in the batch, even one that was dropped. */
   public final BitSet partitionsWithInput = new BitSet();
@@ -98,9 +63,6 @@ public final class Stage {
   private final JobLane lane;
   private final Feedback feedback;
   private final Semantics semantics;
-  private final RejectRule rule;
-  private final List<InputSchema> inputs;
-  private final int overlap;
   private final int depth;
   private final boolean givesPartials;
   private final List<Operator> operators;
@@ -108,8 +70,6 @@ public final class Stage {
   private final List<Tape> tapes = new ArrayList<>();
   private final Map<Integer, Tape> outboxes = new HashMap<>();
   private final ByteWriter rows = new ByteWriter();
-  private final RowEncoder rejectWriter;
-  private final Tape rejectTape;
   private final long[] recordsByGroup;
   private final List<Runnable> resets = new ArrayList<>();
   private final List<Runnable> endings = new ArrayList<>();
@@ -134,8 +94,6 @@ public final class Stage {
   @Nullable MessageKey topicKey;
   long records;
   long inputDigest;
-  private long rejects;
-  private Errors errors = Errors.NONE;
   private long firings;
   private long late;
   private long workDigest;
@@ -145,19 +103,15 @@ public final class Stage {
     this.lane = lane;
     this.feedback = plan.feedback();
     this.semantics = plan.semantics();
-    this.overlap = plan.overlap();
     this.classes = plan.classes();
     this.depth = depth;
     givesPartials = depth == 0 || !plan.runsAhead();
     this.operators = operators;
     frame = new Frame(plan.settings(), semantics);
     counters = new Counters(plan.counters());
-    rule = plan.rule();
-    inputs = plan.inputs();
     skips = new SkipCheck(frame, semantics, depth, lane.skippableSteps);
     recordsByGroup = new long[lane.state.keyGroups()];
-    rejectWriter = new RowEncoder(plan.rejects(), plan.semantics());
-    rejectTape = rowTape(rejectWriter);
+    failed = new FailedRecords(this, plan);
     for (Operator operator : operators) {
       int firstGate = frame.gates.size();
       tasks.add(operator.open(this));
@@ -347,84 +301,11 @@ public final class Stage {
   public boolean retryOrReject(Throwable failure, int retries, Type type, Words value) {
     Words view = new Words(value.array, value.at, value.size);
     String record = Trees.toJson(Trees.read(type, view));
-    return retryOrReject(failure, retries, false, record, () -> skips.ofHeld(value));
+    return failed.retryOrReject(failure, retries, false, record, () -> skips.ofHeld(value));
   }
 
   boolean retryOrReject(Throwable failure, int retries, boolean undecodable, String record) {
-    return retryOrReject(failure, retries, undecodable, record, skips::current);
-  }
-
-  private boolean retryOrReject(
-      Throwable failure, int retries, boolean undecodable, String record, Supplier<Skip> skip) {
-    if (failure instanceof Judged judged) {
-      UserCode.<RuntimeException>rethrow(judged.verdict);
-    }
-    return judge(failure, retries, undecodable, record, false, skip) == Outcome.TRY_AGAIN;
-  }
-
-  /**
-   * Does {@link #retryOrReject}, for a record or for a {@linkplain Frame#enterPart part} of one.
-   *
-   * @param excused whether its cause has counted before, so that it changes no balance if it throws
-   * @param skip what gets past it if it holds the batch
-   */
-  Outcome judge(
-      Throwable failure,
-      int retries,
-      boolean undecodable,
-      String record,
-      boolean excused,
-      Supplier<Skip> skip) {
-    if (UserCode.limitMet(failure) != null) {
-      throw UserCode.failed(describe(record), failure);
-    }
-    RecordGate inner = frame.takeBlamed();
-    RecordGate gate = inner != null ? inner : entrance;
-    String reason = UserCode.reason(failure, undecodable);
-    tapes.forEach(Tape::takeBack);
-    if (semantics.atLeastV3()) {
-      ResourceFaults.throwFirst();
-      if (UserCode.isFatal(failure)) {
-        throw UserCode.failed(describe(record), failure);
-      }
-    }
-    Verdict verdict = rule.judge(failure, frame.step().purpose(), undecodable);
-    if (retries < QUICK_RETRIES && rule.triesAgain(verdict)) {
-      frame.gates.beforeRetry();
-      return Outcome.TRY_AGAIN;
-    }
-    if (verdict == Verdict.UNKNOWN || verdict == Verdict.OUTAGE) {
-      String message = describe(record) + " threw " + UserCode.describe(failure);
-      throw new UncheckedIOException(
-          new BatchHeldException(
-              message, failure, frame.batch(), skip.get().text(), verdict == Verdict.OUTAGE));
-    }
-    boolean isPoison = verdict == Verdict.POISON && !undecodable;
-    if (isPoison && excused) {
-      frame.gates.beforeRetry();
-    } else if (isPoison) {
-      String example = describe(record) + " threw " + reason + UserCode.placeOf(failure);
-      errors = errors.plus(Errors.ofOne(originHash(record), example));
-      if (gate != null) {
-        strike(gate);
-      }
-      if (inner != null && entrance != null && entrance.kind == Errors.Tally.Kind.FIRINGS) {
-        strike(entrance);
-      }
-    }
-    rejects++;
-    rejectWriter.add(
-        frame.originPartition(),
-        frame.originOffset(),
-        frame.path,
-        new Output.Reject(reason, record),
-        rejectTape.append());
-    return isPoison && !excused ? Outcome.STRUCK : Outcome.REJECTED;
-  }
-
-  private void strike(RecordGate gate) {
-    gate.strike();
-    gate.overlap = frame.partition() < 0 ? overlap : gate.overlap;
+    return failed.retryOrReject(failure, retries, undecodable, record, skips::current);
   }
 
   /**
@@ -436,12 +317,6 @@ public final class Stage {
     firings++;
     gate.pass();
     entrance = gate;
-  }
-
-  /** The timers and windows of one time differ only in their keys. */
-  private long originHash(String record) {
-    byte[] key = (frame.partition() < 0 ? record : "").getBytes(UTF_8);
-    return Hashes.of(Hashes.step(0, frame.originPartition()) + frame.offset(), key, 0, key.length);
   }
 
   /**
@@ -458,26 +333,28 @@ public final class Stage {
     return new Activity(serial, "stage %d (%s), on %s".formatted(depth, operator, origin));
   }
 
-  private String recordOrigin() {
+  /** The gate through which the current record or firing came, if the stage counts at gates. */
+  @Nullable RecordGate entrance() {
+    return entrance;
+  }
+
+  /** Takes back what the current record has put on any tape. */
+  void takeBack() {
+    tapes.forEach(Tape::takeBack);
+  }
+
+  /** Its number and the running operator, for a message. */
+  String place() {
+    return "%d (%s)".formatted(depth, running);
+  }
+
+  String recordOrigin() {
     return Lane.Tracker.describe(frame.originPartition(), frame.offset());
   }
 
   private void startOn(String operator) {
     serialBefore = frame.serial();
     running = operator;
-  }
-
-  private String describe(String record) {
-    String origin = recordOrigin() + ",";
-    if (frame.partition() < 0) {
-      origin = "%s and the key %.200s,".formatted(recordOrigin(), skips.key());
-    } else if (inputs.size() > 1) {
-      String source = inputs.get(PartitionSet.sourceOf(frame.partition(), inputs.size())).name();
-      origin +=
-          " which is partition %d of source '%s',"
-              .formatted(frame.partition() % PartitionSet.STRIDE, source);
-    }
-    return "Stage %d (%s), on %s %s,".formatted(depth, running, origin, UserCode.shortened(record));
   }
 
   StageResult run(Step step, Feed feed, List<Parcel> parcels) throws IOException {
@@ -519,8 +396,8 @@ public final class Stage {
         Arrays.copyOf(splitKeys.array, splitKeys.size),
         rows.take(lane.allocator),
         records,
-        rejects,
-        errors.plus(Errors.ofWork(firings, frame.gates.tallies(depth))),
+        failed.rejects(),
+        failed.errors().plus(Errors.ofWork(firings, frame.gates.tallies(depth))),
         late,
         counters.result(),
         inputDigest,
@@ -564,8 +441,7 @@ public final class Stage {
     rows.clear();
     splitKeys.clear();
     records = 0;
-    rejects = 0;
-    errors = Errors.NONE;
+    failed.begin();
     firings = 0;
     frame.gates.begin();
     late = 0;

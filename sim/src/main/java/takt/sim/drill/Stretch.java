@@ -74,7 +74,6 @@ public record Stretch(
     }
   }
 
-
   @Override
   public String toString() {
     double batches = Math.max(1, volume.batches());

@@ -3,11 +3,11 @@ package takt.engine.coordinator.membership;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,13 +22,11 @@ import takt.base.Roster.Standing;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LedJob;
 import takt.engine.coordinator.Reign;
-import takt.engine.job.JobRecord;
 import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
-import takt.engine.policy.RetirementTuning;
 import takt.engine.policy.StragglerTuning;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
@@ -45,15 +43,13 @@ public final class Membership {
   private final HeartbeatTable heartbeatTable;
   private final Runnable onChange;
   private final FailureDetector failureDetector;
+  private final Retirements retirements;
   private final List<Member> wanted;
   private final Map<String, Integer> seats = new HashMap<>();
   private final Map<Integer, Long> arrivalsMs = new HashMap<>();
   private final BitSet retiring = new BitSet();
   private final BitSet unannounced = new BitSet();
   private final Set<String> told = new HashSet<>();
-
-  /** Is open while the census for a write-off runs or rests. Any change of a worker ends it. */
-  private Scope census;
 
   private Roster roster;
   private Control.RosterIs announcement;
@@ -82,8 +78,9 @@ public final class Membership {
     wanted = new ArrayList<>(roster.members());
     IntStream.range(0, wanted.size()).forEach(seat -> seats.put(wanted.get(seat).id(), seat));
     IntStream.range(0, wanted.size()).filter(roster::isRetiring).forEach(retiring::set);
-    census = scope.child();
-    census.close();
+    retirements =
+        new Retirements(
+            reign, jobs, Collections.unmodifiableList(wanted), retiring, new RosterKeeper());
     changedAtMs = scope.millis();
     arrivedAtMs = changedAtMs;
   }
@@ -169,7 +166,7 @@ public final class Membership {
         && heartbeat.disk().stalledMs() > FailureTuning.DISK_STALL_MS
         && isAloneInStalling()) {
       failureDetector.quarantine(seat, FailureTuning.QUARANTINE_MS, "its disk takes no writes");
-    } else if (known.standing() == Standing.LEAVING && hasHandedOver(seat, heartbeat)) {
+    } else if (known.standing() == Standing.LEAVING && retirements.hasHandedOver(seat, heartbeat)) {
       set(seat, known.with(Standing.GONE), "has left");
     }
     if (heartbeat.epoch() < reign.epoch() || heartbeat.rosterVersion() < roster.version()) {
@@ -270,97 +267,11 @@ public final class Membership {
 
   /** See {@link takt.engine.coordinator.Admin#retire}. */
   public void retire(String worker, boolean forced, CompletableFuture<Void> stored) {
-    Integer seat = seats.get(worker);
-    if (forced || seat == null || wanted.get(seat).standing() != Standing.DOWN) {
-      grant(worker, forced, stored);
-      return;
-    }
-    rules().requireEnoughUp(worker);
-    Scope asking = scope.child();
-    Consumer<Optional<String>> answer =
-        lacking -> {
-          asking.close();
-          if (lacking.isPresent() && wanted.get(seat).standing() == Standing.DOWN) {
-            stored.completeExceptionally(
-                new IllegalArgumentException(RetirementRules.lastCopy(worker, lacking.get())));
-            return;
-          }
-          try {
-            grant(worker, false, stored);
-          } catch (IllegalArgumentException refusal) {
-            stored.completeExceptionally(refusal);
-          }
-        };
-    asking.after(RetirementTuning.ANSWER_MS, () -> answer.accept(Optional.empty()));
-    takeCensus(asking, answer);
-  }
-
-  private void grant(String worker, boolean forced, CompletableFuture<Void> stored) {
-    Integer seat = seats.get(worker);
-    if (seat == null) {
-      throw new IllegalArgumentException(
-          "there is no worker " + worker + "; `takt status` lists them");
-    }
-    Member member = wanted.get(seat);
-    if (member.standing() == Standing.UP) {
-      rules().requireMayLeave(seat);
-      retiring.set(seat);
-      set(seat, member.with(Standing.LEAVING), "is leaving");
-    } else if (member.standing() == Standing.DOWN && forced) {
-      writeOff(seat);
-    } else if (member.standing() == Standing.DOWN) {
-      retiring.set(seat);
-      set(seat, member, "is written off once its copies are replaced");
-    }
-    whenSettled(seat, () -> stored.complete(null));
-  }
-
-  private void takeCensus(Scope within, Consumer<Optional<String>> answer) {
-    List<JobRecord> records = jobs.stream().map(LedJob::record).toList();
-    BlockCensus.take(within, reign.context().blocks(), records, answer);
-  }
-
-  /**
-   * Gives up the retiring workers that are down, once no block needs them. Under one roster, those
-   * that answer first confirm that their blocks have all copies, and a census then finds every
-   * needed block among those.
-   */
-  private void maybeWriteOff() {
-    int[] down = retiring.stream().filter(s -> wanted.get(s).standing() == Standing.DOWN).toArray();
-    if (down.length == 0 || census.isOpen() || !rules().areEnoughUp() || !haveAllPlacedBlocks()) {
-      return;
-    }
-    census = scope.child();
-    takeCensus(
-        census,
-        lacking -> {
-          if (lacking.isEmpty()) {
-            IntStream.of(down).forEach(this::writeOff);
-          } else {
-            census.after(RetirementTuning.AGAIN_MS, census::close);
-            tellOnce(RetirementRules.lastCopy(wanted.get(down[0]).id(), lacking.get()));
-          }
-        });
-  }
-
-  private void writeOff(int seat) {
-    set(seat, wanted.get(seat).with(Standing.GONE), "is written off");
-  }
-
-  private RetirementRules rules() {
-    return new RetirementRules(roster.copies(), wanted, retiring);
+    retirements.retire(worker, forced, stored);
   }
 
   private Standing whenWell(int seat) {
     return retiring.get(seat) ? Standing.LEAVING : Standing.UP;
-  }
-
-  private void whenSettled(int seat, Runnable done) {
-    if (isSettled(seat)) {
-      done.run();
-    } else {
-      scope.after(20, () -> whenSettled(seat, done));
-    }
   }
 
   private boolean answers(int seat) {
@@ -425,31 +336,6 @@ public final class Membership {
     return 3 * stalling <= up.size();
   }
 
-  /**
-   * With too few workers up, those that leave are holders themselves, and a block that lacks no
-   * confirmation may be with nobody who stays.
-   */
-  private boolean hasHandedOver(int seat, Heartbeat heartbeat) {
-    return isSettled(seat)
-        && roster.canHoldAllCopies()
-        && isCurrent(heartbeat)
-        && heartbeat.disk().blocksShort() == 0
-        && jobs.stream().noneMatch(job -> job.mayNeed(seat));
-  }
-
-  /** Whether each worker that answers says so under the current roster. */
-  private boolean haveAllPlacedBlocks() {
-    return wanted.stream()
-        .filter(member -> member.standing().answers())
-        .map(heartbeatTable::of)
-        .allMatch(h -> h != null && isCurrent(h) && h.earlierBlocksPlaced());
-  }
-
-  private boolean isCurrent(Heartbeat heartbeat) {
-    return heartbeat.rosterVersion() == roster.version()
-        && quietMs() > 2 * Heartbeat.intervalMs(wanted.size());
-  }
-
   private void watch() {
     long patienceMs = 2 * Heartbeat.intervalMs(wanted.size()) + 500;
     for (int seat = 0; seat < wanted.size(); seat++) {
@@ -457,12 +343,12 @@ public final class Membership {
         inquire(seat);
       }
     }
-    maybeWriteOff();
+    retirements.maybeWriteOff();
   }
 
   private void set(int seat, Member member, String what) {
     wanted.set(seat, member);
-    census.close();
+    retirements.workerChanged();
     if (member.standing() == Standing.GONE) {
       retiring.clear(seat);
     } else if (member.standing() == Standing.UP) {
@@ -545,5 +431,37 @@ public final class Membership {
     announcement = announcement();
     unannounced.clear();
     IntStream.of(roster.seats(Standing::answers)).forEach(unannounced::set);
+  }
+
+  private final class RosterKeeper implements Retirements.Keeper {
+    @Override
+    public Roster roster() {
+      return roster;
+    }
+
+    @Override
+    public @Nullable Integer seatOf(String worker) {
+      return seats.get(worker);
+    }
+
+    @Override
+    public boolean isSettled(int seat) {
+      return Membership.this.isSettled(seat);
+    }
+
+    @Override
+    public long quietMs() {
+      return Membership.this.quietMs();
+    }
+
+    @Override
+    public void set(int seat, Member member, String what) {
+      Membership.this.set(seat, member, what);
+    }
+
+    @Override
+    public void tellOnce(String event) {
+      Membership.this.tellOnce(event);
+    }
   }
 }
