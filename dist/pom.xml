@@ -45,4 +45,30 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- Tests the archive once it is made. That of a quick build has no Javadoc. -->
+    <profile>
+      <id>documents</id>
+      <activation><property><name>!quick</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution><id>default-testCompile</id><goals><goal>testCompile</goal></goals></execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution><phase>integration-test</phase><goals><goal>test</goal></goals></execution>
+            </executions>
+            <configuration>
+              <systemPropertyVariables><takt.version>${project.version}</takt.version></systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -29,16 +29,20 @@
         <include>LICENSE</include>
         <include>CHANGELOG.md</include>
         <include>CONTRIBUTING.md</include>
-        <include>checker/*.md</include>
+        <include>checker/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <!-- The walk through the code links to these. -->
+        <include>*/src/main/java/**</include>
         <include>jobs/src/main/**</include>
         <include>journal/**</include>
         <include>profiles/**</include>
         <include>starter/**</include>
-        <include>testkit/src/test/java/takt/examples/PaymentsJob.java</include>
+        <include>testkit/src/test/java/takt/examples/*</include>
       </includes>
       <excludes>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>**/.mypy_cache/**</exclude>
         <exclude>deploy/test</exclude>
         <exclude>deploy/trial/**</exclude>
         <exclude>starter/target/**</exclude>
