@@ -32,7 +32,10 @@ class ReleaseArchiveTest {
   @BeforeAll
   static void unpack() throws Exception {
     String archive = "target/takt-" + VERSION + ".tar.gz";
-    Process tar = new ProcessBuilder("tar", "xzf", archive, "-C", folder.toString()).redirectErrorStream(true).start();
+    Process tar =
+        new ProcessBuilder("tar", "xzf", archive, "-C", folder.toString())
+            .redirectErrorStream(true)
+            .start();
     String said = new String(tar.getInputStream().readAllBytes(), UTF_8);
     assertThat(tar.waitFor()).as(said).isZero();
     home = folder.resolve("takt-" + VERSION);
@@ -58,32 +61,46 @@ class ReleaseArchiveTest {
 
   @Test
   void theApiHasItsJavadocAndSources() throws IOException {
-    assertThat(entries("javadoc")).contains("index.html", "takt/api/Pipeline.html", "takt/api/connector/Source.html");
+    assertThat(entries("javadoc"))
+        .contains("index.html", "takt/api/Pipeline.html", "takt/api/connector/Source.html");
     assertThat(entries("sources")).contains("takt/api/Pipeline.java");
   }
 
   private static List<String> entries(String kind) throws IOException {
-    try (var jar = new ZipFile(home.resolve("api/takt-api-%s-%s.jar".formatted(VERSION, kind)).toFile())) {
+    try (var jar =
+        new ZipFile(home.resolve("api/takt-api-%s-%s.jar".formatted(VERSION, kind)).toFile())) {
       return jar.stream().map(ZipEntry::getName).toList();
     }
   }
 
   private static List<String> localLinks(Path page) throws IOException {
-    return LINK.matcher(prose(page).replaceAll("`[^`\n]*`", "")).results().map(found -> found.group(1)).filter(link -> !link.matches("[a-z]+:.*")).toList();
+    return LINK.matcher(prose(page).replaceAll("`[^`\n]*`", ""))
+        .results()
+        .map(found -> found.group(1))
+        .filter(link -> !link.matches("[a-z]+:.*"))
+        .toList();
   }
 
   private static boolean leadsSomewhere(Path page, String link) throws IOException {
     String[] parts = link.split("#", 2);
     Path target = parts[0].isEmpty() ? page : page.resolveSibling(parts[0]).normalize();
-    return target.startsWith(home) && Files.exists(target)
-        && (parts.length == 1 || !target.toString().endsWith(".md") || anchors(target).contains(parts[1]));
+    return target.startsWith(home)
+        && Files.exists(target)
+        && (parts.length == 1
+            || !target.toString().endsWith(".md")
+            || anchors(target).contains(parts[1]));
   }
 
   /** Named as on GitHub, which numbers a heading that comes again. */
   private static Set<String> anchors(Path page) throws IOException {
     Set<String> anchors = new HashSet<>();
     for (Matcher heading = HEADING.matcher(prose(page)); heading.find(); ) {
-      String name = heading.group(1).toLowerCase(Locale.ROOT).replaceAll("(?U)]\\(.*?\\)|[^\\w -]", "").replace(' ', '-');
+      String name =
+          heading
+              .group(1)
+              .toLowerCase(Locale.ROOT)
+              .replaceAll("(?U)]\\(.*?\\)|[^\\w -]", "")
+              .replace(' ', '-');
       String anchor = name;
       for (int repeat = 1; !anchors.add(anchor); repeat++) {
         anchor = name + "-" + repeat;
