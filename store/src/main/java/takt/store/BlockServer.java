@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -309,7 +310,15 @@ public final class BlockServer {
   private void seek(Route from, Seek seek) {
     if (!storage.catalog.servable(seek.ref()).isEmpty()) {
       messenger.send(from, new Here(seek.ticket()));
+    } else if (isHolderOf(seek.ref().id())) {
+      messenger.send(from, new NotHere(seek.ticket()));
     }
+  }
+
+  private boolean isHolderOf(BlockId block) {
+    BlockPlacement placement = pendingReplicas.placement();
+    return Arrays.stream(placement.holders(block.shelf()))
+        .anyMatch(seat -> placement.roster().member(seat).id().equals(workerId));
   }
 
   private void check(Route from, Check check) {

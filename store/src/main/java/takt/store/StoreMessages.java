@@ -79,7 +79,7 @@ public final class StoreMessages {
   @Message(tag = 38)
   public record Pushed(BlockId id, long sentBytes, ByteBuf bytes) {}
 
-  /** Answered by {@link Here}, or not at all. */
+  /** Answered by {@link Here}. Of the workers that lack the block, only its holders say so. */
   @Message(tag = 39)
   public record Seek(long ticket, BlockRef ref) {}
 

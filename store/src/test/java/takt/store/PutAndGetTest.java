@@ -2,6 +2,7 @@ package takt.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -240,6 +241,44 @@ class PutAndGetTest {
     cluster.restart(holders.get(1));
     cluster.await("found", 1000, reading::isDone);
     assertThat(outsider.client.missing()).isEmpty();
+  }
+
+  @Test
+  void outputIsNotMadeAgainBecauseItsHoldersAreBusy() {
+    BlockRef ref = cluster.put(outsider, Kind.OUTPUT, SHELF, 1000).ref;
+    cluster.awaitCopied(100);
+    List<BlockId> lost = recordLosses();
+    holders.forEach(holder -> holder.machine.freeze());
+    StoreNode other =
+        cluster.workers.stream().filter(w -> !holders.contains(w)).findFirst().orElseThrow();
+    Reading reading = cluster.get(other, ref);
+    cluster.sim.runFor(2000);
+    holders.forEach(holder -> holder.machine.thaw());
+    cluster.sim.runFor(2000);
+    assertThat(reading.isDone()).isTrue();
+    assertThat(lost).isEmpty();
+  }
+
+  @Test
+  void outputIsMadeAgainOnceTheLastHolderDeniesIt() {
+    BlockRef ref = cluster.put(outsider, Kind.OUTPUT, SHELF, 1000).ref;
+    cluster.awaitCopied(100);
+    holders.forEach(holder -> holder.machine.kill());
+    holders.forEach(holder -> holder.machine.disk().wipe());
+    cluster.get(outsider, ref);
+    cluster.sim.runFor(2000);
+    holders.forEach(cluster::restart);
+    cluster.sim.runFor(100);
+    List<BlockId> lost = recordLosses();
+    cluster.await("a remake", 5000, () -> lost.contains(ref.id()));
+  }
+
+  private List<BlockId> recordLosses() {
+    List<BlockId> lost = new ArrayList<>();
+    for (StoreNode worker : cluster.workers) {
+      worker.messenger.on(RemakeRequests.Lost.class, (from, loss) -> lost.add(loss.block()));
+    }
+    return lost;
   }
 
   @Test

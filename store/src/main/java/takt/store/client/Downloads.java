@@ -39,7 +39,7 @@ import takt.store.placement.BlockPlacement;
  * A client's gets. Unless its block is pushed here, a get tries its own node and then the holders,
  * one after another. Then it searches in rounds that back off: first around the shelf's home, then
  * among all workers. A worker that lacks the block may get it later, so a get never gives up. If no
- * worker has a block of output, one is asked to make it again.
+ * worker claims a block of output, and all its holders deny it, one is asked to make it again.
  */
 final class Downloads {
   /** How much is being fetched from holders at once. Further gets wait their turn. */
@@ -210,11 +210,8 @@ final class Downloads {
     private boolean askedEveryone;
     private boolean isMissing;
 
-    /**
-     * Whether any worker has said that it lacks the block. Until then it may be this node that is
-     * slow or cut off.
-     */
-    private boolean isDenied;
+    /** The workers that have said that they lack the block, and have not claimed it since. */
+    private final Set<String> denials = new HashSet<>();
 
     private String remaking = "";
 
@@ -284,7 +281,7 @@ final class Downloads {
     }
 
     void notHere(Route from) {
-      isDenied = true;
+      denials.add(from.address());
       claims.remove(from.address());
       if (from.equals(awaited)) {
         advance();
@@ -292,6 +289,7 @@ final class Downloads {
     }
 
     void here(Route from) {
+      denials.remove(from.address());
       if (claims.add(from.address())) {
         sources.add(from);
         if (awaited == null) {
@@ -368,13 +366,13 @@ final class Downloads {
       leaveWindow();
       isMissing = askedEveryone && claims.isEmpty();
       claims.clear();
-      int remaker = isMissing && isDenied ? placement.remaker(ref.id().job()) : -1;
+      int[] holders = placement.holders(ref.id().shelf());
+      int remaker = isMissing && allDeny(holders) ? placement.remaker(ref.id().job()) : -1;
       if (remaker >= 0 && ref.id().kind() == BlockId.Kind.OUTPUT) {
         messenger.send(routes.to(remaker, rounds), new RemakeRequests.Lost(ticket, ref.id()));
       }
       rounds++;
       searching.add(this);
-      int[] holders = placement.holders(ref.id().shelf());
       int[] others = rounds == 1 ? placement.nearHome(ref.id().shelf()) : placement.answering();
       int[] asked =
           IntStream.concat(Arrays.stream(holders), Arrays.stream(others)).distinct().toArray();
@@ -390,6 +388,15 @@ final class Downloads {
       soonestRoundMs = loop.millis() + Math.max(backoffMs, asked.length);
       long sharedMs = searchesFirst() ? 0 : (long) searching.size() * asked.length;
       nextRoundMs = Math.max(soonestRoundMs, loop.millis() + sharedMs);
+    }
+
+    /**
+     * Silence is no denial. A holder that is up may only be busy, and a remake adds to its load.
+     */
+    private boolean allDeny(int[] holders) {
+      return Arrays.stream(holders)
+          .mapToObj(seat -> placement.roster().member(seat).address())
+          .allMatch(denials::contains);
     }
 
     private void leaveWindow() {
