@@ -158,3 +158,33 @@ in order and rightly. The worst took 19.8 s, and the job was on time 30 s after 
 Eight large workers failed in the fourth question, on hosts that kept back much time, and with no run of the release beside them. The load, the brokers and the workers need 160 cores, so one machine cannot say why.
 
 **On the same machines, is today's code slower than 721f7938 at 4 million a second, and which thread or machine bounds it?** The source gets a large `backlog`, so that N810 does not hide the answer.
+
+### The runs
+
+8 workers, 8 brokers and 4 loads of 8 cores, with TLS, 48 partitions in, 24 out and 200 million cards. Each ran once, in this order, on new processes and empty disks. Every answer was right.
+The first two had 15 s at a million a second and 75 s at 4 million, and were timed from 20 s. The others had 4 million from their first second, and were timed from it.
+
+| code | job | p50 | p99 | late records | most time kept back from a broker |
+| --- | --- | --- | --- | --- | --- |
+| 1c4e521e | `--twin off` | 6,378 ms | 9,921 ms | 0 | 33% |
+| 721f7938 | `--twin off` | 1,658 ms | 16,540 ms | 16,921 | 14% |
+| 465eb6d4, with N810's fix | all defaults, 90 s | 622 ms | 4,129 ms | 0 | 23% |
+| 465eb6d4 | `--twin off`, and zstd in the sink, 70 s | 4,028 ms | 7,946 ms | 0 | 44% |
+
+The first was 10 s behind after 40 s at the full rate, and had caught up 20 s later. Its worst answers then took 355 to 398 ms. The release stayed under 850 ms for 30 s, and then fell behind for good.
+In the third, once it had caught up, these were the medians in ms after a batch's close:
+
+| begun | computed | stored | the publisher knows of the commit | encoded | the batch before is in the sink | published |
+| --- | --- | --- | --- | --- | --- | --- |
+| 41 | 91 | 103 | 122 | 153 | 161 | 240 |
+
+### What they showed
+
+**Neither holds the promise, and one run each on such hosts cannot rank them by latency.** Today's workers have a fifth less user time, and its brokers write 108 MB a second to their disks in place of 413.
+The collapse of the fourth question did not come back.
+
+- **The bound is the brokers' round, of 70 to 115 ms.** A strict sink takes one for each batch of 100 ms, and waits for the slowest of 24 partitions. So a stall of 2 s takes from 5 s to for ever to make good, although commits are on time again within seconds.
+  The round followed the time that a host kept back from one broker. Workers and most brokers were half idle, and no thread of ours passed 46% of a core. A broker sent and received about 100 MB a second, and its tunnel took a whole core for that.
+- We had guessed that fewer bytes would shorten the round. zstd did not show it, but that run had the worst host.
+- The first job [made output again that was not lost](N960-busy-holders-looked-like-a-loss.md).
+- With the defaults the job began on four workers, and had all eight after 25 s. Its commits were at most 1.2 s late until then.
