@@ -1,5 +1,7 @@
 package takt.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -111,6 +113,24 @@ public final class SeaweedFs implements AutoCloseable {
         SECRET,
         "AWS_EC2_METADATA_DISABLED",
         "true");
+  }
+
+  /** Gives the exit status and the output of a command that has the store in its environment. */
+  public String takt(String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                Main.class.getName()));
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
+    builder.environment().putAll(environment());
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return process.onExit().join().exitValue() + " " + output;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package takt.cli.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +11,6 @@ import static takt.cli.kafka.FaultyProxy.Fault.THROTTLE;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +23,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import takt.cli.Main;
 import takt.cli.SeaweedFs;
 import takt.client.ExportFolder;
 import takt.console.cluster.LocalCluster;
@@ -134,14 +131,17 @@ class ArchiveInS3Test {
   @EnabledIf(value = "takt.cli.Installed#kcat", disabledReason = "needs kcat on the PATH")
   void anHeirTakesOverTheTopicsOfAJobThatStillRunsUnlessAPackIsDamaged() throws Exception {
     Path folder = dir.resolve("cluster");
-    assertThat(takt("cluster", "up", "--dir", "" + folder, "--workers=2", "--cores=1", "--kafka=1"))
+    assertThat(
+            server.takt(
+                "cluster", "up", "--dir", "" + folder, "--workers=2", "--cores=1", "--kafka=1"))
         .startsWith("0");
     try (KafkaCluster cluster = new KafkaCluster(LocalCluster.open(folder))) {
       String at = "--cluster=" + folder;
       String source = "--source=" + cluster.address("in?partitions=2");
       String sink = "--sink=" + cluster.address("out?format=csv&partitions=2&key=txn_id");
       String archive = "s3://archives/pay";
-      assertThat(takt("submit", at, "--name=old", "fraud", source, sink, "--archive", archive))
+      assertThat(
+              server.takt("submit", at, "--name=old", "fraud", source, sink, "--archive", archive))
           .startsWith("0");
       cluster.kcat(KafkaJobsTest.lines(0, 30), "-P", "-t", "in");
       cluster.consume("out", 30);
@@ -155,14 +155,14 @@ class ArchiveInS3Test {
       byte[] sound = store.readVersioned(pack).bytes();
       store.write(pack, new byte[sound.length]);
       String[] heir = {"submit", at, "--name=heir", "--from", archive, source, sink};
-      assertThat(takt(heir)).startsWith("1").contains(pack + " is damaged");
+      assertThat(server.takt(heir)).startsWith("1").contains(pack + " is damaged");
       store.write(pack, sound);
 
       cluster.client.resume("old");
       cluster.client.setParameter("old", "weights", "[1,2,3,4,5,6,7,8,9]");
       cluster.kcat(KafkaJobsTest.lines(30, 60), "-P", "-t", "in");
       List<String> before = cluster.consume("out", 60);
-      assertThat(takt(heir)).startsWith("0").contains("its archive is " + archive);
+      assertThat(server.takt(heir)).startsWith("0").contains("its archive is " + archive);
       BenchCluster.await("its end", () -> cluster.client.job("old").state() == JobState.FAILED);
       cluster.kcat(KafkaJobsTest.lines(60, 90), "-P", "-t", "in");
 
@@ -190,19 +190,22 @@ class ArchiveInS3Test {
     String source = "--source=" + cluster.address("in");
     String sink = "--sink=" + cluster.address("scores?format=csv");
     String archive = "s3://archives/trees";
-    assertThat(takt("submit", at, "--name=trees", "trees", source, sink, "--archive", archive))
+    assertThat(
+            server.takt("submit", at, "--name=trees", "trees", source, sink, "--archive", archive))
         .startsWith("0");
     cluster.consume("scores", 90);
     cluster.client.upgrade("trees", "trees", new byte[0], Map.of("features", "1"));
 
     String from = "--from=" + archive;
     String option = "--option=features=1";
-    assertThat(takt("submit", at, "--name=next", from, option, source, sink)).startsWith("0");
+    assertThat(server.takt("submit", at, "--name=next", from, option, source, sink))
+        .startsWith("0");
     BenchCluster.await("its end", () -> cluster.client.job("trees").state() == JobState.FAILED);
     cluster.kcat(KafkaJobsTest.lines(90, 100), "-P", "-t", "in");
     assertThat(cluster.consume("scores", 100)).hasSize(100).doesNotHaveDuplicates();
     assertThat(
-            takt("submit", at, "--name=other", from, option, source, sink, "--sink=rejects=store"))
+            server.takt(
+                "submit", at, "--name=other", from, option, source, sink, "--sink=rejects=store"))
         .startsWith("1")
         .contains("has the outputs [scores, rejects], and would now get [scores]");
   }
@@ -217,7 +220,7 @@ class ArchiveInS3Test {
         new Growth(
             was.owner(),
             0,
-            1,
+            was.serial(),
             new long[0],
             was.decisions(),
             was.revision(),
@@ -231,7 +234,7 @@ class ArchiveInS3Test {
     cluster.topics.admin().deleteTopics(List.of("out", "out._batches")).all().get();
 
     assertThat(
-            takt(
+            server.takt(
                 "submit",
                 at,
                 "--name=early",
@@ -244,23 +247,5 @@ class ArchiveInS3Test {
   private static ArchiveStore store(int port, String prefix) {
     return new Bucket(
         SeaweedFs.clientOf(port, SeaweedFs.SECRET), new S3Address(SeaweedFs.BUCKET, prefix));
-  }
-
-  /** Gives the exit status and the output of a command that has the store in its environment. */
-  private static String takt(String... arguments) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                Main.class.getName()));
-    command.addAll(List.of(arguments));
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
-    builder.environment().putAll(server.environment());
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    return process.onExit().join().exitValue() + " " + output;
   }
 }

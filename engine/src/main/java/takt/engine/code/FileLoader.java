@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.LogSink;
@@ -117,6 +118,11 @@ public final class FileLoader implements JobLoader {
   @Override
   public long firstUnlisted(JobSpec spec, byte[] jar, List<SinkRoute> sinks) throws IOException {
     return loader.firstUnlisted(spec, jar, sinks);
+  }
+
+  @Override
+  public @Nullable InputCuts cutsOf(Endpoint source) throws IOException {
+    return loader.cutsOf(source);
   }
 
   @Override

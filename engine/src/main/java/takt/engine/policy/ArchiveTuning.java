@@ -26,13 +26,19 @@ public final class ArchiveTuning {
   /** The least time between searches for lost blocks, each of which asks every worker. */
   public static final long SEARCH_MS = 5_000;
 
-  /** A forebear whose clock was this far ahead has committed batches beyond its heir's submit. */
-  public static final long CLOCKS_DIFFER_MS = 2_000;
+  /** How often a running job repeats its deed. Cuts outlast their records by a day. */
+  public static final long DEED_MS = 60_000;
+
+  /** The pause after a deed that could not be filed. */
+  public static final long DEED_RETRY_MS = 10_000;
+
+  /** A submit reads only so much of the cuts, to answer in time. The takeover reads all. */
+  public static final long RECENT_DEEDS_MS = 5 * DEED_MS;
 
   /**
-   * How far a sink's rows may run ahead of its listing, in batches' time. An heir waits as long
-   * before it takes a change. A listing takes a few milliseconds, so a backlog can still be
-   * published hundreds of times faster than it came.
+   * How far a sink's rows may run ahead of its listing, in batches' time. An heir that cannot fence
+   * its forebear waits as long before it takes a change. A listing takes a few milliseconds, so a
+   * backlog can still be published hundreds of times faster than it came.
    */
   private static final long UNLISTED_MS = 5_000;
 

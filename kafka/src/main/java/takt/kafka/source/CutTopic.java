@@ -1,5 +1,6 @@
 package takt.kafka.source;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,6 +43,10 @@ final class CutTopic implements Closeable {
    * @param settings with which it is made, or made again
    * @param home a hash of its brokers' cluster id, which tells other jobs where the cuts are
    * @param acceptsLoss whether the job may read input whose earlier cuts are {@link LostCuts lost}
+   * @param acceptsOtherAnswers see {@link DeedLog#acceptsOtherAnswers}. It gains a way on in the
+   *     same sink. It is off because callers may have other rows of that batch. A reconnect turns
+   *     it on, if the forebear is known to have been stuck too. See
+   *     journal/N723-fence-in-the-cuts.md.
    */
   record Pin(
       KafkaConnection connection,
@@ -49,9 +54,10 @@ final class CutTopic implements Closeable {
       Map<String, String> settings,
       TopicOrigin origin,
       int home,
-      boolean acceptsLoss) {
+      boolean acceptsLoss,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acceptsOtherAnswers) {
     Pin acceptingLoss() {
-      return new Pin(connection, topic, settings, origin, home, true);
+      return new Pin(connection, topic, settings, origin, home, true, acceptsOtherAnswers);
     }
   }
 

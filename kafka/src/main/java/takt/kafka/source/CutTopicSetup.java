@@ -133,7 +133,8 @@ final class CutTopicSetup {
         settings,
         origin,
         topics.clusterId().hashCode(),
-        address.accepted().contains(LostCuts.RISK));
+        address.accepted().contains(LostCuts.RISK),
+        false);
   }
 
   /**
@@ -167,7 +168,8 @@ final class CutTopicSetup {
         keptFor(-1),
         new TopicOrigin(pinned.originMs(), TopicOrigin.UNKNOWN),
         pinned.ownCluster().hashCode(),
-        true);
+        true,
+        false);
   }
 
   static String name(TopicDescription input) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.HeritableCuts;
 import takt.api.connector.MirroredLogs;
 import takt.api.connector.Position;
 import takt.api.connector.Source;
@@ -18,7 +19,7 @@ import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
 /** Serves {@code kafka://HOST:PORT/TOPIC} as a source. docs/kafka.md lists its options. */
-public final class KafkaSourceProvider implements MirroredLogs {
+public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Provider {
   private static final List<String> OPTIONS =
       List.of(
           "format",
@@ -192,6 +193,11 @@ public final class KafkaSourceProvider implements MirroredLogs {
     try (InputTopic mirror = new InputTopic(pinned)) {
       return Optional.of(new MirrorSearch(mirror, acceptsInexact, notices).find(positions, known));
     }
+  }
+
+  @Override
+  public Optional<HeritableCuts> cutsOf(String pinned) throws IOException {
+    return Optional.ofNullable(PinnedTopic.read(pinned).sharedCuts()).map(DeedLog::new);
   }
 
   @Override

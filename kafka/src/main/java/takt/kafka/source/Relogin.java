@@ -59,6 +59,10 @@ final class Relogin {
     if (address.accepted().contains(LostCuts.RISK)) {
       next = Pins.with(next, "", "cuts", cuts.acceptingLoss());
     }
+    boolean acceptsOtherAnswers = address.accepted().contains(DeedLog.RISK);
+    if (acceptsOtherAnswers != cuts.acceptsOtherAnswers()) {
+      next = Pins.with(next, "/cuts", "accepts_other_answers", acceptsOtherAnswers);
+    }
     return Pins.with(next, "/cuts", "connection", toCuts);
   }
 }

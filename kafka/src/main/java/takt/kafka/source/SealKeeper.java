@@ -159,6 +159,7 @@ final class SealKeeper {
     requests.values().forEach(this::send);
     for (Fetches.Fetched fetched : fetches.poll(behind, unused -> Fetches.Hold.NONE)) {
       Log log = requireNonNull(logs.get(fetched.partition()));
+      DeedEntry.refuseForebear(cuts.jobId, fetched.messages());
       if (log.skipsToEnd(fetched.messages())) {
         continue;
       }

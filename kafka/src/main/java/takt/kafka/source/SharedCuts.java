@@ -25,6 +25,7 @@ final class SharedCuts {
 
   final CutTopic topic;
   final ClockCheck clock;
+  final long jobId;
   private final InputTopic input;
   private final JobProgress progress;
 
@@ -38,6 +39,7 @@ final class SharedCuts {
     this.topic = topic;
     this.input = input;
     this.progress = progress;
+    this.jobId = jobId;
     clock = new ClockCheck(input, topic.pin.home(), jobId);
   }
 

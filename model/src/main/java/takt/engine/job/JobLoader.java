@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.HeritableCuts;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
 
@@ -69,6 +70,14 @@ public interface JobLoader {
   default long firstUnlisted(JobSpec spec, byte[] jar, List<SinkRoute> sinks) throws IOException {
     throw new IllegalArgumentException("this job's sinks cannot be asked");
   }
+
+  /** Null unless one of the sources has such cuts. It connects to nothing. */
+  default @Nullable InputCuts cutsOf(Endpoint source) throws IOException {
+    return null;
+  }
+
+  /** The first heritable cuts of a job's sources, and the job's number for their partition. */
+  record InputCuts(HeritableCuts cuts, int partition) {}
 
   /** See {@link Export#landmarks}. It reads the sources. */
   default List<String> landmarks(Endpoint source, List<Position> cuts) throws IOException {

@@ -15,6 +15,9 @@ import takt.engine.job.JobRecord;
  * @param asOfMs when the job last had no later checkpoint than the archive has now
  * @param committedThen the last batch that was committed at that time
  * @param trouble why the archive falls behind, if that is known; else empty
+ * @param fencedAt for an heir, the last batch whose opening its source's cuts had reached when it
+ *     filed its deed. It is {@link #UNFENCED} if it has no such source, and {@link #FENCE_UNKNOWN}
+ *     before that and for any other job.
  */
 public record Archived(
     long serial,
@@ -23,12 +26,15 @@ public record Archived(
     BitSet openedSinks,
     long asOfMs,
     long committedThen,
-    String trouble) {
+    String trouble,
+    long fencedAt) {
   public static final StoredFormat<Archived> FORMAT =
       new StoredFormat<>("progress of an archive", 1, Archived.class);
+  public static final long UNFENCED = -1;
+  public static final long FENCE_UNKNOWN = Long.MAX_VALUE;
 
   public static Archived nothingAt(long nowMs) {
-    return new Archived(0, 0, -1, new BitSet(), nowMs, -1, "");
+    return new Archived(0, 0, -1, new BitSet(), nowMs, -1, "", FENCE_UNKNOWN);
   }
 
   public boolean hasDecisionsOf(JobRecord job) {
@@ -42,6 +48,18 @@ public record Archived(
 
   public Archived with(long nextSerial, String nextTrouble) {
     return new Archived(
-        nextSerial, decisions, checkpointBatch, openedSinks, asOfMs, committedThen, nextTrouble);
+        nextSerial,
+        decisions,
+        checkpointBatch,
+        openedSinks,
+        asOfMs,
+        committedThen,
+        nextTrouble,
+        fencedAt);
+  }
+
+  public Archived withFenceAt(long batch) {
+    return new Archived(
+        serial, decisions, checkpointBatch, openedSinks, asOfMs, committedThen, trouble, batch);
   }
 }

@@ -121,6 +121,16 @@ final class Inlet {
   /** Why a request cannot be taken, as far as is known, however often it comes. */
   Optional<HttpError> lastingRefusal(KeyedRequest request) {
     JobRecord job = decisions.job();
+    if (job.state() == JobState.FAILED
+        && job.spec().archiving() != null
+        && appender.hasSeen(request.key())) {
+      // Its heir answers, or it is an heir whose batches have come out otherwise.
+      return Optional.of(
+          new HttpError(
+              503,
+              "job '%s' has failed, and another may go on from its archive; send the call again where the job runs"
+                  .formatted(job.spec().name())));
+    }
     boolean runs =
         job.state().isActive() || (job.state() == JobState.STOPPED && job.upgrade() != null);
     boolean fits = appender.isPreparedFor(sizeBytes(request));

@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.HeritableCuts;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
+import takt.api.connector.SourceProvider;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Code;
 import takt.engine.job.Endpoint;
@@ -18,6 +21,7 @@ import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
+import takt.runtime.input.PartitionSet;
 import takt.s3.S3Address;
 
 /** Loads built-in jobs and users' jars, and finds their connectors by an address's scheme. */
@@ -52,6 +56,24 @@ public final class Loader implements JobLoader {
             scratch)) {
       return pin(code, jobId, submission);
     }
+  }
+
+  @Override
+  public @Nullable InputCuts cutsOf(Endpoint source) throws IOException {
+    var providers = CompiledJob.providers(SourceProvider.class, Loader.class.getClassLoader());
+    for (int index = 0; index < source.parts().size(); index++) {
+      Endpoint.Member part = source.parts().get(index);
+      for (SourceProvider provider : providers) {
+        if (provider instanceof HeritableCuts.Provider heritable
+            && provider.scheme().equals(part.scheme())) {
+          Optional<HeritableCuts> cuts = heritable.cutsOf(part.pinned());
+          if (cuts.isPresent()) {
+            return new InputCuts(cuts.get(), PartitionSet.number(index, 0));
+          }
+        }
+      }
+    }
+    return null;
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
 import takt.api.connector.Source;
 import takt.engine.job.ArchiveStore;
@@ -25,6 +26,7 @@ import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
 import takt.runtime.Program;
 import takt.runtime.Programs;
+import takt.sim.input.SimCuts;
 import takt.sim.sink.SimSink;
 import takt.sim.workload.Workload;
 import takt.simworld.Simulation;
@@ -95,6 +97,13 @@ public final class SimLoader implements JobLoader {
   }
 
   @Override
+  public @Nullable InputCuts cutsOf(Endpoint source) {
+    SimJob job = jobs.get(source.label().substring("sim:".length()));
+    SimCuts cuts = job == null ? null : job.log().cuts();
+    return cuts == null ? null : new InputCuts(cuts, 0);
+  }
+
+  @Override
   public long firstUnlisted(JobSpec spec, byte[] jar, List<SinkRoute> routes) {
     return sinksOf(spec.name()).stream().mapToLong(SimSink::nextListed).max().orElse(0);
   }
@@ -112,6 +121,7 @@ public final class SimLoader implements JobLoader {
     }
     Simulation.spend(LOAD_NANOS);
     Program program = compile(job);
-    return new Loaded(wrapper.apply(spec, program), job.log().open(job.workload().decoders()));
+    return new Loaded(
+        wrapper.apply(spec, program), job.log().open(spec.id(), job.workload().decoders()));
   }
 }

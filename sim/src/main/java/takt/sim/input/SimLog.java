@@ -65,6 +65,7 @@ public final class SimLog {
   private int timeOutEvery;
   private boolean alwaysReady;
   private boolean patient;
+  private @Nullable SimCuts cuts;
   private LongFunction<@Nullable Metadata> metadata = bits -> null;
 
   /** A live log starts with about half of its partitions. */
@@ -92,6 +93,15 @@ public final class SimLog {
   /** 0 if cuts are final at once. */
   int wrongCutOneIn() {
     return wrongCutOneIn;
+  }
+
+  /** Has the readers of a paced log store their cuts there. */
+  public void setCuts(SimCuts shared) {
+    cuts = shared;
+  }
+
+  public @Nullable SimCuts cuts() {
+    return cuts;
   }
 
   /** Has its sources tell this as their number of records. */
@@ -233,14 +243,14 @@ public final class SimLog {
    *
    * @param decoders one for each of the job's sources; it throws for a record it cannot decode
    */
-  public Source open(List<LongFunction<Record>> decoders) throws IOException {
+  public Source open(long job, List<LongFunction<Record>> decoders) throws IOException {
     if (flaky && sim.newRandom().nextBoolean()) {
       throw new IOException("the log is out of reach");
     }
     List<CombinedSource.Member> members = new ArrayList<>();
     for (LongFunction<Record> decode : decoders) {
       Source source =
-          new SimSource(this, decode, metadata, new Dealing(decoders.size()), members.size());
+          new SimSource(this, job, decode, metadata, new Dealing(decoders.size()), members.size());
       members.add(new CombinedSource.Member("s" + members.size(), source));
     }
     return CombinedSource.of(members);

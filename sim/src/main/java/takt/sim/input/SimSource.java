@@ -23,6 +23,7 @@ import takt.simworld.Simulation;
  */
 record SimSource(
     SimLog log,
+    long job,
     LongFunction<? extends Record> decode,
     LongFunction<@Nullable Metadata> metadata,
     Dealing dealing,
@@ -92,6 +93,17 @@ record SimSource(
     return new Position(partition, offset, 31 * offset + inLog(partition) + 1);
   }
 
+  /** Where cuts are stored, a mark also has the batch after its cut. */
+  private Position endOf(long batch, int partition, long offset) {
+    long next = log.cuts() == null ? 0 : (batch + 1) << SimCuts.BATCH_SHIFT;
+    return new Position(partition, offset, position(partition, offset).mark() + next);
+  }
+
+  private boolean isSound(Position at) {
+    long batch = (at.mark() >>> SimCuts.BATCH_SHIFT) - 1;
+    return at.equals(endOf(batch, at.partition(), at.offset()));
+  }
+
   private int inLog(int partition) {
     return dealing.inLog(index, partition);
   }
@@ -142,6 +154,10 @@ record SimSource(
       require(batch >= lastBatch, "batch " + batch + " was read after batch " + lastBatch);
       lastBatch = batch;
       int partition = source.inLog(from.partition());
+      SimCuts cuts = log.cuts();
+      if (cuts != null && partition == 0) {
+        cuts.cut(source.job, context.originMs() + (batch + 1) * log.intervalMs);
+      }
       long end = from.offset();
       long late = 0;
       for (long most = limit(); most > 0 && log.traffic.batchOf(partition, end) <= batch; most--) {
@@ -152,13 +168,13 @@ record SimSource(
         return cutEarly(from, end, next, into);
       }
       hand(from, end, into);
-      return new Cut(source.position(from.partition(), end), next, late);
+      return new Cut(source.endOf(batch, from.partition(), end), next, late);
     }
 
     @Override
     public void reread(Position from, Position to, RecordSink into) throws IOException {
       require(lastBatch < 0, "a past cut was read after a new one");
-      require(to.equals(source.position(from.partition(), to.offset())), to + " was never cut");
+      require(to.partition() == from.partition() && source.isSound(to), to + " was never cut");
       if (log.timesOut(++rereads)) {
         hand(from, (from.offset() + to.offset()) / 2, into);
         Simulation.spend(1_000_000_000);
@@ -187,7 +203,7 @@ record SimSource(
               confirmed.complete(null);
             }
           });
-      return new Cut(source.position(from.partition(), taken), next, 0, confirmed);
+      return new Cut(source.endOf(lastBatch, from.partition(), taken), next, 0, confirmed);
     }
 
     /** The most records that the next cut may take. */
@@ -205,8 +221,7 @@ record SimSource(
         throw new IOException("the log is out of reach");
       }
       require(!closed, "a closed reader was used");
-      require(
-          from.equals(source.position(from.partition(), from.offset())), from + " was never cut");
+      require(source.isSound(from), from + " was never cut");
       ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES);
       for (long offset = from.offset(); offset < end; offset++) {
         bytes.putLong(0, log.record(source.inLog(from.partition()), offset));

@@ -3,15 +3,18 @@ package takt.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static takt.sim.scenario.ArchivedRun.NAME;
 
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import takt.knownbugs.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.sim.input.SimCuts;
 
 /** Callers and readers get a batch's rows at its commit, however far the sink is behind. */
 class AnsweredBatchesTest {
-  private final ArchivedRun run = new ArchivedRun(1);
-
-  @Test
-  void anHeirTakesNoChangeInBatchesThatItsForebearHasOnlyCommitted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anHeirTakesNoChangeInBatchesThatItsForebearHasOnlyCommitted(boolean storesCuts) {
+    ArchivedRun run = new ArchivedRun(1, storesCuts ? new SimCuts() : null);
     run.until(run.trial, 30);
     run.sink.holdBackListing(true);
     run.until(run.trial, 300);
@@ -24,8 +27,8 @@ class AnsweredBatchesTest {
   }
 
   @Test
-  @KnownBug(id = "N723", failsWith = "[the forebear's last commit]")
   void aForebearThatReachesOnlyItsInputCommitsNoBatchThatItsHeirMakesOtherwise() {
+    ArchivedRun run = new ArchivedRun(1, new SimCuts());
     run.until(run.trial, 70);
     run.bucket.setAway(true);
     run.sink.holdBackListing(true);
@@ -35,6 +38,28 @@ class AnsweredBatchesTest {
     run.runFor(3_000);
 
     assertThat(committed(run.trial)).as("the forebear's last commit").isLessThan(changedFrom);
+  }
+
+  /** Another job has cut the input meanwhile, so the forebear needs no cut of its own. */
+  @Test
+  void norDoesOneThatWakesFarBehindTheStoredCuts() throws IOException {
+    SimCuts cuts = new SimCuts();
+    ArchivedRun run = new ArchivedRun(1, cuts);
+    run.until(run.trial, 70);
+    run.await("the sink", () -> run.sink.nextListed() > 70);
+    run.bucket.setAway(true);
+    run.sink.holdBackListing(true);
+    run.trial.cluster().nodes().forEach(node -> node.machine().freeze());
+    run.runFor(15_000);
+    cuts.cut(7, run.trial.cluster().job(NAME).closesAtMs(200));
+
+    Trial heir = run.heirFrom(run.bucket.description(), log -> log.setCost(3_000_000));
+    long changedFrom = run.setWeights(heir, 2);
+    heir.cluster().nodes().forEach(node -> node.machine().freeze());
+    run.trial.cluster().nodes().forEach(node -> node.machine().thaw());
+
+    assertThat(run.awaitEnd(run.trial)).contains("another job has taken over the cuts");
+    assertThat(committed(run.trial)).isStrictlyBetween(100L, changedFrom);
   }
 
   private static long committed(Trial cluster) {

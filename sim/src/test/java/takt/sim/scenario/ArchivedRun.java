@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import takt.base.Messenger;
 import takt.base.World;
 import takt.engine.coordinator.Admin;
@@ -31,6 +32,7 @@ import takt.sim.archive.SimBucket;
 import takt.sim.check.CommitJudge;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimLoader;
+import takt.sim.input.SimCuts;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.sink.SimSink;
@@ -54,10 +56,18 @@ final class ArchivedRun {
   final SimBucket bucket;
   final SimBucket otherBucket;
   final SimSink sink;
+  private final @Nullable SimCuts cuts;
   private final List<Trial> awake = new ArrayList<>();
   private Consumer<Trial> heirsSetUp = cluster -> {};
+  private Runnable duringImports = () -> {};
 
+  /** Its input stores no cuts, so only the sink and the archive can stop a forebear. */
   ArchivedRun(long seed) {
+    this(seed, null);
+  }
+
+  ArchivedRun(long seed, @Nullable SimCuts cuts) {
+    this.cuts = cuts;
     trial = Runs.cluster(seed, 4);
     awake.add(trial);
     bucket = new SimBucket(trial.sim(), "s3://sim/pay");
@@ -75,6 +85,9 @@ final class ArchivedRun {
 
   SimJob jobOn(Trial cluster) {
     SimLog log = new SimLog(cluster.sim(), SimLog.Kind.PACED, TRAFFIC, 100, 7);
+    if (cuts != null) {
+      log.setCuts(cuts);
+    }
     Settings settings = Runs.settings(Settings.AUTOMATIC, 4_000, Settings.Shuffling.AUTOMATIC);
     SimJob job = new SimJob(NAME, new Fraud(500), log, settings, 3_000, bucket);
     cluster.cluster().loader().add(job);
@@ -87,6 +100,19 @@ final class ArchivedRun {
   }
 
   Trial heirFrom(Export from, Consumer<SimLog> input, SimBucket kept) {
+    return heirFrom(from, input, bucket, kept);
+  }
+
+  /** The replica is {@link #otherBucket}. */
+  void replicate() {
+    otherBucket.objects().putAll(bucket.objects());
+  }
+
+  Trial heirOfTheReplica() {
+    return heirFrom(otherBucket.description(), log -> {}, otherBucket, otherBucket);
+  }
+
+  private Trial heirFrom(Export from, Consumer<SimLog> input, SimBucket read, SimBucket kept) {
     sink.share();
     Simulation sim = new Simulation(trial.sim().seed() + 1000L * awake.size());
     sim.runFor(trial.sim().millis());
@@ -101,11 +127,12 @@ final class ArchivedRun {
         .add(new SimJob("other", job.workload(), job.log(), job.settings(), 0, otherBucket));
     ask(
         heir,
-        admin -> admin.submit(job.with(kept).submission().startingFrom(from, bucket.toString())));
+        admin -> admin.submit(job.with(kept).submission().startingFrom(from, read.toString())));
     int[] lacking = {from.chunks().size()};
     heir.cluster()
-        .add("importer", "importer", world -> store(world, heir, from, () -> lacking[0]--));
+        .add("importer", "importer", world -> store(world, heir, read, from, () -> lacking[0]--));
     await("the import", () -> lacking[0] == 0);
+    duringImports.run();
     ask(heir, admin -> admin.imported(NAME));
     return heir;
   }
@@ -114,17 +141,21 @@ final class ArchivedRun {
     heirsSetUp = setUp;
   }
 
+  void duringImports(Runnable step) {
+    duringImports = step;
+  }
+
   Trial heir() {
     return heirFrom(bucket.description(), log -> {});
   }
 
-  private void store(World world, Trial heir, Export from, Runnable stored) {
+  private void store(World world, Trial heir, SimBucket read, Export from, Runnable stored) {
     Blocks blocks = new BlockClient(world, new Messenger(world));
     blocks.use(heir.cluster().roster());
     JobRecord job = heir.cluster().job(NAME);
     int index = 0;
     for (Pack pack : from.packsOf(Pack.STATE)) {
-      ByteBuffer bytes = ByteBuffer.wrap(bucket.objects().get(pack.name()).bytes());
+      ByteBuffer bytes = ByteBuffer.wrap(read.objects().get(pack.name()).bytes());
       for (int place = 0; place < pack.blocks().size(); place++) {
         Export.Chunk chunk = Export.Chunk.of(pack.blocks().get(place));
         byte[] own = new byte[chunk.sizeBytes()];

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.Export;
-import takt.knownbugs.KnownBug;
 import takt.runtime.JobFailedException;
 import takt.runtime.Step;
+import takt.sim.input.SimCuts;
 import takt.sim.input.SimLog;
 
 /** A job that another cluster takes over from its archive, in the same sink. */
@@ -166,7 +166,7 @@ class HeirTest {
 
   @Test
   void thereItTakesOneAtOnce() {
-    ArchivedRun run = new ArchivedRun(1);
+    ArchivedRun run = new ArchivedRun(1, new SimCuts());
     run.until(run.trial, 103);
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
     run.sink.setAppendTime(300);
@@ -177,21 +177,47 @@ class HeirTest {
   }
 
   /** The heir fails in an unlisted batch, which its forebear has passed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norInABatchWhoseRowsAreInTheSinkUnlisted(boolean storesCuts) {
+    ArchivedRun run = new ArchivedRun(1, storesCuts ? new SimCuts() : null);
+    Trial heir = heirThatFailsBeyondTheListing(run, 0);
+    assertThat(heir.cluster().head(NAME).committed()).isGreaterThan(run.sink.nextListed());
+
+    assertThatThrownBy(() -> run.setWeights(heir, 1)).hasMessageContaining("may have published");
+  }
+
   @Test
-  @KnownBug(id = "N615", failsWith = "Expecting code to raise a throwable")
-  void norInABatchWhoseRowsAreInTheSinkUnlisted() {
-    ArchivedRun run = new ArchivedRun(1);
+  void unlessTheOperatorAcceptsOtherAnswers() {
+    SimCuts cuts = new SimCuts();
+    ArchivedRun run = new ArchivedRun(1, cuts);
+    Trial heir = heirThatFailsBeyondTheListing(run, 0);
+    cuts.acceptOtherAnswers();
+
+    assertThat(run.setWeights(heir, 1)).isBetween(run.sink.nextListed(), 120L);
+  }
+
+  @Test
+  void whichCountsForNoListedBatch() {
+    SimCuts cuts = new SimCuts();
+    ArchivedRun run = new ArchivedRun(1, cuts);
+    Trial heir = heirThatFailsBeyondTheListing(run, -20);
+    cuts.acceptOtherAnswers();
+
+    assertThatThrownBy(() -> run.setWeights(heir, 1)).hasMessageContaining("sink has that batch");
+  }
+
+  /** Its forebear has listed about 70 batches, and committed 120. */
+  private static Trial heirThatFailsBeyondTheListing(ArchivedRun run, int batches) {
     run.until(run.trial, 70);
     run.sink.holdBackListing(true);
     run.until(run.trial, 120);
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
     long unlisted = run.sink.nextListed();
-    run.setUpHeirs(cluster -> failOncePast(unlisted, cluster));
+    run.setUpHeirs(cluster -> failOncePast(unlisted + batches, cluster));
     Trial heir = run.heirFrom(run.bucket.description(), log -> log.setCost(3_000_000));
     assertThat(run.awaitEnd(heir)).contains("it lacks room here");
-    assertThat(heir.cluster().head(NAME).committed()).isGreaterThan(run.sink.nextListed());
-
-    assertThatThrownBy(() -> run.setWeights(heir, 1)).hasMessageContaining("may have published");
+    return heir;
   }
 
   private static void failOncePast(long batch, Trial heir) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
+import takt.engine.coordinator.archive.Deeds;
 import takt.engine.coordinator.archive.Title;
 import takt.engine.job.Archiving;
 import takt.engine.job.Growth;
@@ -17,6 +18,7 @@ import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
 import takt.engine.log.Archived;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.policy.ArchiveTuning;
 import takt.engine.publish.AppendProgress;
 
 /** Decides at a submit where a job keeps its archive, and whether it is another job's heir. */
@@ -32,7 +34,7 @@ final class ArchiveChoice {
    * A job is an heir if it takes over a sink or the archive of the job that it goes on from. Unless
    * it is given another, it then keeps that archive. Blocks.
    */
-  @Nullable Archiving choose(JobLoader loader, JobLoader.Pinned pinned, long job)
+  @Nullable Archiving choose(JobLoader loader, JobLoader.Pinned pinned, long job, long nowMs)
       throws IOException {
     takenOver = pinned.takenOver();
     String asked = canonical(loader, submission.archive());
@@ -41,6 +43,10 @@ final class ArchiveChoice {
     Archiving archiving = null;
     if (growth != null && (!takenOver.isEmpty() || asked.equals(source))) {
       Title.checkNotMoved(loader, growth);
+      long sinceMs = nowMs - ArchiveTuning.RECENT_DEEDS_MS;
+      if (Deeds.outdate(loader, pinned.source(), requireNonNull(submission.from()), sinceMs)) {
+        throw new IllegalArgumentException(Deeds.refusalOf(source));
+      }
       Archiving.Forebear forebear = new Archiving.Forebear(source, growth.owner(), growth.terms());
       archiving =
           new Archiving(asked.isEmpty() ? source : asked, growth.generation() + 1, forebear);

@@ -86,6 +86,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                 importer.from().code().shape(), submission.code(), submission.options(), 0);
     term.reserved().put(id, name);
     ArchiveChoice archive = new ArchiveChoice(submission);
+    long askedAtMs = term.context().clock().millis();
     CodeTrial codeTrial = new CodeTrial(term, submission.jar());
     Callable<Tried> trial =
         () -> {
@@ -97,7 +98,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
           if (importer != null && pinned.moved() != null) {
             importer.moveTo(pinned.moved());
           }
-          Archiving archiving = archive.choose(term.context().loader(), pinned, id);
+          Archiving archiving = archive.choose(term.context().loader(), pinned, id, askedAtMs);
           Tried tried =
               codeTrial.tryOut(
                   new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings, descent)

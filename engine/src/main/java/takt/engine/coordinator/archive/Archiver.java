@@ -25,7 +25,7 @@ import takt.engine.job.Descent;
 import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
 import takt.engine.job.Growth;
-import takt.engine.job.JarBlocks;
+import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.JobState;
@@ -60,6 +60,7 @@ public final class Archiver {
   private final Uploads uploads;
   private final Drafter drafter;
   private final Rescue rescue;
+  private final DeedFiler deeds;
   private final List<Change> changes = new ArrayList<>();
   private final List<Runnable> answers = new ArrayList<>();
 
@@ -82,7 +83,9 @@ public final class Archiver {
   private EventLoop.@Nullable Timer pause;
   private @Nullable JobRecord seen;
   private boolean hasNews;
-  private boolean sharesLaterBatches;
+
+  /** Why an heir took no change when that was last weighed, or empty. */
+  private String heirsRefusal = "";
 
   public Archiver(LeaderTerm term, Scope scope, ArchiveOwner job) {
     this.term = term;
@@ -96,6 +99,7 @@ public final class Archiver {
     uploads = new Uploads(writes, this::hasten);
     drafter = new Drafter(scope, term.context(), uploads, job, this::hasten);
     rescue = new Rescue(term, scope, spec, reads);
+    deeds = new DeedFiler(scope, term.context());
     scope.execute(this::beginRound);
     scope.after(ArchiveTuning.SWEEP_MS, this::sweep);
   }
@@ -194,10 +198,13 @@ public final class Archiver {
 
   /** An heir has no origin for a moment, and its first batches are its forebear's all the same. */
   private static boolean changesFreely(JobRecord job) {
-    boolean isHeir = requireNonNull(job.spec().archiving()).forebear() != null;
     return job.state() == JobState.IMPORTING
         || job.upgrade() != null
-        || (job.originMs() == JobRecord.NO_ORIGIN && !isHeir);
+        || (job.originMs() == JobRecord.NO_ORIGIN && !isHeir(job));
+  }
+
+  private static boolean isHeir(JobRecord job) {
+    return requireNonNull(job.spec().archiving()).forebear() != null;
   }
 
   private void beginRound() {
@@ -289,41 +296,47 @@ public final class Archiver {
     if (serial > before.serial() || !isDescribable(beforeUpgrade())) {
       hasNews = true;
       note(before.with(Math.max(serial, before.serial()), before.trouble()));
+    } else if (isHeir(job.record()) && before.fencedAt() == Archived.FENCE_UNKNOWN) {
+      fence(before);
     } else {
-      readStanding(now -> weighChanges(now, () -> draft(now, found, before)));
+      readStanding(now -> weighChanges(now, before, served -> draft(now, found, before, served)));
     }
   }
 
-  /**
-   * An heir that is stuck never gets past its forebear without a change. It gets none in a batch
-   * that a sink lists, though: that would stay in the archive, and bar every later heir too.
-   */
-  private void weighChanges(Standing now, Runnable then) {
-    sharesLaterBatches = !changes.isEmpty() && now.sharesLaterBatches();
-    if (!sharesLaterBatches || !job.isStuck()) {
-      then.run();
+  /** Comes before an heir's first description, and so before its first cut. */
+  private void fence(Archived before) {
+    JobRecord heir = job.record();
+    JobLoader loader = term.context().loader();
+    long nowMs = term.context().clock().millis();
+    call(
+        () -> Deeds.fence(loader, heir, Title.taken(loader, heir.spec()), nowMs),
+        batch -> {
+          hasNews = true;
+          note(before.withFenceAt(batch));
+        });
+  }
+
+  /** Gives the waiting changes that may begin. */
+  private void weighChanges(Standing now, Archived before, Consumer<List<Change>> served) {
+    if (changes.isEmpty()) {
+      heirsRefusal = "";
+      served.accept(List.of());
       return;
     }
-    JobSpec spec = now.job().spec();
-    Consumer<Long> listed =
-        firstUnlisted -> {
-          sharesLaterBatches = firstUnlisted > now.nextBatch();
-          then.run();
+    Consumer<String> weighed =
+        why -> {
+          heirsRefusal = why;
+          served.accept(why.isEmpty() ? List.copyOf(changes) : List.of());
         };
-    new JarBlocks(scope, term.context().blocks())
-        .fetch(
-            spec.code(),
-            jar ->
-                call(
-                    () -> term.context().loader().firstUnlisted(spec, jar, now.openedRoutes()),
-                    listed));
+    new SharedBatches(
+            scope, term.context(), now, before.fencedAt(), job.isStuck(), weighed, this::giveUp)
+        .look();
   }
 
-  private void draft(Standing now, Title.Held found, Archived before) {
+  private void draft(Standing now, Title.Held found, Archived before, List<Change> served) {
     Export described = found.description();
     Drafter.Draft draft = drafter.next(now, described, before.serial() + 1);
     obstacle = draft == null ? trouble() : "";
-    List<Change> served = sharesLaterBatches ? List.of() : List.copyOf(changes);
     if (draft == null) {
       note(before.with(before.serial(), trouble()));
     } else if (described != null && served.isEmpty() && !isNews(draft.description(), described)) {
@@ -364,7 +377,8 @@ public final class Archiver {
         now.openedSinks(),
         asOf == null ? before.asOfMs() : asOf.atMs(),
         asOf == null ? before.committedThen() : asOf.head().committed(),
-        trouble());
+        trouble(),
+        before.fencedAt());
   }
 
   private String trouble() {
@@ -410,6 +424,8 @@ public final class Archiver {
       if (now.state().isActive()) {
         job.fail(lostTo);
       }
+    } else if (held != null && held.description() != null) {
+      deeds.archiveHas(now, requireNonNull(held.description().growth()));
     }
     if (!isDescribable(now) || (noted != null && noted.hasDecisionsOf(now))) {
       answers.forEach(Runnable::run);
@@ -438,8 +454,8 @@ public final class Archiver {
     if (lostTo != null) {
       return "the job takes no change, as " + lostTo;
     }
-    if (sharesLaterBatches) {
-      return "the job still makes batches that the job before it may have published; try again once it has caught up. If it is held or has failed in a batch that its sink has, mend the cause or submit it again, since that job got past it";
+    if (!heirsRefusal.isEmpty()) {
+      return heirsRefusal;
     }
     String why = obstacle.isEmpty() ? "" : " (" + obstacle + ")";
     return "a change takes effect only once it is in the archive %s, which has taken no write for %d s%s; the job goes on unchanged, so try again later"
@@ -475,14 +491,12 @@ public final class Archiver {
 
   /** A failure ends the round. */
   private <T> void call(Callable<T> work, Consumer<T> done) {
+    StoreCall.run(scope, work, done, this::giveUp);
+  }
+
+  private void giveUp(String why) {
     Archived before = requireNonNull(noted);
-    StoreCall.run(
-        scope,
-        work,
-        done,
-        why -> {
-          obstacle = why;
-          note(before.with(before.serial(), why));
-        });
+    obstacle = why;
+    note(before.with(before.serial(), why));
   }
 }

@@ -1,7 +1,5 @@
 package takt.engine.coordinator.archive;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +18,6 @@ import takt.engine.log.Published;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
-import takt.engine.policy.ArchiveTuning;
 import takt.engine.publish.AppendProgress;
 
 /**
@@ -97,18 +94,14 @@ record Standing(JobRecord job, long atMs, long published, Head head, Map<Integer
     return head.shownCommitted(job.mode()) + 1;
   }
 
-  /** Whether the job's forebear can have shown rows of batches that this one has yet to make. */
+  /**
+   * Whether a forebear that cannot be fenced may have committed the heir's next batch before the
+   * submit, or may yet write its rows.
+   */
   boolean sharesLaterBatches() {
-    return isHeirBehindItsSubmit()
+    return job.isBehind(head.committed(), job.traits().submittedAtMs())
         || sinks.values().stream()
             .map(AppendProgress.FORMAT::decode)
             .anyMatch(one -> one.aloneFrom() > nextBatch());
-  }
-
-  /** Callers and readers get rows at the commit, so no sink tells how far they have seen. */
-  private boolean isHeirBehindItsSubmit() {
-    return requireNonNull(job.spec().archiving()).forebear() != null
-        && job.isBehind(
-            head.committed(), job.traits().submittedAtMs() + ArchiveTuning.CLOCKS_DIFFER_MS);
   }
 }

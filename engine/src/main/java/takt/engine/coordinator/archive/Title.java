@@ -91,7 +91,7 @@ public final class Title {
     Archiving archiving = requireNonNull(job.archiving());
     Archiving.Forebear forebear = archiving.forebear();
     if (forebear != null && serial == 0) {
-      String refusal = takeOver(loader.archive(forebear.address()), archiving, job.id());
+      String refusal = takeOver(loader, job);
       if (refusal != null) {
         return new Verdict(null, refusal);
       }
@@ -116,9 +116,11 @@ public final class Title {
   }
 
   /** Says why not, or null once the archive is the heir's. */
-  private static @Nullable String takeOver(ArchiveStore store, Archiving archiving, long heir)
-      throws IOException {
+  private static @Nullable String takeOver(JobLoader loader, JobSpec job) throws IOException {
+    Archiving archiving = requireNonNull(job.archiving());
     Archiving.Forebear forebear = requireNonNull(archiving.forebear());
+    ArchiveStore store = loader.archive(forebear.address());
+    long heir = job.id();
     Held held = read(store);
     Export found = held.description();
     Growth growth = found == null ? null : found.growth();
@@ -129,13 +131,25 @@ public final class Title {
       return "since %s was read, its job has been changed or another has taken over; delete this job, which has written nothing, and submit it again"
           .formatted(store);
     }
+    if (Deeds.outdate(loader, job.source(), requireNonNull(found), 0)) {
+      return Deeds.refusalOf(forebear.address()) + ". Delete this job, which has written nothing";
+    }
     String elsewhere = archiving.address().equals(forebear.address()) ? "" : archiving.address();
-    byte[] taken =
-        Export.FORMAT.encode(requireNonNull(found).with(growth.takenOverBy(heir, elsewhere)));
+    byte[] taken = Export.FORMAT.encode(found.with(growth.takenOverBy(heir, elsewhere)));
     if (store.replace(ExportStore.DESCRIPTION, held.version(), taken).isEmpty()) {
       throw new IOException(store + " was written just as this job took it over");
     }
     return null;
+  }
+
+  /** The forebear's description, which an heir has taken over and not yet replaced. */
+  static Export taken(JobLoader loader, JobSpec heir) throws IOException {
+    String address = requireNonNull(requireNonNull(heir.archiving()).forebear()).address();
+    Export found = read(loader.archive(address)).description();
+    if (found == null || found.growth() == null || found.growth().owner() != heir.id()) {
+      throw new IOException(address + " has been replaced since this job took it over");
+    }
+    return found;
   }
 
   private static Held read(ArchiveStore store) throws IOException {

@@ -1,0 +1,67 @@
+package takt.kafka.source;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import takt.api.connector.HeritableCuts;
+import takt.api.connector.Position;
+import takt.kafka.BrokerRequests;
+import takt.kafka.Topics;
+
+/** Log 0 of a topic of cuts, which has the deeds and the seals of the input's partition 0. */
+record DeedLog(CutTopic.Pin pin) implements HeritableCuts {
+  /** See {@link #acceptsOtherAnswers}. */
+  static final String RISK = "other_answers";
+
+  @Override
+  public void file(Deed deed, long timeMs) throws IOException {
+    try (Topics topics = new Topics(pin.connection());
+        BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic())) {
+      // A log's first entry must be the one that says which cuts are lost.
+      if (topics.offsets(pin.topic(), 1, OffsetSpec.latest()).get(0).offset() == 0) {
+        throw new IOException(wire + " is empty, since its cuts have yet to be restored");
+      }
+      PlainWrites.append(
+          wire, pin.connection(), 0, new SimpleRecord(timeMs, DeedEntry.toBytes(deed)));
+    }
+  }
+
+  @Override
+  public Tail readFrom(long timeMs) throws IOException {
+    try (Topics topics = new Topics(pin.connection());
+        BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic());
+        Fetches fetches =
+            new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis)) {
+      long first = TimeSearch.firstFrom(topics, pin.topic(), 1, false, timeMs).get(0).offset();
+      return first < 0 ? new Tail(List.of(), 0) : readToEnd(fetches, CutTopic.cursor(0, first));
+    }
+  }
+
+  private static Tail readToEnd(Fetches fetches, Cursor cursor) throws IOException {
+    List<Deed> deeds = new ArrayList<>();
+    long decidedMs = 0;
+    List<TopicRecord> records;
+    do {
+      records = fetches.awaitRecords(cursor);
+      deeds.addAll(DeedEntry.readAll(records));
+      for (CutEntry entry : CutEntry.readAll(records)) {
+        Seal seal = entry.sealOf(0);
+        decidedMs = seal == null ? decidedMs : Math.max(decidedMs, seal.timeMs());
+      }
+    } while (!records.isEmpty());
+    return new Tail(deeds, decidedMs);
+  }
+
+  /** This is not the cut's own batch where the cap has ended it, since that needs no later seal. */
+  @Override
+  public long batchNeededFor(Position end) {
+    return Marks.dueBatch(end);
+  }
+
+  @Override
+  public boolean acceptsOtherAnswers() {
+    return pin.acceptsOtherAnswers();
+  }
+}

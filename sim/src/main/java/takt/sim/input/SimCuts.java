@@ -1,0 +1,56 @@
+package takt.sim.input;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import takt.api.connector.HeritableCuts;
+import takt.api.connector.InputLostException;
+import takt.api.connector.Position;
+
+/** A log of cuts that the {@link SimLog}s of several clusters share. */
+public final class SimCuts implements HeritableCuts {
+  /** The bits of a mark from here on have the batch after its cut. */
+  static final int BATCH_SHIFT = 40;
+
+  private final List<Deed> deeds = new ArrayList<>();
+
+  /** By job, how far the cuts were decided when a deed first named it as a forebear. */
+  private final Map<Long, Long> fencedAtMs = new HashMap<>();
+
+  private long decidedMs;
+  private boolean acceptsOtherAnswers;
+
+  /** Has a job decide the cuts up to this time, or follow those that are decided. */
+  public void cut(long job, long closeMs) throws InputLostException {
+    if (closeMs > fencedAtMs.getOrDefault(job, Long.MAX_VALUE)) {
+      throw new InputLostException("another job has taken over the cuts");
+    }
+    decidedMs = Math.max(decidedMs, closeMs);
+  }
+
+  @Override
+  public void file(Deed deed, long timeMs) {
+    deeds.add(deed);
+    deed.forebears().forEach(job -> fencedAtMs.putIfAbsent(job, decidedMs));
+  }
+
+  @Override
+  public Tail readFrom(long timeMs) {
+    return new Tail(List.copyOf(deeds), decidedMs);
+  }
+
+  @Override
+  public long batchNeededFor(Position end) {
+    return end.mark() >>> BATCH_SHIFT;
+  }
+
+  @Override
+  public boolean acceptsOtherAnswers() {
+    return acceptsOtherAnswers;
+  }
+
+  public void acceptOtherAnswers() {
+    acceptsOtherAnswers = true;
+  }
+}
