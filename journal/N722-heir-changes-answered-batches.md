@@ -8,7 +8,7 @@ No answer was wrong there, since the woken cluster failed 460 batches before its
 | | case | state |
 | --- | --- | --- |
 | N722 | The forebear is dead. It had committed batch 300 and listed 30. Its heir took new weights from batch 154, so a repeated call would have got another decision, and the sink a row that no caller saw. | Fixed: an heir takes no change until it has committed all batches that closed before its submit, and 2 s more for the clocks. |
-| N723 | The forebear runs on, reaches its input, and hears of the heir from neither the store nor the sink. It commits with its old parameters, and its gateways answer. | Open. |
+| N723 | The forebear runs on, reaches its input, and hears of the heir from neither the store nor the sink. It commits with its old parameters, and its gateways answer. | Fixed by [a fence in the cuts](N723-fence-in-the-cuts.md), which also replaced N722's fix. |
 
 | for N723 | why not yet |
 | --- | --- |

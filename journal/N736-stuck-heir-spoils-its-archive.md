@@ -12,6 +12,6 @@ It then failed at that batch's digest, and said to submit again. But the skip wa
 | At once, without storing it in the archive | Callers would get rows that the next heir makes otherwise. |
 | **If no sink lists its next batch now** | Chosen. It costs a read of each listing, and needs the sinks in reach. |
 
-**Left (N615).** Rows run up to 5 s of batches ahead of the listing, and callers may have seen more. Nothing tells that a forebear has passed such a batch.
+**Left (N615).** Rows run up to 5 s of batches ahead of the listing, and callers may have seen more. Nothing tells that a forebear has passed such a batch. [The fence](N723-fence-in-the-cuts.md) has since ended that.
 
 **Tests.** `HeirTest` has the refusal, a change beyond the listing, and N615.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.knownbugs.KnownBug;
 import takt.sim.input.SimCuts;
 
 /** Callers and readers get a batch's rows at its commit, however far the sink is behind. */
@@ -28,7 +29,16 @@ class AnsweredBatchesTest {
 
   @Test
   void aForebearThatReachesOnlyItsInputCommitsNoBatchThatItsHeirMakesOtherwise() {
-    ArchivedRun run = new ArchivedRun(1, new SimCuts());
+    changeTheHeirBesideItsForebear(new ArchivedRun(1, new SimCuts()));
+  }
+
+  @Test
+  @KnownBug(id = "N821", failsWith = "[the forebear's last commit]")
+  void norDoesOneWhoseInputStoresNoCuts() {
+    changeTheHeirBesideItsForebear(new ArchivedRun(1));
+  }
+
+  private static void changeTheHeirBesideItsForebear(ArchivedRun run) {
     run.until(run.trial, 70);
     run.bucket.setAway(true);
     run.sink.holdBackListing(true);
