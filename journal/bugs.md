@@ -332,7 +332,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N645 | a sink took 30 to 45 s to begin while a broker was cut off | [each new client waits for the silent broker](N645-each-new-client-waits-for-the-silent-broker.md) | `FirstDialTest` | partly fixed |
 | N540 | on starved cores, the check's own producers refused half a million records | [records without an ack](N540-records-without-an-ack.md) | `checker/check` now fails on such a stall | fixed |
 | N541 | a standby's lag became the cluster's, and records went in early batches | [a standby's lag](N541-a-standbys-lag-becomes-the-clusters.md) | `SlowTimeAnswerTest`, `FutureRecordsTest` | fixed |
-| N615 | a held heir takes a change that its forebear may have passed | [a stuck heir](N736-stuck-heir-spoils-its-archive.md) | `HeirTest` | open in batches that no sink lists |
+| N615 | a held heir takes a change that its forebear may have passed | [the fence](N723-fence-in-the-cuts.md) | `HeirTest` | fixed |
 | N616 | a mirror's aborted and repeated records are scored | [a mirror](archive.md#a-mirror) | none; nothing in a mirror shows them | open |
 | N630 | a job that was behind fetched its input again for each batch | [a backlog was fetched again](N630-a-backlog-was-fetched-again.md) | `ReaderMemoryTest` | fixed |
 | N705 | a tombstone was a reject, and its row stayed in a table | [keys and headers](keys-and-headers.md) | `MessagesTest` | fixed |
@@ -344,7 +344,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N720 | a slow append made records late in a calm run | [stamped but not appended](N720-stamped-but-not-appended.md) | `StampedEndTest` | fixed on Takt's brokers |
 | N721 | an archive waited for the sink, and did not say so | [waits in silence](N721-archive-waits-in-silence.md) | `ArchiveTest` | fixed |
 | N722 | an heir took a change in batches that callers had seen | [answered batches](N722-heir-changes-answered-batches.md) | `AnsweredBatchesTest` | fixed |
-| N723 | a forebear that runs on answers without its heir's changes | [answered batches](N722-heir-changes-answered-batches.md) | `AnsweredBatchesTest` | open |
+| N723 | a forebear that runs on answers without its heir's changes | [the fence](N723-fence-in-the-cuts.md) | `AnsweredBatchesTest`, `DeedLogTest` | fixed |
+| N820 | a submit from a stale replica ended the running job | [stale replica](N820-stale-replica.md) | `StaleReplicaTest` | fixed |
+| N821 | N723 and N820, on a source without stored cuts | [the fence](N723-fence-in-the-cuts.md#left) | `AnsweredBatchesTest` | open |
 | N724 | an archived job's upgrade never ended if its sink was not yet open | [upgrade before the sink opens](N724-upgrade-before-the-sink-opens.md) | `ArchiveTest` | fixed |
 | N750 | a tombstone deleted another key's row | [tombstones and other keys](N750-tombstone-deleted-another-row.md) | `MessagesTest` | fixed |
 | N751 | it still can, if an earlier release stored the row or its record had no key | [tombstones and other keys](N750-tombstone-deleted-another-row.md) | `MessagesTest` | open |
