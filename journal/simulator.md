@@ -139,3 +139,15 @@ failed, each by being slow. Each passes at d47942f with the same storm.
 | 364266 | Two workers accused each other while the third was down. Each wrong guess doubled the sound one's quarantine, which outlasted the third's return. | A guess between two carries no quarantine. |
 
 All of 300,000 to 400,319 then passed. No test in the build repeats these three.
+
+## Long runs
+
+On a 32-core machine that was shared with other work. [The five failures](standstills.md#what-100050-seeds-left) have their own entry.
+
+| command | commit | result |
+| --- | --- | --- |
+| `sim/run 1000000 --seeds 100050` | a728a8cd | five fail; none has a wrong row or loses anything that must be kept |
+| `sim/run 300000 --seeds 60 --workers 70` | 2b3ab89 | all pass |
+| `sim/run --soak 864000 1` | e55cc25 | passes; in 12 rounds the heap stays at 12 to 15 MB, the disks at 1.7 to 1.8 MB and the metastore at 14 to 15 KB. A takeover takes 61 to 65 ms, and 258 ms while the cluster is starting |
+
+Ten workers may hold all three copies of a block, and then a drill's catch-up includes a rebuild of everything. Among 600, that was one draw in 160.
