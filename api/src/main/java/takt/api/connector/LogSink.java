@@ -7,6 +7,8 @@ import java.util.List;
  * A sink that is made of append-only {@link Logs}, such as Kafka's partitions. It needs no
  * transactions and no fencing: Takt gives each row a fixed index in one log, and a log takes only
  * the index that is next. Takt keeps the progress, and spreads the logs over the workers.
+ *
+ * <p>It can have up to about 24,000 logs, and fewer with a long plan.
  */
 public interface LogSink extends Sink {
   /**

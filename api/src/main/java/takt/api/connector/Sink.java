@@ -9,6 +9,19 @@ import java.io.IOException;
  *
  * <p>Output arrives exactly once if a writer stores its rows and its {@link ShardProgress} in one
  * transaction, and {@link #claim} keeps its contract.
+ *
+ * <p>Several shards divide a batch by the workers that made its rows. So they keep a key's order
+ * only if one keyed step, other than a {@code scan}, made all its rows, and a key may go to another
+ * shard in the next batch. Each batch with rows then takes a transaction of its own, so that
+ * batches show in order.
+ *
+ * <p>Of the jobs that go on from one export, the first to commit shard 0 keeps the sink, and the
+ * others fail with no row written. So after a submit or a resume, the other shards wait for that
+ * commit.
+ *
+ * <p>A call to a writer that takes 4 s is interrupted, and the shard is claimed anew. The next call
+ * then gets twice as long. A worker whose claims fail or hang, while another's work, is left out of
+ * the job until its own do.
  */
 public interface Sink extends Closeable {
   /** Never changes for a job. Does not block. */

@@ -30,7 +30,7 @@ import takt.kafka.TopicEnds;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
-/** Serves {@code kafka://HOST:PORT/TOPIC} as a sink. docs/kafka.md lists its options. */
+/** Serves {@code kafka://HOST:PORT/TOPIC} as a sink. See docs/kafka-options.md. */
 public final class KafkaSinkProvider implements HeritableLogs.Provider {
   private static final List<String> OPTIONS =
       List.of("format", "registry", "config", "accept", "key", "order", "partitions", "shards");

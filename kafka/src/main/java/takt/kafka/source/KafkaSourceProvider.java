@@ -18,7 +18,7 @@ import takt.kafka.KafkaAddress;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
-/** Serves {@code kafka://HOST:PORT/TOPIC} as a source. docs/kafka.md lists its options. */
+/** Serves {@code kafka://HOST:PORT/TOPIC} as a source. See docs/kafka-options.md. */
 public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Provider {
   private static final List<String> OPTIONS =
       List.of(
