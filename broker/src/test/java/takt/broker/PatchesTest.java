@@ -85,6 +85,7 @@ class PatchesTest {
     index.trimToValidSize();
     index.updateParentDir(loop.toFile());
     assertThatThrownBy(index::flush).isInstanceOf(IOException.class);
+    assertThatThrownBy(index::flush).as("after a failure").isInstanceOf(IOException.class);
     assertThat(index.entries()).isOne();
   }
 }

@@ -95,13 +95,16 @@ class LargePublishingTest {
   }
 
   @Test
-  void rowsThatDoNotFitEvenPackedLeaveNoFile() {
+  void rowsThatDoNotFitEvenPackedAreSplitOnceAndFiledAndLeaveNoFile() {
     Settings settings = Runs.settings(10, 1_000, Settings.Shuffling.AUTOMATIC);
     run = Runs.paced(trial, new Fan(Long.MAX_VALUE), Traffic.steady(2, 1, 300), settings);
     sink = Sinks.add(trial, run.owner(), new SimSink.Layout(1, true, 1_000, 2, 512 << 10));
+    trial.await(this::hasFiledPages, 20_000, () -> "no publisher files its pages");
     run.finish();
 
     assertThat(published()).isGreaterThan(200_000);
+    assertThat(sink.sifted().values().stream().mapToLong(rows -> rows).sum())
+        .isBetween((long) published(), published() * 5L / 4);
     for (var worker : trial.cluster().workers()) {
       assertThat(worker.machine().disk().names())
           .noneMatch(name -> name.startsWith(Publishing.SORTING_PREFIX));
@@ -128,6 +131,12 @@ class LargePublishingTest {
     Settings settings = Runs.settings(10, 1_000, Settings.Shuffling.AUTOMATIC);
     run = Runs.paced(trial, new Fan(values), Traffic.steady(2, 3, recordsAPartition), settings);
     sink = Sinks.add(trial, run.owner(), new SimSink.Layout(1, true, 1_000, 2, MEMORY_BYTES));
+  }
+
+  private boolean hasFiledPages() {
+    return trial.cluster().workers().stream()
+        .flatMap(worker -> worker.machine().disk().names().stream())
+        .anyMatch(name -> name.matches(Publishing.SORTING_PREFIX + "\\p{XDigit}+"));
   }
 
   private int published() {

@@ -21,7 +21,7 @@ class LagTest {
   @Test
   void aGrowingBacklogNeedsAllWorkersUntilItIsGone() {
     run(7000, 0.5);
-    assertThat(lag.allows(Remedy.EVICT_SLOW_WORKER)).isTrue();
+    assertLosesGround();
     assertThat(lag.allows(Remedy.GIVE_TWINS_UP)).isTrue();
     recover(1000);
     run(4250, -1);
@@ -61,7 +61,7 @@ class LagTest {
   void aStandstillIsNoOverload() {
     run(1000, 0);
     run(19_750, 1);
-    assertThat(lag.allows(Remedy.EVICT_SLOW_WORKER)).isTrue();
+    assertLosesGround();
     run(3000, -2);
     assertThat(lag.allows(Remedy.MOVE_AT_ONCE)).isFalse();
   }
@@ -73,6 +73,12 @@ class LagTest {
       run(250, 0);
     }
     assertThat(lag.allows(Remedy.MOVE_AT_ONCE)).isTrue();
+  }
+
+  /** A job without a backlog can afford an eviction too. */
+  private void assertLosesGround() {
+    assertThat(lag.behindForMs()).isPositive();
+    assertThat(lag.allows(Remedy.EVICT_SLOW_WORKER)).isTrue();
   }
 
   private void recover(long ms) {
