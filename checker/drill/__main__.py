@@ -1,7 +1,6 @@
 """Runs drills against PROMISES.md. Exits with 1 if a promise is broken, and with 2 if a drill had no verdict."""
 
 import argparse
-import os
 import pickle
 import random
 import shutil
@@ -12,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+from outside.network import APART
 from outside.record import Entry, entries
 
 from .scenes import SCENES
@@ -19,8 +19,6 @@ from .site import Setup
 
 SCENE_S = 1800
 SHOWN = 6
-APART = ["unshare", *(["--map-root-user"] if os.getuid() else []), "--net", "--mount", "--pid", "--fork",
-         "--mount-proc", "--kill-child"]
 
 
 def parse() -> argparse.Namespace:
@@ -33,6 +31,7 @@ def parse() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(1_000_000), help="of traffic and faults; new by default")
     add("--twin", choices=("on", "off"), help="for the jobs that are submitted; by default Takt chooses")
     add("--stock-kafka", type=Path, metavar="JARS", help="a folder with Kafka's jars, for scenes with three brokers")
+    add("--weed", default=shutil.which("weed"), help="SeaweedFS's program, for the archives; by default from PATH")
     add("--at-once", type=int, default=1, help="how many scenes; each takes 2 to 4 cores and 4 GB")
     # Gains a verdict on the answers where cores are crowded; nothing was measured. Off because it
     # excuses lateness. Turn it on if other work shares the cores. See journal/outside-check.md.
@@ -56,6 +55,8 @@ def run_scene(setup: Setup, name: str, left: list[str]) -> list[Entry]:
     results: list[Entry] = []
     if SCENES[name].own_brokers:
         setup = replace(setup, stock=None)
+    if not SCENES[name].object_store:
+        setup = replace(setup, weed=None)
     while left:
         folder = Path(tempfile.mkdtemp(prefix=f"takt-{name}-"))
         (folder / "results").touch()
@@ -98,8 +99,11 @@ def main() -> int:
     for name in [name for name in chosen if chosen[name] and SCENES[name].earlier and not options.made_by]:
         print(f"left out, without --made-by: {name}")
         del chosen[name]
+    for name in [name for name in chosen if chosen[name] and SCENES[name].object_store and not options.weed]:
+        print(f"left out, without --weed: {name}")
+        del chosen[name]
     setup = Setup(launcher(options.takt), options.made_by and launcher(options.made_by), options.seed, options.twin,
-                  options.stock_kafka and options.stock_kafka.resolve(), not options.busy_machine)
+                  options.stock_kafka and options.stock_kafka.resolve(), not options.busy_machine, options.weed)
     print(f"seed {setup.seed}", flush=True)
     with ThreadPoolExecutor(options.at_once) as pool:
         scenes = pool.map(lambda name: run_scene(setup, name, [drill.__name__ for drill in chosen[name]]), chosen)

@@ -10,9 +10,10 @@ from dataclasses import replace
 from ipaddress import ip_address
 from pathlib import Path
 
+from outside.network import CLIENTS
+
 from .account import Account
 from .findings import Findings, arrange
-from .network import CLIENTS
 from .site import START_S, Site
 
 HTTP_PORTS = (7411, 7430)

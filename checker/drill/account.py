@@ -153,18 +153,19 @@ class Account:
     def rows(self, name: str = "", *args: str) -> list[Row]:
         return [row_of(dict(zip(Row._fields, cells))) for cells in self.table("--output", "totals", *args, name=name)]
 
-    def rejects(self, name: str = "") -> list[tuple[int, int, int]]:
-        return [(int(cells[0]), int(cells[1]), int(cells[2])) for cells in self.table("--output", "rejects", name=name)]
+    def rejects(self, name: str = "", *args: str) -> list[tuple[int, int, int]]:
+        return [(int(cells[0]), int(cells[1]), int(cells[2]))
+                for cells in self.table("--output", "rejects", *args, name=name)]
 
     def published(self) -> list[Row]:
         return [row_of(json.loads(value)) for _, _, value in self.consume(self.sink_topic)]
 
-    def read_store(self, name: str = "") -> None:
+    def read_store(self, name: str = "", *args: str) -> None:
         """Adds to the first view, so that a job may go on where another ended."""
         if not self.story.views:
             self.story.views.append(View("the store", []))
-        self.story.views[0].rows.extend(self.rows(name))
-        self.story.rejects += self.rejects(name)
+        self.story.views[0].rows.extend(self.rows(name, *args))
+        self.story.rejects += self.rejects(name, *args)
 
     def judge(self, promises: tuple[int, ...], *views: View) -> list[Row]:
         self.story.views += views

@@ -4,7 +4,7 @@ import re
 from typing import NamedTuple
 
 from .findings import Findings
-from .story import Place
+from .story import Place, Row
 
 
 class Stamp(NamedTuple):
@@ -13,6 +13,17 @@ class Stamp(NamedTuple):
     taken_ms: int
     released_ms: int
     stamp_ms: int
+
+
+class Submit(NamedTuple):
+    """How a submit ended, what it said, and whether there is such a job afterwards."""
+
+    status: int
+    said: str
+    left_a_job: bool
+
+    def is_refused(self) -> bool:
+        return self.status == 1 and not self.left_a_job
 
 
 def judge_hold(findings: Findings, name: str, waiting_for: str, place: Place | None) -> None:
@@ -46,3 +57,34 @@ def judge_claim(findings: Findings, claims_ms: list[int], rows_ms: list[int]) ->
 def judge_refusal(findings: Findings, who: str, was_served: bool, said: str) -> None:
     findings.require((55,), not was_served and "protocol" in said,
                      f"{who} shares no protocol with the cluster, and is not refused for that: {said[-300:]}")
+
+
+def judge_secrecy(findings: Findings, promise: int, secret: str, texts: dict[str, str]) -> None:
+    shown = [where for where, text in texts.items() if secret[3:-3] in text]
+    findings.require((promise,), texts and not shown, f"of {len(texts)} places, {secret} shows in {shown}")
+
+
+def judge_damage(findings: Findings, key: str, submit: Submit) -> None:
+    """The submit needed the damaged object with this key."""
+    findings.require((76,), submit.is_refused() and key.rpartition("/")[2] in submit.said,
+                     f"the damaged {key} is not refused by name: {submit}")
+
+
+def judge_kept_input(findings: Findings, next_batch: int, rows: list[Row], kept: set[Place]) -> None:
+    """An heir would begin at `next_batch`. The rows were committed before the log was seen to have `kept`."""
+    needed = [(row.partition, row.offset) for row in rows if row.batch >= next_batch]
+    gone = [place for place in needed if place not in kept]
+    findings.require((76,), needed and not gone,
+                     f"the archive needs {len(needed)} records, of which {len(gone)} are trimmed: {gone[:3]}")
+
+
+def judge_flawed_mirror(findings: Findings, place: Place, submit: Submit) -> None:
+    """The mirror lacks or repeats the last record before this place."""
+    named = re.search(rf"partition {place[0]}\b.*offset {place[1]}\b", submit.said)
+    findings.require((77,), submit.is_refused() and named, f"a flaw before {place} is not refused by name: {submit}")
+
+
+def judge_sound_mirror(findings: Findings, first_batch: int, submit: Submit) -> None:
+    named = re.search(r"[Ff]rom batch (\d+) on", submit.said)
+    findings.insist((77,), not submit.status and named and int(named[1]) == first_batch,
+                    f"decisions are made again from batch {first_batch} on: {submit}")

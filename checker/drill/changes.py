@@ -6,9 +6,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from outside.network import CLIENTS
+
 from .account import Account
 from .findings import Findings, arrange, until
-from .network import CLIENTS
 from .site import Site
 from .story import Row, View
 

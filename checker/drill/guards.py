@@ -3,6 +3,7 @@
 import stat
 
 from .account import Account
+from .answers import judge_secrecy
 from .findings import Findings
 from .site import Site
 
@@ -14,7 +15,7 @@ WRONG_SETTINGS = ("acks=1", "isolation.level=read_uncommitted", "group.id=mine",
 UNFIT = ("12.0", "1.5", '"12"', "1e2", "9223372036854775808", "null", "true", "[1]")
 
 
-def _source_with(job: Account, name: str, *lines: str) -> tuple[str, str]:
+def source_with(job: Account, name: str, *lines: str) -> tuple[str, str]:
     """With these lines after the usual client settings."""
     file = job.site.folder / f"{name}.properties"
     file.write_text((job.site.keys / "kafka.properties").read_text() + "\n".join(lines))
@@ -29,7 +30,7 @@ def refusals(site: Site, findings: Findings) -> None:
         site.create(f"unsafe{index}", 1, f"{setting}={value}")
         cases[setting] = ("--source", site.cluster.address(f"unsafe{index}"))
     for index, line in enumerate(WRONG_SETTINGS):
-        cases[line.split("=")[0]] = _source_with(job, f"wrong{index}", line)
+        cases[line.split("=")[0]] = source_with(job, f"wrong{index}", line)
     for file, text in (("short.csv", b"id,account\n1,2\n"), ("wide.jsonl", '{"id":1}\n'.encode("utf-16")),
                        ("sheet.xlsx", b"PK")):
         folder = site.folder / f"files{len(cases)}"
@@ -55,20 +56,19 @@ def unfit_values(site: Site, findings: Findings) -> None:
 def passwords(site: Site, findings: Findings) -> None:
     """A password shows in no answer, error, log, export or metastore file, and only its owner can read an export."""
     job, export = Account(site, findings, "secretive"), site.folder / "secretive.export"
-    job.submit(*_source_with(job, "login", f'{LOGIN}"{PASSWORD}";'))
+    job.submit(*source_with(job, "login", f'{LOGIN}"{PASSWORD}";'))
     job.feeder.burst(300)
     job.finish(())
     job.must("export", "--to", export)
-    broken = _source_with(job, "broken", "security.protocol=SASL_SSL", "sasl.mechanism=PLAIN",
-                          f'{LOGIN}"a"{PASSWORD}@b";')
+    broken = source_with(job, "broken", "security.protocol=SASL_SSL", "sasl.mechanism=PLAIN",
+                         f'{LOGIN}"a"{PASSWORD}@b";')
     texts = {"a submit's error": job.call("submit", site.jar, *broken, name="leak").stderr,
              "status": site.call("status", "--json").stdout}
     texts |= {path: site.ask_leader("GET", path).body for path in ("/", "/metrics", "/v1/overview", "/v1/status")}
     texts |= {f"the log of {node}": site.log(node) for node in site.nodes}
     for folder in (export, *map(site.disk, site.members + site.coordinators)):
         texts |= {str(file): file.read_bytes().decode("latin-1") for file in folder.rglob("*") if file.is_file()}
-    shown = [where for where, text in texts.items() if PASSWORD[3:-3] in text]
-    findings.require((53,), not shown, f"the password shows in {shown}")
+    judge_secrecy(findings, 53, PASSWORD, texts)
     findings.require((53,), not export.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO), "others can read an export")
 
 

@@ -4,8 +4,8 @@ import signal
 import time
 from typing import Callable, NamedTuple
 
-from . import (access, changes, disks, folders, guards, holds, ingest, limits, links, order, pauses, releases, stamps,
-               topics)
+from . import (access, archives, changes, disks, folders, guards, holds, ingest, limits, links, order, pauses, releases,
+               stamps, topics)
 from .findings import Findings
 from .site import Site
 
@@ -21,6 +21,7 @@ class Scene(NamedTuple):
     storm: bool = False
     earlier: bool = False
     own_brokers: bool = False
+    object_store: bool = False
 
 
 SCENES = {
@@ -47,6 +48,8 @@ SCENES = {
     "limits": Scene((links.one_sink_away, limits.random_code, releases.unknown_version, limits.crowds,
                      limits.full_disks), brokers=1),
     "bad-code": Scene((limits.code_that_hangs, limits.code_that_hoards, limits.code_that_exits), brokers=1),
+    "archives": Scene((archives.damaged_archive, archives.mirrored_input, archives.state_from_the_archive), brokers=1,
+                      own_brokers=True, object_store=True),
     "take-over": Scene((releases.take_over,), earlier=True),
     "rolling": Scene((releases.one_node_at_a_time,), earlier=True),
     "slip-at-upgrade": Scene((folders.empty_metastore_at_upgrade,), brokers=1, earlier=True),

@@ -14,10 +14,11 @@ from urllib.request import urlopen
 
 from outside import jars, stock
 from outside.cluster import Answer, Cluster
+from outside.gate.store import Store
+from outside.network import Network
 from outside.record import Entry, Ledger, now_ms
 
 from .findings import arrange, until
-from .network import Network
 
 HERE = Path(__file__).parent
 ROLES = {"m": "metastore", "c": "coordinator", "w": "worker", "k": "kafka"}
@@ -27,7 +28,7 @@ SMALL_JVM = "-Xmx700m -XX:MaxDirectMemorySize=700m -XX:TieredStopAtLevel=1"
 
 @dataclass(frozen=True)
 class Setup:
-    """`earlier` is the last release's command, and `stock` a folder with Kafka's jars."""
+    """`earlier` is the last release's command, `stock` a folder with Kafka's jars, and `weed` SeaweedFS's program."""
 
     takt: str
     earlier: str | None
@@ -35,6 +36,7 @@ class Setup:
     twin: str | None
     stock: Path | None
     timing_binds: bool
+    weed: str | None
 
 
 class Site:
@@ -49,6 +51,9 @@ class Site:
             [f"{letter}{index}" for index in range(count)] for letter, count in zip(ROLES, (3, 2, workers, brokers)))
         self.nodes = self.members + self.coordinators + self.workers + self.brokers
         self.hosts = {node: self.network.add(node) for node in self.nodes}
+        self.store = Store(setup.weed, folder / "store") if setup.weed else None
+        for node in self.nodes if self.store else []:
+            self.network.share_loopback(node)
         self.started: dict[str, subprocess.Popen[bytes]] = {}
         self.init(self.keys)
         self.jar = folder / "account.jar"

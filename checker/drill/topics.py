@@ -17,7 +17,7 @@ RELEASE_S = 15
 TRANSACTION = {"txn_id": 1, "card": 1, "merchant": 1, "amount_cents": 900, "mcc": 5411, "country": 840, "channel": 1}
 
 
-def _let_it_release_input(job: Account, name: str = "") -> None:
+def let_it_release_input(job: Account, name: str = "") -> None:
     """A job releases input up to its older checkpoint, and tells the brokers some seconds later."""
     for _ in range(CHECKPOINTS):
         arrange(job.reaches("checkpoint_batch", job.status(name)["checkpoint_batch"] + 1, name),
@@ -32,7 +32,7 @@ def start_latest(site: Site, findings: Findings) -> None:
     job.begin_at_the_end()
     job.submit(*job.source(start="latest"), *job.sink(), *OFTEN)
     with job.feeder.feeding():
-        _let_it_release_input(job)
+        let_it_release_input(job)
     job.finish((26,))
 
 
@@ -49,7 +49,7 @@ def read_a_range(site: Site, findings: Findings) -> None:
     source = job.source(start=start, end="latest")
     job.submit(*source, *OFTEN)
     job.must("submit", "refit", "--option", "iterations=2000000000", *source, *OFTEN, "--spread", "1", name=refit)
-    _let_it_release_input(job, refit)
+    let_it_release_input(job, refit)
     job.must("cancel", name=refit)
     job.finish((26,))
 
@@ -74,7 +74,7 @@ def export_latest(site: Site, findings: Findings) -> None:
     job.must("delete")
     job.must("submit", "--from", export, *addresses, promises=(37,))
     with job.feeder.feeding():
-        _let_it_release_input(job)
+        let_it_release_input(job)
     job.drain((37,), done=done)
     job.read_store()
     job.judge((26, 37), View("the sink of both jobs", job.published(), (1, 17)))

@@ -1,8 +1,10 @@
 import java.io.FileReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -10,8 +12,11 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /** What kcat cannot do, on Kafka's own Java client: SETTINGS VERB TOPIC [ARGUMENT]... */
 public final class KafkaUser {
@@ -21,6 +26,10 @@ public final class KafkaUser {
     TopicPartition first = new TopicPartition(args[2], 0);
     if (args[1].equals("follow")) {
       follow(settings, first);
+    }
+    if (args[1].equals("mirror")) {
+      mirror(settings, args[2], args[3], List.of(args).subList(4, args.length));
+      return;
     }
     try (Admin admin = Admin.create(settings)) {
       administer(admin, args[1], first, List.of(args).subList(3, args.length));
@@ -58,6 +67,35 @@ public final class KafkaUser {
         System.out.println(offset == null ? "none" : offset.offset());
       }
       default -> throw new IllegalArgumentException(verb);
+    }
+  }
+
+  /**
+   * Copies each range PARTITION:FROM:TO, without its end, and keeps partitions and timestamps as a
+   * mirror does.
+   */
+  private static void mirror(Properties settings, String topic, String copy, List<String> ranges)
+      throws Exception {
+    var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    List<Future<?>> sent = new ArrayList<>();
+    for (String range : ranges) {
+      String[] parts = range.split(":");
+      TopicPartition partition = new TopicPartition(topic, Integer.parseInt(parts[0]));
+      long end = Long.parseLong(parts[2]);
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, Long.parseLong(parts[1]));
+      while (consumer.position(partition) < end) {
+        for (var row : consumer.poll(Duration.ofMillis(100))) {
+          if (row.offset() < end) {
+            var same = new ProducerRecord<>(copy, row.partition(), row.timestamp(), row.key(), row.value());
+            sent.add(producer.send(same));
+          }
+        }
+      }
+    }
+    for (Future<?> answer : sent) {
+      answer.get();
     }
   }
 

@@ -13,13 +13,15 @@ from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
 
-from .cluster import Cluster, coordinators_of, is_first_release, status_of
+from .cluster import Cluster, coordinators_of, is_first_release
 from .faults import LocalFaults
 from .gate.ending import lose_the_cluster_twice
 from .gate.plan import BEYOND_MEMORY, SMALL
 from .gate.recorder import Gate
 from .gate.store import Store
+from .hosts import HostedFaults
 from .judge import judge
+from .network import APART
 from .record import TIMED_JOB, Ledger
 from .recorder import Recorder
 from .reread import reread
@@ -47,10 +49,10 @@ def parse() -> argparse.Namespace:
     # Gains a run without SeaweedFS, and about two minutes. Off because no cluster is then lost. Turn
     # it on where SeaweedFS cannot be had. See journal/outside-check-of-the-gateway.md.
     add("--no-archive", action="store_true", help="leave out the archive, and the loss of the cluster")
-    # Gains state on disk, a rolling restart and more rounds. Off because it takes over half an hour. Turn
-    # it on before a release. See journal/outside-check-of-the-gateway.md.
+    # Gains state on disk, cut links, a rolling restart and more rounds. Off because it takes over half an hour.
+    # Turn it on before a release. See journal/outside-check-of-the-gateway.md.
     add("--together", type=int, nargs="?", const=25, metavar="MINUTES",
-        help="add histories beyond memory and a rolling restart, and strike for at least that long (25)")
+        help="add histories beyond memory, cut links and a rolling restart, and strike for at least that long (25)")
     # Gains a third of the rounds, of which one took 55 s on three cores. Off because it strikes no
     # role alone. Turn it on with under six cores. See journal/outside-check.md.
     add("--short", action="store_true", help="a third of the rounds, each on all roles at once")
@@ -65,6 +67,7 @@ def parse() -> argparse.Namespace:
     add("--brokers", help="HOST:PORT,...")
     add("--coordinators", help="URL,URL")
     add("--seconds", type=int, default=300, help="how long to record, unless a file 'stop' appears in the record")
+    add("--apart", action="store_true", help=argparse.SUPPRESS)  # The check gives it to itself, in its namespaces.
     options = parser.parse_args()
     needed = ["record"] if options.step == "judge" else ["record", "cluster", "brokers", "coordinators"]
     for name in needed if options.step else []:
@@ -90,7 +93,8 @@ def whole_run(options: argparse.Namespace) -> bool:
     if options.together:
         os.environ["TAKT_JAVA_OPTS"] = f"{os.environ.get('TAKT_JAVA_OPTS', '')} {SMALL_HEAP}"
     stock = StockBrokers(options.stock_kafka, folder / "brokers") if options.stock_kafka else None
-    faults = LocalFaults(options.made_by or options.takt, folder / "cluster", options.workers, options.seed, stock)
+    shape = (options.made_by or options.takt, folder / "cluster", options.workers, options.seed)
+    faults = HostedFaults(*shape) if options.together else LocalFaults(*shape, stock)
     with ExitStack() as stack:
         store = None if options.no_archive else Store(options.weed, folder / "store")
         if store:
@@ -105,7 +109,7 @@ def whole_run(options: argparse.Namespace) -> bool:
 
 
 def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, options: argparse.Namespace) -> None:
-    status = status_of(faults.takt, faults.folder)
+    status = faults.status()
     brokers = faults.stock.addresses if faults.stock else status["kafka"]
     cluster = Cluster(faults.takt, faults.folder, brokers, coordinators_of(status), options.twin,
                       is_first_release(faults.takt))
@@ -188,6 +192,8 @@ def wait_for(file: Path, deadline: float) -> None:
 def main() -> bool:
     options = parse()
     if options.step is None:
+        if options.together and not options.apart:
+            os.execvp(APART[0], [*APART, sys.executable, "-m", "outside", *sys.argv[1:], "--apart"])
         return whole_run(options)
     if options.step == "judge":
         return report(options.record, options)

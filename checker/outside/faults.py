@@ -50,13 +50,16 @@ class LocalFaults:
             self.stock.down()
         subprocess.run([self.takt, "cluster", "down", "--dir", str(self.folder)], check=True, timeout=120)
 
+    def status(self) -> Entry:
+        return status_of(self.takt, self.folder)
+
     def timed_outages(self, ledger: Ledger) -> None:
         for kind in ("kill", "freeze"):
             self._round(ledger, [(kind, self._pick("worker"))], TIMED_OUTAGE_SECONDS)
 
     def storm(self, ledger: Ledger) -> None:
         """Every kind of fault on every role, in a seeded order. No round takes two disks of one role."""
-        self._round(ledger, [("copy-disk", node) for node in self._nodes()], 1)
+        self._round(ledger, [("copy-disk", node) for node in self.nodes()], 1)
         singles = [(kind, role) for kind in KINDS for role in ROLES]
         self.random.shuffle(singles)
         for kind, role in singles:
@@ -71,7 +74,7 @@ class LocalFaults:
 
     def short_storm(self, ledger: Ledger) -> None:
         """Each kind of fault once, on a node of every role at the same time."""
-        self._round(ledger, [("copy-disk", node) for node in self._nodes()], 1)
+        self._round(ledger, [("copy-disk", node) for node in self.nodes()], 1)
         for kind in self.random.sample([*KINDS, "full-disk"], len(KINDS) + 1):
             self._round(ledger, [(kind, self._pick(role)) for role in ROLES], 6)
         self.two_leaders_in_a_row(ledger)
@@ -81,12 +84,12 @@ class LocalFaults:
     def two_leaders_in_a_row(self, ledger: Ledger) -> None:
         """Each role's leader is frozen. Its successor is killed as the first wakes, still believing that it leads."""
         first = [self._pick(role) for role in ROLES[1:]]
-        others = [node for node in self._nodes() if node not in first]
+        others = [node for node in self.nodes() if node not in first]
         at_ms = now_ms()
         for node in first:
             os.kill(node["pid"], signal.SIGSTOP)
         time.sleep(SUCCESSION_SECONDS)
-        leading = {node["id"] for node in status_of(self.takt, self.folder)["nodes"] if node["leader"]}
+        leading = {node["id"] for node in self.status()["nodes"] if node["leader"]}
         second = [max((node for node in others if node["role"] == role), key=lambda node: node["id"] in leading)
                   for role in ROLES[1:]]
         ledger.add(at_ms=at_ms, until_ms=now_ms(), what=", ".join(f"freeze {node['id']}" for node in first),
@@ -105,7 +108,7 @@ class LocalFaults:
 
     def retire_a_worker(self, ledger: Ledger) -> None:
         """Once it may be shut down, its disk is lost together with another worker's."""
-        leaver, other = self.random.sample([node for node in self._nodes() if node["role"] == "worker"], 2)
+        leaver, other = self.random.sample([node for node in self.nodes() if node["role"] == "worker"], 2)
         subprocess.run([self.takt, "retire", "--cluster", str(self.folder), leaver["id"]], check=True, timeout=300)
         self._round(ledger, [("empty-disk", leaver), ("empty-disk", other)], 4)
 
@@ -114,7 +117,7 @@ class LocalFaults:
         time.sleep(20)  # Jobs that still recover from the last round have nothing to hand over.
         for alone in (True, False):
             leader = self._pick("coordinator")
-            worker = _busiest([node for node in self._nodes() if node["role"] == "worker"])
+            worker = _busiest([node for node in self.nodes() if node["role"] == "worker"])
             moving = [job["name"] for job in cluster.status()["jobs"] if not job["waiting_for"]]
             what = f"terminate {worker['id']}" + ("" if alone else f", kill {leader['id']}")
             print(time.strftime("%T"), what, file=sys.stderr)
@@ -136,7 +139,7 @@ class LocalFaults:
 
     def restart_in_turn(self, ledger: Ledger) -> None:
         """A rolling restart: each node gets SIGTERM, and the next once it is back."""
-        for node in self._nodes():
+        for node in self.nodes():
             print(time.strftime("%T"), f"restart {node['id']}", file=sys.stderr)
             at_ms = now_ms()
             os.kill(node["pid"], signal.SIGTERM)
@@ -147,7 +150,7 @@ class LocalFaults:
 
     def state_on_disk_bytes(self) -> int:
         total = 0
-        for node in self._nodes():
+        for node in self.nodes():
             with suppress(FileNotFoundError):
                 total += sum(file.stat().st_size for file in Path(node["dir"]).rglob("*state-*")
                              if node["role"] == "worker")
@@ -155,27 +158,27 @@ class LocalFaults:
 
     def change_build(self, ledger: Ledger, takt: str) -> None:
         """Kills all nodes at once, and starts another build on their folders."""
-        nodes, self.takt = self._nodes(), takt
+        nodes, self.takt = self.nodes(), takt
         self._round(ledger, [("kill", node) for node in nodes], 1)
 
     def restart_all(self, ledger: Ledger, disk_fault: str) -> None:
         """Kills all nodes at once. One of each role comes back with the fault."""
         unlucky = {self._pick(role)["id"] for role in ROLES}
         self._round(ledger, [(disk_fault if node["id"] in unlucky else "kill", node)
-                             for node in self._nodes()], 1)
+                             for node in self.nodes()], 1)
 
-    def _nodes(self) -> list[Entry]:
-        own: list[Entry] = status_of(self.takt, self.folder)["nodes"]
+    def nodes(self) -> list[Entry]:
+        own: list[Entry] = self.status()["nodes"]
         nodes = own + (self.stock.nodes() if self.stock else [])
         if ended := [node["id"] for node in nodes if node["pid"] is None]:
-            raise RuntimeError(f"{', '.join(ended)} ended without a fault; see stderr.log in {self.folder}")
+            raise RuntimeError(f"{', '.join(ended)} ended without a fault; see the logs in {self.folder}")
         for node in own:
             self.exits.watch(node["pid"])
         return nodes
 
     def _pick(self, role: str) -> Entry:
         """The role's leader, if it has one."""
-        nodes = [node for node in self._nodes() if node["role"] == role]
+        nodes = [node for node in self.nodes() if node["role"] == role]
         drawn = self.random.choice(nodes)
         return next((node for node in nodes if node["leader"]), drawn)
 

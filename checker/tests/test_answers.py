@@ -1,11 +1,14 @@
-"""The judges of holds, keys, groups, timestamps, claims and refusals pass an honest answer, and no doctored one."""
+"""The judges of what a drill saw beside the rows pass an honest answer, and no doctored one."""
 
 import unittest
 from contextlib import suppress
 from typing import Callable
 
-from drill.answers import Stamp, judge_claim, judge_group, judge_hold, judge_keyless, judge_refusal, judge_stamp
+from drill.answers import (Stamp, Submit, judge_claim, judge_damage, judge_flawed_mirror, judge_group, judge_hold,
+                           judge_kept_input, judge_keyless, judge_refusal, judge_secrecy, judge_sound_mirror,
+                           judge_stamp)
 from drill.findings import Findings, Stuck
+from drill.story import Row
 
 HELD = "threw java.lang.IllegalStateException: a trap. `takt skip --name tax 0:50` rejects it"
 REFUSED = "it runs a later release of Takt, with protocol 4, and this one has 3"
@@ -50,3 +53,35 @@ class DoctoredAnswers(unittest.TestCase):
         self.expect(set(), judge_refusal, "a client", False, REFUSED)
         self.expect({55}, judge_refusal, "a client", True, REFUSED)
         self.expect({55}, judge_refusal, "a client", False, "timed out")
+
+    def test_an_archive_with_most_of_a_password_or_without_objects(self) -> None:
+        self.expect(set(), judge_secrecy, 76, "a-long-password", {"checkpoint": "password=?"})
+        self.expect({76}, judge_secrecy, 76, "a-long-password", {"checkpoint": "", "pack": "=long-passwo"})
+        self.expect({76}, judge_secrecy, 76, "a-long-password", {})
+
+    def test_a_damaged_object_that_is_used_or_not_named_or_leaves_a_job(self) -> None:
+        refused = Submit(1, "blocks/7-40-ab is damaged", False)
+        self.expect(set(), judge_damage, "pay/blocks/7-40-ab", refused)
+        self.expect({76}, judge_damage, "pay/blocks/7-40-cd", refused)
+        self.expect({76}, judge_damage, "pay/blocks/7-40-ab", refused._replace(status=0))
+        self.expect({76}, judge_damage, "pay/blocks/7-40-ab", refused._replace(left_a_job=True))
+
+    def test_input_that_is_trimmed_ahead_of_the_archive(self) -> None:
+        rows = [Row(batch, 0, 10 * batch, 1, 1, "", 1, 1, 0) for batch in (4, 5, 6)]
+        self.expect(set(), judge_kept_input, 5, rows, {(0, 50), (0, 60)})
+        self.expect({76}, judge_kept_input, 5, rows, {(0, 60)})
+        self.expect({76}, judge_kept_input, 7, rows, set())
+
+    def test_a_flawed_mirror_that_is_taken_or_named_wrongly(self) -> None:
+        refused = Submit(1, "partition 1 of topic 'far' lacks the record at the job's place, its offset 50.", False)
+        self.expect(set(), judge_flawed_mirror, (1, 50), refused)
+        self.expect({77}, judge_flawed_mirror, (1, 5), refused)
+        self.expect({77}, judge_flawed_mirror, (0, 50), refused)
+        self.expect({77}, judge_flawed_mirror, (1, 50), refused._replace(status=0, left_a_job=True))
+
+    def test_a_sound_mirror_that_is_refused_or_names_another_batch(self) -> None:
+        taken = Submit(0, "Batches up to 39 are final. From batch 40 on, decisions are made again", True)
+        self.expect(set(), judge_sound_mirror, 40, taken)
+        self.expect({77}, judge_sound_mirror, 39, taken)
+        self.expect({77}, judge_sound_mirror, 40, taken._replace(said="far: submitted"))
+        self.expect({77}, judge_sound_mirror, 40, taken._replace(status=1))

@@ -159,3 +159,7 @@ class FirstRelease(ClusterTest):
 
 class SecondRelease(FirstRelease):
     commit = "ef2796fd"
+
+
+class ThirdRelease(FirstRelease):
+    commit = "721f7938"

@@ -9,7 +9,7 @@ from dataclasses import replace
 
 from ..cluster import coordinators_of, status_of
 from ..faults import LocalFaults
-from ..record import now_ms
+from ..record import Entry, now_ms
 from . import tokens
 from .clients import Site
 from .plan import JOB
@@ -30,7 +30,7 @@ def lose_the_cluster_twice(gate: Gate, first: LocalFaults, store: Store) -> None
     with ExitStack() as stack:
         second = _new_site(stack, gate, first, 1)
         _catch_up(gate.first)
-        old = _pids(gate.first)
+        old = _pids(first.nodes())
         stack.callback(_signal, old, signal.SIGCONT)
         _signal([store.process.pid], signal.SIGSTOP)
         _note(gate, "store frozen", gate.first)
@@ -53,7 +53,7 @@ def lose_the_cluster_twice(gate: Gate, first: LocalFaults, store: Store) -> None
         gate.save(gate.first)
 
         gate.save(second)
-        doomed = _pids(second)
+        doomed = _pids(second.cluster.status()["nodes"])
         gate.set_limit(second)
         time.sleep(1)
         _signal(doomed, signal.SIGKILL)
@@ -87,8 +87,8 @@ def _catch_up(site: Site) -> None:
     wait_until(lambda: committed_through_ms(site) > now_ms() - 1000)
 
 
-def _pids(site: Site) -> list[int]:
-    return [node["pid"] for node in site.cluster.status()["nodes"] if node["role"] != "kafka"]
+def _pids(nodes: list[Entry]) -> list[int]:
+    return [node["pid"] for node in nodes if node["role"] != "kafka"]
 
 
 def _signal(pids: list[int], sign: signal.Signals) -> None:

@@ -1,4 +1,4 @@
-"""Hosts on a bridge, each a network namespace. All of it lies inside the namespaces of one scene."""
+"""Hosts on a bridge, each a network namespace. All of it lies inside the namespaces of one scene or run."""
 
 import os
 import re
@@ -8,10 +8,13 @@ from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-from .findings import arrange, until
-
 CLIENTS = "clients"
 NOBODY = "02:00:00:00:00:01"
+# The one address on the clients' loopback that hosts can be given a way to.
+SHARED_LOOPBACK = "127.0.0.2"
+# Goes before the command that makes a network. It is the first process there, so all others end with it.
+APART = ["unshare", *(["--map-root-user"] if os.getuid() else []), "--net", "--mount", "--pid", "--fork",
+         "--mount-proc", "--kill-child"]
 
 
 class Network:
@@ -26,11 +29,18 @@ class Network:
         number = len(self.addresses) + 1
         self.addresses[host] = f"10.42.0.{number}"
         self.holders[host] = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
-        arrange(until(lambda: self._space(host) != self._space(CLIENTS), 30, 0.01), f"a namespace for {host}")
+        while self._space(host) == self._space(CLIENTS):  # It raises if the holder has failed.
+            time.sleep(0.01)
         self.ip(CLIENTS, f"link add name port{number} type veth peer name wire netns {self.holders[host]}",
                 f"link set dev port{number} master hub up")
         self.ip(host, "link set lo up", f"addr add {self.addresses[host]}/24 dev wire", "link set dev wire up")
         return self.addresses[host]
+
+    def share_loopback(self, host: str) -> None:
+        for each in (CLIENTS, host):
+            subprocess.run([*self.on(each), "sh", "-c", "echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet"],
+                           check=True)
+        self.ip(host, f"route add {SHARED_LOOPBACK} via {self.addresses[CLIENTS]} table local")
 
     def on(self, host: str) -> list[str]:
         """Goes before a command."""
