@@ -16,6 +16,7 @@ from .topics import OFTEN, let_it_release_input
 OPTION = "/no/Kx4ValueOfAnOption"
 # A mirror that began late, so that its offsets are lower by this much.
 UNMIRRORED = 37
+BURST = 600
 
 
 def damaged_archive(site: Site, findings: Findings) -> None:
@@ -50,37 +51,39 @@ def damaged_archive(site: Site, findings: Findings) -> None:
 
 
 def state_from_the_archive(site: Site, findings: Findings) -> None:
-    """While the store is frozen, no input that an heir needs is trimmed. Then every worker loses its disk."""
-    job, store = Account(site, findings, "bereft"), _store(site)
-    job.submit(*job.source(keep_hours=0), *job.sink(), *OFTEN, "--archive", _archive(job))
-    log: set[tuple[int, int, str]] = set()
+    """Every worker loses its disk, and the early input is trimmed. The archive has all that the job then needs."""
+    job = _trimmed_job(site, findings, "bereft")
+    job.must("stop", promises=(34,))
+    first = _await_archive(job)
+    job.read_store()
+    site.kill(*site.workers)
+    site.empty(*site.workers)
+    site.up()
+    job.must("resume", promises=(76,))
+    _end_exact(job, job.name, first)
 
-    def kept() -> set[Place]:
-        return {entry[:2] for entry in job.consume(job.topic)}
 
-    def send() -> None:
-        """It reads the records long before they can be trimmed."""
-        job.feeder.burst(600)
-        log.update(job.consume(job.topic))
-        findings.insist((75, 76), job.reaches("records", len(log)), f"the job stands still: {job.standing()}")
-
-    send()
-    arrange(until(lambda: (0, 0) not in kept(), pause_s=3), "a trim, so that only the archive has the early state")
+def archive_behind(site: Site, findings: Findings) -> None:
+    """No input that an heir needs is trimmed while the store is frozen. Then every worker loses its disk."""
+    job, store = _trimmed_job(site, findings, "behind"), _store(site)
     store.process.send_signal(signal.SIGSTOP)
-    send()
+    _send(job, job.name)
     let_it_release_input(job)
-    judge_kept_input(findings, _next_batch(job), job.rows(), kept())
+    judge_kept_input(findings, _next_batch(job), job.rows(), _kept(job))
     job.read_store()
     first = 1 + max(row[0] for row in job.story.views[0].rows + job.story.rejects)
     site.kill(*site.workers)
     store.process.send_signal(signal.SIGCONT)
     site.empty(*site.workers)
     site.up()
-    send()
-    job.must("stop", promises=(34,))
-    job.read_store("", "--from-batch", str(first))
-    job.story.log = sorted(log)
-    job.judge((76,), View("the sink", job.published(), (1, 17)))
+    name = job.name
+    if not job.reaches("committed_batch", job.status()["committed_batch"] + 1, seconds=45):
+        # The archive never got the lineage of its outage, so only an heir can go on.
+        findings.require((48,), until(lambda: "lineage" in job.standing()),
+                         f"the job does not say what it lacks: {job.standing()}")
+        name = "behind-heir"
+        job.must("submit", "--from", _archive(job), *job.source(), *job.sink(), name=name, promises=(72, 76))
+    _end_exact(job, name, first)
 
 
 def mirrored_input(site: Site, findings: Findings) -> None:
@@ -124,13 +127,45 @@ def _next_batch(job: Account) -> int:
     return int(job.status()["archive"]["next_batch"])
 
 
+def _await_archive(job: Account) -> int:
+    """Returns the batch after the stopped job's last."""
+    first: int = job.status()["committed_batch"] + 1
+    arrange(until(lambda: _next_batch(job) == first), "the last checkpoint in the archive")
+    return first
+
+
 def _stop_in_the_archive(job: Account) -> tuple[int, int]:
     """Returns the batch at which a copy begins, and how many records lie before it."""
     job.drain(())
-    stopped = job.status()
-    first: int = stopped["committed_batch"] + 1
-    arrange(until(lambda: _next_batch(job) == first), "the last checkpoint in the archive")
-    return first, stopped["records"]
+    return _await_archive(job), job.status()["records"]
+
+
+def _trimmed_job(site: Site, findings: Findings, name: str) -> Account:
+    job = Account(site, findings, name)
+    _store(site)
+    job.submit(*job.source(keep_hours=0), *job.sink(), *OFTEN, "--archive", _archive(job))
+    _send(job, name)
+    arrange(until(lambda: (0, 0) not in _kept(job), pause_s=3), "a trim")
+    return job
+
+
+def _kept(job: Account) -> set[Place]:
+    return {entry[:2] for entry in job.consume(job.topic)}
+
+
+def _send(job: Account, name: str) -> None:
+    """The records go into the story at once, before they can be trimmed."""
+    due = job.status(name)["records"] + BURST
+    job.feeder.burst(BURST)
+    job.story.log = sorted({*job.story.log, *job.consume(job.topic)})
+    job.findings.insist((75, 76), job.reaches("records", due, name), f"the job stands still: {job.standing(name)}")
+
+
+def _end_exact(job: Account, name: str, first_unread: int) -> None:
+    _send(job, name)
+    job.must("stop", name=name, promises=(34,))
+    job.read_store(name, "--from-batch", str(first_unread))
+    job.judge((76,), View("the sink", job.published(), (1, 17)))
 
 
 def _copy(job: Account, name: str, *source: str) -> Submit:
