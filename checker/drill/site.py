@@ -13,7 +13,7 @@ from pathlib import Path
 from urllib.request import urlopen
 
 from outside import jars, stock
-from outside.cluster import Answer, Cluster
+from outside.cluster import Answer, Cluster, write_kafka_login
 from outside.gate.store import Store
 from outside.network import Network
 from outside.record import Entry, Ledger, now_ms
@@ -74,10 +74,7 @@ class Site:
         subprocess.run([self.takt, "cluster", "init", "--dir", keys, "--metastore",
                         ",".join(self.hosts[node] for node in self.members)], check=True, capture_output=True)
         if not self.stock:
-            (keys / "kafka.properties").write_text(
-                f"security.protocol=SSL\nssl.truststore.type=PEM\nssl.truststore.location={keys}/ca.pem\n"
-                f"ssl.keystore.type=PEM\nssl.keystore.location={keys}/node.pem\n"
-                "ssl.endpoint.identification.algorithm=\n")
+            write_kafka_login(keys)
 
     def disk(self, node: str) -> Path:
         return self.folder / node

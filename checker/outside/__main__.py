@@ -111,7 +111,7 @@ def whole_run(options: argparse.Namespace) -> bool:
 def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, options: argparse.Namespace) -> None:
     status = faults.status()
     brokers = faults.stock.addresses if faults.stock else status["kafka"]
-    cluster = Cluster(faults.takt, faults.folder, brokers, coordinators_of(status), options.twin,
+    cluster = Cluster(faults.takt, faults.folder, brokers, coordinators_of(status, faults.scheme), options.twin,
                       is_first_release(faults.takt))
     recorder = Recorder(cluster, record, options.seed, options.kafka_rate, options.store_rate)
     ledger = Ledger(record / "faults")

@@ -27,7 +27,10 @@ class Answer(NamedTuple):
 
 @dataclass(frozen=True)
 class Cluster:
-    """`has_transactions` says that the first release has written the sinks' first rows."""
+    """`has_transactions` says that the first release has written the sinks' first rows.
+
+    `brokers_folder` is that of the cluster whose brokers this one uses, if it has none of its own.
+    """
 
     takt: str
     folder: Path
@@ -35,6 +38,7 @@ class Cluster:
     coordinators: list[str]
     twin: str | None = None
     has_transactions: bool = False
+    brokers_folder: Path | None = None
 
     def command(self, verb: str, *args: str) -> list[str]:
         paced = verb == "submit" and not any(word in arg for arg in args for word in WITHOUT_TWINS)
@@ -60,13 +64,16 @@ class Cluster:
             time.sleep(0.5)
         raise RuntimeError(f"no coordinator shows its events: {answer}")
 
+    def _for_brokers(self, name: str) -> Path:
+        return (self.brokers_folder or self.folder) / name
+
     def brokers_need_tls(self) -> bool:
-        return (self.folder / "kafka.properties").exists()
+        return self._for_brokers("kafka.properties").exists()
 
     def address(self, topic: str, **options: object) -> str:
         """A job's source or sink."""
         if self.brokers_need_tls():
-            options["config"] = self.folder / "kafka.properties"
+            options["config"] = self._for_brokers("kafka.properties")
         query = "&".join(f"{name}={value}" for name, value in options.items())
         return f"kafka://{self.brokers}/{topic}?{query}".rstrip("?")
 
@@ -74,15 +81,15 @@ class Cluster:
         settings = {"bootstrap.servers": self.brokers, "reconnect.backoff.max.ms": "500"}
         if self.brokers_need_tls():
             settings |= {"security.protocol": "ssl", "ssl.endpoint.identification.algorithm": "none",
-                         "ssl.ca.location": str(self.folder / "ca.pem"),
-                         "ssl.key.location": str(self.folder / "node.pem"),
-                         "ssl.certificate.location": str(self.folder / "node.pem")}
+                         "ssl.ca.location": str(self._for_brokers("ca.pem")),
+                         "ssl.key.location": str(self._for_brokers("node.pem")),
+                         "ssl.certificate.location": str(self._for_brokers("node.pem"))}
         return settings
 
     def create_sink_topics(self, partitions: dict[str, int]) -> None:
         """Their brokers stamp each record as they append it, which shows the order without a word from the workers."""
         copies = min(3, len(self.brokers.split(",")))
-        login = (self.folder / "kafka.properties").read_text() if self.brokers_need_tls() else ""
+        login = self._for_brokers("kafka.properties").read_text() if self.brokers_need_tls() else ""
         with tempfile.TemporaryDirectory() as folder:
             command, settings = jars.kafka_user(self.takt, Path(folder)), Path(folder, "user.properties")
             settings.write_text(f"{login}\nbootstrap.servers={self.brokers}\n")
@@ -123,15 +130,23 @@ class Cluster:
             connection.close()
 
 
+def write_kafka_login(keys: Path) -> None:
+    """The settings with which Java clients reach the brokers of a cluster from `init`."""
+    (keys / "kafka.properties").write_text(
+        f"security.protocol=SSL\nssl.truststore.type=PEM\nssl.truststore.location={keys}/ca.pem\n"
+        f"ssl.keystore.type=PEM\nssl.keystore.location={keys}/node.pem\n"
+        "ssl.endpoint.identification.algorithm=\n")
+
+
 def is_first_release(takt: str) -> bool:
     """It has transactions in its sinks, one source and sink for a job, and neither stored cuts nor keyed requests."""
     return b"reconnect" not in subprocess.run([takt, "--help"], stdout=subprocess.PIPE, check=True).stdout
 
 
-def coordinators_of(status: Entry) -> list[str]:
+def coordinators_of(status: Entry, scheme: str = "http") -> list[str]:
     """The URLs of a local cluster."""
     addresses = [node["address"].split(":") for node in status["nodes"] if node["role"] == "coordinator"]
-    return [f"http://{host}:{int(port) + 1}" for host, port in addresses]
+    return [f"{scheme}://{host}:{int(port) + 1}" for host, port in addresses]
 
 
 def status_of(takt: str, folder: Path) -> Entry:

@@ -30,6 +30,8 @@ TERMINATION_SECONDS = 75
 class LocalFaults:
     """With stock brokers, a fault of a broker's disk is only a kill: Takt promises nothing for those disks."""
 
+    scheme = "http"
+
     def __init__(self, takt: str, folder: Path, workers: int, seed: int, stock: StockBrokers | None,
                  brokers: int = 3) -> None:
         self.takt, self.folder, self.workers, self.stock = takt, folder, workers, stock

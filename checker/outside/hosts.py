@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
 
+from .cluster import write_kafka_login
 from .faults import ROLES, TIMED_OUTAGE_SECONDS, LocalFaults
 from .network import CLIENTS, Network
 from .record import Entry, Ledger, now_ms
@@ -26,6 +27,8 @@ START_SECONDS = 600
 
 
 class HostedFaults(LocalFaults):
+    scheme = "https"
+
     def __init__(self, takt: str, folder: Path, workers: int, seed: int) -> None:
         super().__init__(takt, folder, workers, seed, None)
         self.network = Network()
@@ -35,8 +38,9 @@ class HostedFaults(LocalFaults):
             self.network.add(name)
             self.network.share_loopback(name)
         self.last_pids: dict[str, int] = {}
-        subprocess.run([takt, "cluster", "init", "--dir", folder, "--no-tls", "--metastore", self._listed("metastore")],
-                       check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([takt, "cluster", "init", "--dir", folder, "--metastore", self._listed("metastore")],
+                       check=True, capture_output=True)
+        write_kafka_login(folder)
         # The launcher prepares for fast starts only at this command.
         subprocess.run([takt, "cluster", "up", "--help"], check=True, stdout=subprocess.DEVNULL)
 

@@ -71,7 +71,8 @@ def _new_site(stack: ExitStack, gate: Gate, first: LocalFaults, number: int) -> 
     status = status_of(nodes.takt, nodes.folder)
     for node in status["nodes"]:
         nodes.exits.watch(node["pid"])
-    cluster = replace(gate.first.cluster, folder=nodes.folder, coordinators=coordinators_of(status))
+    cluster = replace(gate.first.cluster, folder=nodes.folder, coordinators=coordinators_of(status),
+                      brokers_folder=first.folder)
     return tokens.site_of(number, cluster)
 
 
