@@ -11,7 +11,7 @@ from .findings import Findings, arrange, until
 from .guards import LOGIN, PASSWORD, source_with
 from .site import Site
 from .story import Place, View
-from .topics import OFTEN, let_it_release_input
+from .topics import CHECKPOINTS, OFTEN, let_it_release_input
 
 OPTION = "/no/Kx4ValueOfAnOption"
 # A mirror that began late, so that its offsets are lower by this much.
@@ -67,7 +67,9 @@ def archive_behind(site: Site, findings: Findings) -> None:
     """No input that an heir needs is trimmed while the store is frozen. Then every worker loses its disk."""
     job, store = _trimmed_job(site, findings, "behind"), _store(site)
     store.process.send_signal(signal.SIGSTOP)
-    _send(job, job.name)
+    for _ in range(CHECKPOINTS):  # A state that does not change keeps its older checkpoint, and so its input.
+        _send(job, job.name)
+        job.reaches("checkpoint_batch", job.status()["committed_batch"])
     let_it_release_input(job)
     judge_kept_input(findings, _next_batch(job), job.rows(), _kept(job))
     job.read_store()

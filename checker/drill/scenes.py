@@ -48,8 +48,10 @@ SCENES = {
     "limits": Scene((links.one_sink_away, limits.random_code, releases.unknown_version, limits.crowds,
                      limits.full_disks), brokers=1),
     "bad-code": Scene((limits.code_that_hangs, limits.code_that_hoards, limits.code_that_exits), brokers=1),
-    "archives": Scene((archives.damaged_archive, archives.mirrored_input, archives.state_from_the_archive,
-                       archives.archive_behind), brokers=1, own_brokers=True, object_store=True),
+    "archives": Scene((archives.damaged_archive, archives.mirrored_input, archives.state_from_the_archive), brokers=1,
+                      own_brokers=True, object_store=True),
+    # It needs a trim, and none comes for 5 minutes after a drill that has restarted all workers.
+    "stale-archive": Scene((archives.archive_behind,), brokers=1, own_brokers=True, object_store=True),
     "take-over": Scene((releases.take_over,), earlier=True),
     "rolling": Scene((releases.one_node_at_a_time,), earlier=True),
     "slip-at-upgrade": Scene((folders.empty_metastore_at_upgrade,), brokers=1, earlier=True),

@@ -25,6 +25,7 @@ TIMED_OUTAGE_SECONDS = 14
 SUCCESSION_SECONDS = 4
 # Longer than a handover may take, so that the judge sees one that takes too long.
 TERMINATION_SECONDS = 75
+RETIREMENT_SECONDS = 300
 
 
 class LocalFaults:
@@ -111,7 +112,12 @@ class LocalFaults:
     def retire_a_worker(self, ledger: Ledger) -> None:
         """Once it may be shut down, its disk is lost together with another worker's."""
         leaver, other = self.random.sample([node for node in self.nodes() if node["role"] == "worker"], 2)
-        subprocess.run([self.takt, "retire", "--cluster", str(self.folder), leaver["id"]], check=True, timeout=300)
+        at_ms = now_ms()
+        if status := subprocess.run(["timeout", str(RETIREMENT_SECONDS), self.takt, "retire", "--cluster",
+                                     str(self.folder), leaver["id"]]).returncode:
+            ledger.add(at_ms=at_ms, until_ms=at_ms, what=f"retire {leaver['id']}", roles=[],
+                       breach=f"it ended with status {status} after {(now_ms() - at_ms) // 1000} s")
+            return
         self._round(ledger, [("empty-disk", leaver), ("empty-disk", other)], 4)
 
     def terminate_workers(self, ledger: Ledger, terminations: Ledger, cluster: Cluster) -> None:
@@ -201,7 +207,17 @@ class LocalFaults:
         for kind, node in faults:
             self._prepare_return(kind, node)
         self.up()
-        time.sleep(5)
+        self._settle(ledger)
+
+    def _settle(self, ledger: Ledger) -> None:
+        """A job that has failed breaks the run. It is resumed all the same, so that its answers can be judged."""
+        deadline = time.monotonic() + 5
+        for job in self.status()["jobs"]:
+            if job["state"] == "failed":
+                ledger.add(at_ms=now_ms(), until_ms=now_ms(), what=f"resume {job['name']}", roles=[],
+                           breach=f"it had failed: {job['failure']}")
+                subprocess.run([self.takt, "resume", "--cluster", str(self.folder), "--name", job["name"]], timeout=300)
+        time.sleep(max(0, deadline - time.monotonic()))
 
     def _prepare_return(self, kind: str, node: Entry) -> None:
         disk, copy = Path(node["dir"]), self.copies / node["id"]

@@ -95,7 +95,7 @@ class HostedFaults(LocalFaults):
         time.sleep(seconds)
         ledger.add(at_ms=at_ms, until_ms=now_ms(), what=what, roles=roles)
         self.network.heal()
-        time.sleep(5)
+        self._settle(ledger)
 
     def _start(self, name: str) -> None:
         if name in self.last_pids:

@@ -51,6 +51,9 @@ def _judge_run(folder: Path, timing_binds: bool) -> Verdict:
     for reader, status in summary["exits"].items():
         if status:
             verdict.breach(2, f"the reader of {reader} ended with status {status}")
+    for fault in faults:
+        if "breach" in fault:
+            verdict.breach(5, f"{fault['what']}: {fault['breach']}")
     if not summary.get("has_transactions") and not any(fault.get("skew_ms") for fault in faults):
         spread_ms = int((folder / "clocks").read_text()) if (folder / "clocks").exists() else 0
         for sink, topics in (("sink", SINK_TOPICS), ("shards", SHARDED_TOPICS)):

@@ -64,6 +64,9 @@ class DoctoredRecords(unittest.TestCase):
     def test_an_honest_record_passes(self) -> None:
         self.assertEqual(set(), self.broken("faults", list))
 
+    def test_a_job_that_had_to_be_resumed_is_found(self) -> None:
+        self.expect(5, ["faults"], replace(b'"what"', b'"breach": "it had failed", "what"'))
+
     def test_a_worker_that_does_not_end_well_on_sigterm_is_found(self) -> None:
         for edit in (replace(b'"status": 0', b'"status": 143'), replace(b'"status": 0', b'"status": null'),
                      replace(b"39900", b"109900"), replace(b"leaving; moving", b"lost; rebuilding")):
