@@ -244,7 +244,7 @@ public final class CheckpointFallback {
     return Optional.of(
         new WaitCause(
             "its state, which is lost and cannot be made again: " + String.join("; ", flaws),
-            "Bring back workers that are down with their disks, or restore the input. Otherwise cancel the job, and submit it anew or with --from an export."));
+            "Bring back workers that are down with their disks, or restore the input. Otherwise cancel the job, and submit it anew, or with --from its archive or an export."));
   }
 
   private Optional<String> flawOf(Checkpoint base) {
