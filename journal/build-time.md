@@ -26,3 +26,30 @@ they are slower than a quiet machine's. CPU time is the fairer measure: only the
 
 Two ideas are not tried. One run of Error Prone over all modules would load it once, but a module could then not be
 linted alone. The tests' nodes could use a [class archive](start-up.md), if their class path began with its jars.
+
+## Suites side by side
+
+**The problem.** `.ci/run` had grown to 23 minutes on 32 cores, most of them idle. Maven starts a module only after the tests of all that it depends on,
+so those of `broker`, `kafka`, `server` and `cli` ran one after another. They mostly wait for processes.
+
+| option | |
+| --- | --- |
+| modules on which nothing depends, which run `broker`'s and `kafka`'s compiled tests | Chosen: `suites`, under `-Pside-by-side`. No file moves, and `-pl kafka` works as before. They repeat the test dependencies. |
+| moving those tests into such modules | It parts 116 files from their code. |
+| the extension `maven-turbo-builder`, which starts a module once its dependencies are packaged | Our registry did not have it, so it was not tried. |
+| several runs of Maven | `mvn verify` would no longer be the one test command. |
+
+The profile also runs `cli`'s tests in a process for each 15 cores, and holds the simulator's to half of the cores, since they now run beside tests that wait in real time.
+No test changed, and the class paths are the same but for a jar in place of a folder.
+
+One run of 4d279ee2 on 14 cores of a busy machine passed in 16 min 28 s. There `kafka` and `cli` have one process each, so this is the gain of `suites` alone:
+in series, that run's four suites would have taken 28 min 30 s.
+
+| suite | `broker` | `kafka` | `server` | `cli` | `sim` |
+| --- | --- | --- | --- | --- | --- |
+| minutes | 2:39 | 14:46 | 1:24 | 9:41 | 3:01 |
+
+## A quick check
+
+`.ci/quick` runs 1,624 of about 3,260 tests and 24 seeds. On three cores of a busy machine it took 2 min 31 s with the classes built. With six slow classes more and nothing built, it took 3 min 56 s.
+Those are single runs. It lists what it leaves out, so that a new test is in it unless it starts a cluster or a broker. What share of faults it finds was not measured.
