@@ -264,8 +264,8 @@ public final class Archiver {
     return now.upgrade() == null ? now : now.withCode(now.spec().code(), null);
   }
 
-  private void readStanding(Consumer<Standing> answer) {
-    Standing.read(scope, beforeUpgrade(), term.context().clock().millis(), answer);
+  private void readStanding(Consumer<JobAtRoundStart> answer) {
+    JobAtRoundStart.read(scope, beforeUpgrade(), term.context().clock().millis(), answer);
   }
 
   private void lookAtTitle(Archived before) {
@@ -317,7 +317,7 @@ public final class Archiver {
   }
 
   /** Gives the waiting changes that may begin. */
-  private void weighChanges(Standing now, Archived before, Consumer<List<Change>> served) {
+  private void weighChanges(JobAtRoundStart now, Archived before, Consumer<List<Change>> served) {
     if (changes.isEmpty()) {
       heirsRefusal = "";
       served.accept(List.of());
@@ -333,7 +333,7 @@ public final class Archiver {
         .look();
   }
 
-  private void draft(Standing now, Title.Held found, Archived before, List<Change> served) {
+  private void draft(JobAtRoundStart now, Title.Held found, Archived before, List<Change> served) {
     Export described = found.description();
     Drafter.Draft draft = drafter.next(now, described, before.serial() + 1);
     obstacle = draft == null ? trouble() : "";
@@ -365,8 +365,8 @@ public final class Archiver {
         || !Objects.equals(draft.connectors(), described.connectors());
   }
 
-  private Archived noteOf(Drafter.Draft draft, Standing now, Archived before, long serial) {
-    Standing asOf = draft.asOf();
+  private Archived noteOf(Drafter.Draft draft, JobAtRoundStart now, Archived before, long serial) {
+    JobAtRoundStart asOf = draft.asOf();
     if (asOf != null && asOf.atMs() == now.atMs() && !now.job().state().isActive()) {
       restsAs = now.job();
     }

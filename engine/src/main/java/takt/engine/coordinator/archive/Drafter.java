@@ -42,23 +42,23 @@ final class Drafter {
    * @param asOf the last round in which its checkpoint was the job's latest; null if none is known,
    *     or one of its packs has been lost
    */
-  record Draft(Export description, @Nullable Standing asOf) {}
+  record Draft(Export description, @Nullable JobAtRoundStart asOf) {}
 
   /** A checkpoint's packs. The given code runs all later batches. */
   private record State(
-      int revision, Export.Point point, List<Pack> packs, @Nullable Standing asOf) {
+      int revision, Export.Point point, List<Pack> packs, @Nullable JobAtRoundStart asOf) {
     long batch() {
       return point.batch();
     }
 
-    State with(List<Pack> named, Standing now) {
+    State with(List<Pack> named, JobAtRoundStart now) {
       boolean isLatest = now.checkpoint().batch() <= batch();
       return new State(revision, point, named, isLatest ? now : asOf);
     }
   }
 
   /** A checkpoint whose landmarks are being read, which may take until after the next one. */
-  private record Sought(Standing now, List<Checkpoint.Index> indexes) {}
+  private record Sought(JobAtRoundStart now, List<Checkpoint.Index> indexes) {}
 
   /** The connectors' facts are asked for again when any of this changes. */
   private record Occasion(int revision, int loginHash, int openedSinks, long stoppedAt) {}
@@ -115,7 +115,7 @@ final class Drafter {
   }
 
   /** Null while the archive lacks something without which the job cannot be described. */
-  @Nullable Draft next(Standing now, @Nullable Export described, long serial) {
+  @Nullable Draft next(JobAtRoundStart now, @Nullable Export described, long serial) {
     JobRecord job = now.job();
     Pack.Origin origin = new Pack.Origin(job.id(), now.head().checkpoint().batch() + 1);
     advance(now, described, origin);
@@ -154,7 +154,7 @@ final class Drafter {
   }
 
   /** Keeps to one checkpoint until it is whole and published, however many come meanwhile. */
-  private void advance(Standing now, @Nullable Export described, Pack.Origin origin) {
+  private void advance(JobAtRoundStart now, @Nullable Export described, Pack.Origin origin) {
     int revision = now.job().spec().code().revision();
     kept = kept == null || kept.revision() != revision ? null : kept.with(kept.packs(), now);
     List<Checkpoint.Index> found = indexesOf(now);
@@ -199,7 +199,7 @@ final class Drafter {
   }
 
   /** Those of the latest checkpoint's that have come. */
-  private List<Checkpoint.Index> indexesOf(Standing now) {
+  private List<Checkpoint.Index> indexesOf(JobAtRoundStart now) {
     JobRecord job = now.job();
     Checkpoint checkpoint = now.checkpoint();
     List<Checkpoint.Index> found = new ArrayList<>();
@@ -215,7 +215,7 @@ final class Drafter {
 
   /** The job's latest checkpoint, if that is news and all about it is at hand. */
   private @Nullable State latest(
-      Standing now, List<Checkpoint.Index> found, @Nullable Export described) {
+      JobAtRoundStart now, List<Checkpoint.Index> found, @Nullable Export described) {
     JobRecord job = now.job();
     Checkpoint checkpoint = now.checkpoint();
     if (kept != null && kept.batch() >= checkpoint.batch()) {
@@ -252,7 +252,7 @@ final class Drafter {
     return packs;
   }
 
-  private Export.@Nullable Point pointAfter(long batch, Standing now) {
+  private Export.@Nullable Point pointAfter(long batch, JobAtRoundStart now) {
     return batch < 0
         ? Export.Point.START
         : points.get(
@@ -288,7 +288,7 @@ final class Drafter {
    * packs to a list. The record forgets values with the lineage, and the archive may be older.
    */
   private @Nullable List<Parameter> parameters(
-      Standing now, long batch, @Nullable Export described, List<Pack> packs) {
+      JobAtRoundStart now, long batch, @Nullable Export described, List<Pack> packs) {
     List<Parameter> history = new ArrayList<>();
     Map<String, List<Pack>> files = new HashMap<>();
     if (described != null
@@ -336,7 +336,7 @@ final class Drafter {
             new JarBlocks(scope, blocks).fetch(pieces, bytes -> done.accept(Export.sumOf(bytes))));
   }
 
-  private Export.@Nullable Connectors factsOf(Standing now, long batch) {
+  private Export.@Nullable Connectors factsOf(JobAtRoundStart now, long batch) {
     JobSpec spec = now.job().spec();
     long stoppedAt = now.hasStoppedAt(batch) ? batch : -1;
     return facts.get(
@@ -353,7 +353,7 @@ final class Drafter {
         });
   }
 
-  private static Growth growth(Standing now, @Nullable Export described, long serial) {
+  private static Growth growth(JobAtRoundStart now, @Nullable Export described, long serial) {
     JobRecord job = now.job();
     return new Growth(
         job.id(),

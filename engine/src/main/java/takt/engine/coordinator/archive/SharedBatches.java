@@ -25,7 +25,7 @@ import takt.engine.meta.Scope;
 record SharedBatches(
     Scope scope,
     CoordinatorContext node,
-    Standing now,
+    JobAtRoundStart now,
     long fencedAt,
     boolean isStuck,
     Consumer<String> refusal,

@@ -26,9 +26,10 @@ import takt.engine.publish.AppendProgress;
  * @param published see {@link Published}
  * @param sinks the stored progress of each sink of logs that has been opened, by its index
  */
-record Standing(JobRecord job, long atMs, long published, Head head, Map<Integer, byte[]> sinks) {
+record JobAtRoundStart(
+    JobRecord job, long atMs, long published, Head head, Map<Integer, byte[]> sinks) {
   /** Gives no answer for a job that has been deleted. */
-  static void read(Scope scope, JobRecord job, long nowMs, Consumer<Standing> answer) {
+  static void read(Scope scope, JobRecord job, long nowMs, Consumer<JobAtRoundStart> answer) {
     MetastoreCalls meta = new MetastoreCalls(scope);
     List<String> paths = SinkRoute.of(job).stream().map(one -> one.appendedPath(job.id())).toList();
     BiConsumer<Long, Head> readSinks =
@@ -38,7 +39,7 @@ record Standing(JobRecord job, long atMs, long published, Head head, Map<Integer
                 found -> {
                   Map<Integer, byte[]> sinks = new TreeMap<>();
                   found.forEach((path, its) -> sinks.put(paths.indexOf(path), its.data()));
-                  answer.accept(new Standing(job, nowMs, published, head, sinks));
+                  answer.accept(new JobAtRoundStart(job, nowMs, published, head, sinks));
                 });
     Published.read(
         meta,
