@@ -188,3 +188,8 @@ The collapse of the fourth question did not come back.
 - We had guessed that fewer bytes would shorten the round. zstd did not show it, but that run had the worst host.
 - The first job [made output again that was not lost](N960-busy-holders-looked-like-a-loss.md).
 - With the defaults the job began on four workers, and had all eight after 25 s. Its commits were at most 1.2 s late until then.
+
+## The seventh question
+
+The sink now has milestones, and the quota is mended. **On 100 one-core machines, does Kafka to Kafka stay under 400 ms for three minutes with the defaults, and what does a killed worker or broker cost?
+Which rate does the synthetic job hold to its rows?** Each job that passes is worth a run on 600. One machine cannot tell, since it has neither the cores nor a network.
