@@ -193,3 +193,24 @@ The collapse of the fourth question did not come back.
 
 The sink now has milestones, and the quota is mended. **On 100 one-core machines, does Kafka to Kafka stay under 400 ms for three minutes with the defaults, and what does a killed worker or broker cost?
 Which rate does the synthetic job hold to its rows?** Each job that passes is worth a run on 600. One machine cannot tell, since it has neither the cores nor a network.
+
+### The runs
+
+The code of 79179718, with a worker's heap touched at its start and a gatherer's blocks split on several threads. Both jobs had 33 million cards, and ran once on the same processes. Every answer or digest was right.
+
+| job | result |
+| --- | --- |
+| Kafka, 8 in and 4 out, 670,000 a second for 255 s, all defaults, as the cluster's first job | p50 209 ms; p99 2,155 ms with the stalls below |
+| its first 150 s, with no fault | seven stalls of 1.1 to 1.7 s, and a dozen shorter ones |
+| a worker is killed | no answer was late |
+| a broker is killed | one batch was committed 3 s late |
+| synthetic, to the rows, `--spread all --twin off` on 96 workers: 0.67, 2.67, 4, 6.67 and 3.2 million a second, for 20 or 30 s each | p50 174 and p99 640 ms. At 6.67 million the worst row of each 5 s took 318 to 621 ms. |
+
+The load saw its longest stall, of 3.9 s with 5.7 s until it was on time, when the broker was killed.
+
+### What they showed
+
+**Kafka does not pass.** The earlier 401 ms were of a short run on warm processes. Here hosts kept back 20 to 37% of one broker's time during most stalls, and workers that read a partition had no idle time for the first half minute or more.
+Once both had settled, a batch was published 124 to 137 ms after its close, and the worst answers took about 300 ms. The coordinator also ended a twin eight times in four minutes, mostly for a better placement. Once that fell together with the broker's death.
+
+**The synthetic job never fell behind,** even at a worker's load of 40 million a second on 600. With the third question's 225 ms and 3.1 s, that is worth 600 machines without brokers.
