@@ -121,6 +121,7 @@ public final class Nodes {
       world.onRehearsalWanted(
           () -> rehearseEngine(rehearsals, world, WORKER_ROUNDS, ms -> ms > SHORT_REHEARSAL_MS));
     } else if (place.rehearsing == Rehearsing.AT_ITS_START) {
+      HeapToucher.start(() -> world.call(worker::hasJobs));
       rehearseEngine(
           rehearsals,
           world,
