@@ -11,6 +11,12 @@ public final class PublishTuning {
   /** An instalment costs a round trip, so it is not smaller than this. */
   public static final long LEAST_SPLIT_BYTES = 64 << 10;
 
+  /**
+   * A gatherer takes one more thread for each such part of an instalment. That is about 2 ms of
+   * work, and less would make the sections small.
+   */
+  public static final int PARTS_OF_A_SPLIT = 64;
+
   /** A gatherer holds so many times that, and so does an owner, of sections before their turn. */
   public static final int SPLITS_HELD = 4;
 

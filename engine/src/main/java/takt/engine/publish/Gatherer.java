@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -18,6 +19,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.PublishTuning;
 import takt.engine.publish.GatherPlan.Sections;
+import takt.engine.publish.SectionDealer.Part;
 import takt.engine.publish.SectionDealer.Split;
 import takt.engine.worker.host.LogFollowers.Host;
 import takt.store.BlockRef;
@@ -111,16 +113,44 @@ final class Gatherer {
       split(rows, () -> checksum(rows));
     }
 
-    /**
-     * What cannot be split is left to the owners, who report it if it is ever committed. The
-     * refusal is not kept, since the next try may succeed.
-     */
     void split(List<byte[]> rows, LongSupplier content) {
+      int parts = from == 0 ? openLogs.threadsToSplit(of.sizeBytes()) : 1;
+      if (parts == 1) {
+        make(rows, content, thread -> thread.split(of.spread(), rows, from));
+        return;
+      }
+      Part[] made = new Part[parts];
+      Runnable one =
+          Countdown.of(
+              parts,
+              () -> {
+                Split all = Part.join(List.of(made));
+                if (all.next() == GatherPlan.END) {
+                  finish(new Made(all, new GatherPlan.Instalment(0, GatherPlan.END, 0)));
+                } else {
+                  make(rows, content, thread -> all);
+                }
+              });
+      for (int i = 0; i < parts; i++) {
+        int index = i;
+        SinkThread thread = openLogs.nextThread();
+        thread.run(
+            lifetime,
+            () -> thread.dealer(of.spread()).splitPart(rows, index, parts),
+            part -> {
+              made[index] = part;
+              one.run();
+            },
+            this::refuse);
+      }
+    }
+
+    void make(List<byte[]> rows, LongSupplier content, Function<SinkThread, Split> splitting) {
       SinkThread thread = openLogs.nextThread();
       thread.run(
           lifetime,
           () -> {
-            Split split = thread.split(of.spread(), rows, from);
+            Split split = splitting.apply(thread);
             boolean isAll = from == 0 && split.next() == GatherPlan.END;
             return new Made(
                 split,
@@ -132,11 +162,17 @@ final class Gatherer {
             }
             finish(made);
           },
-          cause -> {
-            LOG.debug("Blocks of batch {} were not split", of.batch(), cause);
-            finish(new Made(Split.NONE, new GatherPlan.Instalment(from, GatherPlan.END, 0)));
-            forgetIf(this::equals);
-          });
+          this::refuse);
+    }
+
+    /**
+     * What cannot be split is left to the owners, who report it if it is ever committed. The
+     * refusal is not kept, since the next try may succeed.
+     */
+    void refuse(Throwable cause) {
+      LOG.debug("Blocks of batch {} were not split", of.batch(), cause);
+      finish(new Made(Split.NONE, new GatherPlan.Instalment(from, GatherPlan.END, 0)));
+      forgetIf(this::equals);
     }
 
     void finish(Made made) {

@@ -159,6 +159,14 @@ final class OpenLogs {
         PublishTuning.LEAST_SPLIT_BYTES, Math.min(PublishTuning.MOST_SPLIT_BYTES, memoryBytes));
   }
 
+  /** How many share the work on these bytes of blocks. Those of several instalments get one. */
+  int threadsToSplit(long sizeBytes) {
+    long parts = sizeBytes * PublishTuning.PARTS_OF_A_SPLIT / mostSplitBytes();
+    return sizeBytes > mostSplitBytes() / 2
+        ? 1
+        : (int) Math.max(1, Math.min(parts, threads.size()));
+  }
+
   SinkThread nextThread() {
     turn = (turn + 1) % threads.size();
     return threads.get(turn);

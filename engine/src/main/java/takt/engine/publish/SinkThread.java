@@ -33,10 +33,13 @@ final class SinkThread {
     OpenLogs.run(strand, scope, task, done, failed);
   }
 
-  /** This and the next are only for the sink thread. */
+  /** This and the next two are only for the sink thread. */
   SectionDealer.Split split(Spread spread, List<byte[]> blocks, long from) {
-    return new SectionDealer(this, spread, openLogs.logCount, openLogs.mostSplitBytes())
-        .split(blocks, from);
+    return dealer(spread).split(blocks, from);
+  }
+
+  SectionDealer dealer(Spread spread) {
+    return new SectionDealer(this, spread, openLogs.logCount, openLogs.mostSplitBytes());
   }
 
   /** The log of a row of an output's table. */

@@ -63,6 +63,7 @@ class GatheringTest {
   private List<Long> values;
   private byte[] block;
   private int originalBytes;
+  private int threads = 1;
   private long fetchMs;
   private long nanosARow;
   private long rowsUntilAThrow = -1;
@@ -126,13 +127,51 @@ class GatheringTest {
         .isLessThan(PublishTuning.SPLITS_HELD * PublishTuning.MOST_SPLIT_BYTES);
   }
 
+  @Test
+  void threadsShareABlock() {
+    threads = 3;
+    start(3_000);
+
+    publishWithin(1_000);
+
+    assertThat(failures).isEmpty();
+  }
+
+  /** The largest does not fit its parts' room, so its instalment ends within the first. */
+  @ParameterizedTest
+  @CsvSource({"2, 5, true", "4096, 3, true", "8192, 2, true", "20000, 7, true", "90000, 3, false"})
+  void partsJoinToEachRowBeforeTheirEndOnce(int count, int parts, boolean fits) {
+    OpenLogs open = open(sim.addMachine("gatherer").start(), LOGS, 1, 256 << 10);
+    List<Long> all = new Random(1).longs(count).boxed().toList();
+    List<byte[]> blocks =
+        List.of(blockOf(all.subList(0, count / 2), 1), blockOf(all.subList(count / 2, count), 1));
+    SinkThread thread = open.nextThread();
+
+    SectionDealer.Split split =
+        SectionDealer.Part.join(
+            IntStream.range(0, parts)
+                .mapToObj(i -> thread.dealer(new Logs.Spread(0, 1)).splitPart(blocks, i, parts))
+                .toList());
+
+    assertThat(split.next() == GatherPlan.END).isEqualTo(fits);
+    List<Long> dealt = new ArrayList<>();
+    split.sections().forEach(section -> thread.rows.add(section.rows()));
+    for (int row = 0; row < thread.rows.table(0).size(); row++) {
+      thread.rows.table(0).show(row);
+      dealt.add(thread.rows.cursor(0).getLong(0));
+    }
+    assertThat(dealt.stream().sorted().toList())
+        .isEqualTo(all.stream().limit(fits ? count : split.next()).sorted().toList());
+    assertThat(LongStream.of(split.counts()).sum()).isEqualTo(dealt.size());
+  }
+
   private long allocatedToSplit(int logs) {
     OpenLogs open = open(sim.addMachine("of" + logs).start(), logs, 50, 256 << 20);
     byte[] rows = blockOf(LongStream.range(0, 20_000).boxed().toList(), 50);
-    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long before = threads.getCurrentThreadAllocatedBytes();
+    var meter = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = meter.getCurrentThreadAllocatedBytes();
     SectionDealer.Split split = open.nextThread().split(new Logs.Spread(0, 1), List.of(rows), 0);
-    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+    long bytes = meter.getCurrentThreadAllocatedBytes() - before;
     assertThat(split.sections()).hasSize(logs);
     return bytes;
   }
@@ -237,7 +276,7 @@ class GatheringTest {
                 .mapToObj(i -> new OutputSchema.Column("c" + i, OutputSchema.Type.INTEGER))
                 .toList());
     var route = new SinkRoute(0, new Endpoint.Member("", "sim", "sim:sink", ""), List.of(schema));
-    var context = new PublisherContext(route, null, Cursor::new, 1, memoryBytes);
+    var context = new PublisherContext(route, null, Cursor::new, threads, memoryBytes);
     return new OpenLogs(
         world, job(), context, new OpenLogs.Opened(logs, count, true, ""), count + 1);
   }
