@@ -1,7 +1,7 @@
 # Kafka to Kafka at 4 million a second
 
 **Problem.** At 0dc1a56 a decision reached a consumer after 2.4 s at this rate, in binary and unchecked. The aim was p99 under 400 ms for three
-minutes, in JSON, with keys and TLS. **It is not met.** The machines and the long runs are in [the manual](../docs/performance.md).
+minutes, in JSON, with keys and TLS. **It is not met.** The machines and the long runs are in [another entry](earlier-figures.md#from-kafka-to-kafka).
 
 ## Checking 800 million answers
 

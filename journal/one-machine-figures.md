@@ -1,6 +1,45 @@
 # Measuring on one machine
 
-[Performance](../docs/performance.md) holds only the latest figure of each kind. This file has how they were taken, and what they replaced.
+[Performance](../docs/performance.md) holds only the latest figure of each kind. This file has how they were taken, and [another](earlier-figures.md) has what they replaced.
+
+## The comparison of ded1228e with 721f7938
+
+Two fresh VMs, each with 32 vCPUs of an AMD EPYC of family 25, ran these in order.
+
+| Run | Seconds | vCPUs waited for the host, s | Outcome |
+| --- | --- | --- | --- |
+| the crowd through Kafka | 168 | 75 | p50 223, p99 453 and at worst 670 ms; late from second 72 to 88 |
+| that at 300,000 with `--spread all --twin off` | 185 | 71 | p50 33 s and p99 47 s |
+| faults through Kafka, with twins | 285 | 3 | p50 145 ms. One stall of 3.5 s, by up to 3.2 s, and one of 0.8 s |
+| the surge | 204 | 66 | 305 batches late, and none of the last 200 |
+| stock brokers in memory, 2 million a second | 91 | 423 | p99 17 s; the producers' own acknowledgements took 8.9 s |
+| `unpaced` and the refit | 115 | 1 | 23.0 million a second, with a profiler on for 8 s; 2.07 ms |
+| the same at 721f7938 | 112 | 6 | 20.9 million; 3.27 ms |
+| Flink | 43 | 0 | 7.7 million |
+| users' jobs, and then at 721f7938 | 41, 40 | 1, 0 | on the page |
+| 8 GB of state | 195 | 1 | on the page; it took up to 46 GB of the disk's 79 |
+
+- The script of the faults reported a catch-up of 2.1 s for the broker. It guesses when the load began, and the stall started 4.4 s before the kill by that guess. We count the whole stall as the broker's.
+- The large state's p99.9 of 1.7 s probably belongs to the kill, since the batch that closed just before it counts as steady. No other 10 s had a row over 183 ms.
+
+### The built-in job's profile
+
+Percent of all the workers' samples:
+
+| | 16 cores, 20 million cards, family 25 | 5 busy cores, 2 million cards, family 26 |
+| --- | --- | --- |
+| writing state, with its undo copy and digest | 22.9 | 7.0 |
+| fetching state | 15.9 | 14.2 |
+| the source and its decoder | 13.1 | 10.6 |
+| routing and packing | 11.1 | 9.3 |
+| the job's steps with their codecs | 10.7 | 19.2 |
+| unpacking and sorting | 10.0 | 7.5 |
+| sockets and the protocol | 6.1 | 7.4 |
+| rows | 2.8 | 5.6 |
+| compilers | 3.1 | 14.9 |
+| checkpoints, block writers, the collector and the rest | 4.4 | 4.3 |
+
+Writing state stands out. At the smaller run's share the job would reach 3.5 times Flink. We suspect the undo log, whose pages have left the cache when they are used again, or entries that a smaller cache loses between their fetch and their write.
 
 ## The comparison of 99bcee9b with 0dc1a56
 
@@ -12,12 +51,14 @@ We guessed 145 s for a run and allowed 200. A quiet run took 180 s without Flink
 | 1 | 0dc1a56, with Flink | 302 s | cut off at 200 s |
 | 2 | 99bcee9b | 68 s | cut off at 200 s |
 | 3 | 0dc1a56, with Flink | 17 s | cut off at 200 s |
-| 4 | 99bcee9b | 8.7 s | on the page |
-| 5 | 0dc1a56 | 8.4 s | on the page |
+| 4 | 99bcee9b | 8.7 s | finished |
+| 5 | 0dc1a56 | 8.4 s | finished |
 | 6 | 99bcee9b | | left out for lack of time |
 
 The figures were printed last, so the first three runs left none, and Flink has no new figure. The two that finished had the quietest
 host, which flatters both. Print each figure as it comes, and time one whole run first.
+
+Over 30 s of `steady`, p99 to the rows was 183 ms at 99bcee9b, or 421 ms with the start, and 302 ms at 0dc1a56.
 
 Unexplained so far: at 99bcee9b the workers' peak memory is a quarter higher, and `steady` stored 10.0 GiB against 7.5. Its first 20 s
 had seven late batches, although the first output came 5 s later than the release's.

@@ -29,4 +29,8 @@ A list of 50 elements with a text and a decimal makes 50 strings for each record
 
 **The wrong guess** was that the copy mattered, since it leads the profile at 7%. Without it the gain is within the noise, and it would need `java.lang` opened. The cache probably loses because a miss allocates more than before, and the branch cannot be predicted.
 
+## Sliding windows
+
+Before a window closes, its queue is sought again through the index, which is 5% of the profile. Fetching those slots ahead gained nothing: 2.02 to 2.56 µs against 2.11 to 2.41, in six runs each. It was not kept.
+
 All of these runs were on five cores of an AMD EPYC whose other cores were overloaded, with Java 25.

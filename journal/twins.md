@@ -67,7 +67,7 @@ takes over if it is level with the other. 120 simulated workers catch up in 3.9 
 
 ## The second run on 600 machines
 
-These machines were slower: a median of 55 ms from close to commit, against 35. [The manual](../docs/performance.md#many-machines) has the figures.
+These machines were slower: a median of 55 ms from close to commit, against 35. [Another entry](earlier-figures.md#many-machines) has the figures.
 We struck every 13 s at 8 million a second, and the job ended a minute behind (cf15969c). Every answer was right.
 
 | seen | cause | change |
