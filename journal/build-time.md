@@ -49,6 +49,8 @@ in series, that run's four suites would have taken 28 min 30 s.
 | --- | --- | --- | --- | --- | --- |
 | minutes | 2:39 | 14:46 | 1:24 | 9:41 | 3:01 |
 
+`cli`'s 169 tests also passed in two processes, once, on three cores of an overloaded machine. That shows nothing of their time.
+
 ## A quick check
 
 `.ci/quick` runs 1,624 of about 3,260 tests and 24 seeds. On three cores of a busy machine it took 2 min 31 s with the classes built. With six slow classes more and nothing built, it took 3 min 56 s.

@@ -1,7 +1,7 @@
 # What the redesigns after 721f7938 added and deleted
 
 **The aim** was that each redesign should replace something. **It was missed.** The Java under `src/main` grew from 145,994 lines in 1,378 files at 721f7938
-to 188,182 lines in 1,704 files at 365b128d. Only one redesign left less code than it found. The tuning numbers in `takt.engine.policy` rose from 330 to 394, though invariants were meant to replace timers.
+to 188,324 lines in 1,705 files at 14521e8e. Only one redesign left less code than it found. The tuning numbers in `takt.engine.policy` rose from 330 to 395, though invariants were meant to replace timers.
 
 The table sums `git show -M --numstat` over `*/src/main/*`, so it has the simulator and no tests. A commit counts for one row, chosen by its subject. A changed line counts as deleted and as added.
 
@@ -18,18 +18,18 @@ The table sums `git show -M --numstat` over `*/src/main/*`, so it has the simula
 | [Need and room](need-and-room.md) | 2, from c7dab5a9 | 1,074 | 397 | 9 | `StolenTime` |
 | [Repair of a twin](twin-repair.md) | 4, from 6b037cdf | 794 | 337 | 4 |  |
 | [Checkpoints in pieces](checkpoint-pieces.md), and [their budget](checkpoint-budget.md) | 6, from 9f4c960e | 619 | 184 | 3 |  |
-| [Gatherers](publishing-stage.md) | 8, from 1717bf5d | 2,153 | 292 | 10 |  |
+| [Gatherers](publishing-stage.md) | 9, from 1717bf5d | 2,275 | 312 | 10 |  |
 | [Publishing on columns](publishing-on-columns.md) | 2, from 8e0924e3 | 1,912 | 1,407 | 7 | `RowMerge`, `RowPile`, `SortedRow`, `SortedRun`, `SpilledRows`, `Spills`, `WatchedDisk`, `RowSplitter` |
 | [The JSON path](json-path.md), and [decoding](decoding.md) | 7, from 4caf534f | 1,707 | 442 | 11 | `Digits` |
 | [Lists in pages](elements-together.md) | 3, from 6c8125d3 | 2,198 | 445 | 9 |  |
 | [State on disk](state-on-disk.md), and [borrowed](borrowed-state.md) | 13, from e75d241c | 6,427 | 857 | 37 |  |
 | [Rehearsals](warm-up.md) | 3, from c7ab6e57 | 2,560 | 251 | 24 |  |
 | [The gateway](decide.md), and shared claims | 14, from 862b53cb | 5,853 | 879 | 36 |  |
-| [The archive](archive.md), and mirrors | 13, from 89f75c46 | 5,693 | 528 | 42 |  |
+| [The archive](archive.md), and mirrors | 15, from 89f75c46 | 6,406 | 606 | 49 |  |
 | [Keys and headers](keys-and-headers.md) | 3, from 177d890a | 1,566 | 216 | 10 |  |
 | [Tokens](tokens.md), [counters](own-counters.md) and [a key's state](key-state.md) | 6, from 2a7df742 | 1,814 | 153 | 13 |  |
-| [Renames, splits and deletions](less-code.md) | 4, from f2430922 | 1,417 | 1,136 | 6 | `FirstRelease` |
-| All else, mostly fixes | 69 | 8,330 | 2,094 | 53 | `RoundBytes`, `LateClears` |
+| [Renames, splits and deletions](less-code.md) | 5, from f2430922 | 1,440 | 1,158 | 6 | `FirstRelease` |
+| All else, mostly fixes | 70 | 7,657 | 2,017 | 47 | `RoundBytes`, `LateClears` |
 
 `Digits` and `LateClears` were trials that came and went within this time.
 
