@@ -198,9 +198,9 @@ final class LogsPublisher {
 
   private void advance() {
     do {
+      noteListed(); // First, since rows may wait for the listing, and nothing else would wake them.
       release();
       tellDurable();
-      noteListed();
     } while (finishFirst());
     Released first = released.peekFirst();
     if (awaitsSinceMs == null && first != null && isDurableHere(first)) {

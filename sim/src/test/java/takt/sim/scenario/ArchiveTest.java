@@ -21,6 +21,7 @@ import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
+import takt.sim.sink.SimSink;
 import takt.sim.workload.Fraud;
 
 /** What a job's archive has, and what its cluster takes from there. */
@@ -59,6 +60,22 @@ class ArchiveTest {
     assertThat(run.awaitEnd(run.trial)).isEmpty();
     run.runFor(3_000);
     assertThat(run.archived().trouble()).isEmpty();
+  }
+
+  /** Each batch with rows must wait until the long run of empty ones before it is listed. */
+  @Test
+  void aSparseBacklogReachesTheSinkWithoutPauses() {
+    Trial trial = Runs.cluster(1, 3);
+    Traffic sparse =
+        Traffic.steady(1, 100, 1).withPauses(1, 2 * ArchiveTuning.unlistedBatches(100));
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.UNPACED, sparse, 100, 7);
+    Settings settings = Runs.settings(Settings.AUTOMATIC, 4_000, Settings.Shuffling.AUTOMATIC);
+    SimBucket bucket = new SimBucket(trial.sim(), "s3://sim/job");
+    Owner owner = trial.submit(new SimJob("job", new Fraud(500), log, settings, 3_000, bucket));
+    SimSink sink = Sinks.add(trial, owner, new SimSink.Layout(1, true, 1_000, 2, 1 << 20));
+
+    trial.sim().runFor(15_000);
+    assertThat(sink.nextListed()).isGreaterThan(sparse.lastBatch());
   }
 
   @Test
