@@ -11,6 +11,12 @@ import java.util.function.ToLongFunction;
  * <p>Which values are merged, and in what order, follows from the input alone. So even a sum of
  * doubles is the same on any cluster.
  *
+ * <p>A merge gets a key's values in the order of their records, the earlier one first, with two
+ * exceptions. A record that joins two open sessions merges their values by time, and then its own.
+ * And where a record lies in more than three sliding windows, it is merged once, into a pane with
+ * the records that have the same windows. A window then merges the records that came after their
+ * first window's end, and then its panes by time.
+ *
  * @param valueOf if it throws, the record goes to {@code rejects}
  * @param merge may change and return either argument; if it throws, the job fails
  * @param anyOrder see {@link #inAnyOrder}

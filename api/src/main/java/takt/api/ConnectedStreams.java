@@ -32,6 +32,11 @@ public interface ConnectedStreams<K, A, B> {
    * {@link Stream#watermarks}. A record behind the watermark goes to the output {@code NAME-late},
    * and still joins the records that are kept.
    *
+   * <p>A throw from {@code result}, or from a later step of its stage, rejects or holds only that
+   * pair. The reject has the later record's partition and offset, and shows both records. A bad
+   * record that is kept holds a batch with each partner, so mend the function or declare its
+   * exception.
+   *
    * @param name identifies the kept records in checkpoints
    */
   <R> Stream<R> join(

@@ -11,6 +11,11 @@ import java.util.function.Supplier;
  * {@link Headers}, or an array, {@link java.util.List} or record of values. References inside a
  * value may be null. A record may not contain its own type. Outside Java, a component {@code
  * amountCents} is called {@code amount_cents}.
+ *
+ * <p>An {@code Instant}, a {@code BigDecimal} and a {@code Map} of values are values too. A map's
+ * keys are strings, whole numbers, enums or instants, and it is read back in their order. As keys,
+ * 0.0 and -0.0 are the same, and the decimals 1.0 and 1.00 differ. Outputs have enums, instants and
+ * decimals as text, and nested values as JSON. Between two steps of one stage, any class will do.
  */
 public interface Pipeline {
   /**
@@ -57,6 +62,32 @@ public interface Pipeline {
    *
    * <p>{@code rejectOn(Exception.class)} covers all but I/O failures, at the risk that an outage
    * rejects sound records. Such rejects must stay few, or the job fails.
+   *
+   * <p>The <em>exceptions about values</em> are these, with their subclasses:
+   *
+   * <ul>
+   *   <li>IllegalArgumentException, ArithmeticException, NullPointerException,
+   *       IndexOutOfBoundsException, NegativeArraySizeException, BufferUnderflowException,
+   *       ClassCastException, DateTimeException, InputMismatchException and AssertionError
+   *   <li>the JDK's ParseException, URISyntaxException, MalformedURLException, DataFormatException,
+   *       ZipException, CharacterCodingException, CharConversionException, UTFDataFormatException
+   *       and ObjectStreamException
+   *   <li>the format errors of Takt's decoders, Jackson, Gson and Protobuf
+   *   <li>from a decoder, an EOFException without a cause
+   * </ul>
+   *
+   * <p>Every cause must be on that list too, or be a mere wrapper, such as a plain RuntimeException
+   * or an ExecutionException. A throw with over 15 causes holds the batch. If your code turns an
+   * outage into an exception about values, as by using the null that a closed stream gives, a sound
+   * record is rejected.
+   *
+   * <p>The <em>I/O failures</em> are IOException, SQLException, InterruptedException,
+   * TimeoutException, CancellationException, RejectedExecutionException and
+   * UnresolvedAddressException. One of those or a ClassNotFoundException among the causes holds the
+   * batch, unless a class of its own kind is declared.
+   *
+   * <p>A held batch is tried again after 50 ms, and then ever more slowly, down to once in 3.2 s. A
+   * null result, a null key and a value over 8 MB count as a {@link RejectedException}.
    */
   void rejectOn(Class<? extends Throwable> type);
 
@@ -85,6 +116,9 @@ public interface Pipeline {
    * Declares a parameter that is set as a file of up to 64 MiB, such as a model. Each worker opens
    * a new file before the batch from which it applies, and shares the value among its threads. A
    * value that is {@link AutoCloseable} is closed once it is no longer used.
+   *
+   * <p>The leading coordinator opens the file too, to check it. Takt stores replaced files for
+   * replays.
    *
    * @param initial makes the value that applies until a file is set
    */

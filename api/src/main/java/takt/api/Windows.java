@@ -20,7 +20,14 @@ public sealed interface Windows {
     return new Sliding(size.toMillis(), slide.toMillis());
   }
 
-  /** A key's window lasts from its first record until the gap has passed without one. */
+  /**
+   * A key's window lasts from its first record until the gap has passed without one.
+   *
+   * <p>A record is late if its session has closed or would have, or if it may overlap a closed one,
+   * so sessions never overlap. One behind the watermark can move an open session's start back, to
+   * one gap behind the watermark at which the key's sessions began. Each open session after a key's
+   * first takes about 100 bytes of heap beside its state.
+   */
   static Windows sessions(Duration gap) {
     return new Sessions(gap.toMillis());
   }

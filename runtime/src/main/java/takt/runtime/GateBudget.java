@@ -8,6 +8,10 @@ import java.util.TreeMap;
 /**
  * Finds broken code that too few records reach to use up the {@link ErrorBudget}. Each {@link
  * takt.runtime.exec.RecordGate} has a debt of its own, which only the records that pass it pay off.
+ *
+ * <p>One record in ten may be struck there, with ten to spare. After a union, each way that leads
+ * to it has its own debts, up to 64 ways. The debts start anew with an upgrade, and when a failed
+ * job is resumed.
  */
 public final class GateBudget {
   private static final long ONE_IN = 10;

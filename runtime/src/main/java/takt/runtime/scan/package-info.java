@@ -6,6 +6,11 @@
  * the state, and tells each range's helper the state before and after the range. In a second round
  * the helpers get the records, and compute what the owner would have. Senders need not agree: the
  * owner passes on what it gets of a key that is split.
+ *
+ * <p>A helper's work counts as the owner's. So until a checkpoint has counted after the last split,
+ * the loss of any worker also rebuilds the key groups of the owner's worker. Each manifest names
+ * the keys that its batch split, so that lost output can be made again block by block. The owner
+ * still merges one sum for each sender and range.
  */
 @NullMarked
 package takt.runtime.scan;

@@ -30,6 +30,26 @@ import takt.runtime.state.StoreShape;
  *
  * <p>What remains of a partition goes into the partial only, never into state. A replay therefore
  * needs no more than the recorded carries. Since semantics V4 nothing here reads the carry.
+ *
+ * <p>The watermark is the least front less the lag. It never falls, and never passes the batch's
+ * Unix time less the greatest lag of the sources that have not ended. A partition holds it back:
+ *
+ * <ul>
+ *   <li>until its backlog is read, even if a filter drops that;
+ *   <li>if it has had no record, for the idle time from the job's first record, and if it has had
+ *       only future ones, from its own first;
+ *   <li>while its records are all dropped, for up to {@link #IDLE_TIMES_OF_DROPPED_RECORDS};
+ *   <li>not once it is idle or has ended, but that a range with stored cuts does as the live job
+ *       did.
+ * </ul>
+ *
+ * <p>If none does, it goes to the greatest front less the lag. Fronts of under ten records are left
+ * out if they lie over six minutes ahead of all others.
+ *
+ * <p>A partition <em>resumes</em> with its first record, and after half an idle time of silence.
+ * While any other is idle or has had no record, what it brings from then on counts only once the
+ * idle time has passed. If it resumes with a burst, the burst's span is added to its idle time, up
+ * to the pause's length and for records under 12 idle times old, since it may deliver in rounds.
  */
 public final class Fronts implements Operator.Task {
   /** A partition whose records are all dropped may never have any other, so the wait has an end. */

@@ -5,6 +5,12 @@ package takt.runtime.time;
  * Only later records can tell which, so the front follows it after a wait that grows with the harm
  * that a mistake would do.
  *
+ * <p>It waits 1/360 of its size, at least 1 s, and with 100 votes at most 10 s. A partition's first
+ * record needs a second that is as far. A usual step of a sparse partition waits 1 s, and one that
+ * is {@linkplain #isStrange strange} or {@linkplain #isOutnumbered outnumbered} its whole size. One
+ * into the future waits until that time has come or its size has passed. In a source without
+ * arrival times it also needs 100 votes, since a pause means nothing there.
+ *
  * @param startMs the record's time
  * @param reachMs how far later records have gone on from there in small steps
  * @param stepMs how far ahead it was, or 0 if there was nothing to compare it with; -1 for {@link

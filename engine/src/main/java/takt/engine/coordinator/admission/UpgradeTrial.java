@@ -40,7 +40,13 @@ import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.store.Blocks;
 
-/** Runs new code on a job's recent input, from empty state, and throws all its results away. */
+/**
+ * Runs new code on a job's recent input, from empty state, and throws all its results away.
+ *
+ * <p>It takes up to 20,000 records and 3 s. The code is refused if it meets an I/O failure, if its
+ * other exceptions pass their budget, or if its first stage rejects over half of the records more
+ * than the old code did.
+ */
 final class UpgradeTrial {
   private final JobRecord job;
   private final RecentInput input;
