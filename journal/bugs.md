@@ -368,3 +368,4 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N810 | a short stall of a new job at a high rate mutes its producers | [a new job's quota](N810-new-job-muted-producers.md) | `ProducerQuotaTest`, `UsualBacklogTest` | fixed |
 | N811 | two jobs stopped after their topic of cuts was deleted twice; W10's case had held before batches ran beside their cuts | not traced | none | open |
 | N960 | under overload, output that was not lost was made again | [busy holders](N960-busy-holders-looked-like-a-loss.md) | `PutAndGetTest` | fixed |
+| N940 | with an archive, sparse history reached its sink at one batch a minute | [sparse history](N940-sparse-history-with-an-archive.md) | `ArchiveTest` | fixed |

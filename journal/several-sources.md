@@ -56,4 +56,17 @@ keeps the former paths in the metastore.
   167 ms with four topics, and 163, 161 and 162 ms with one merged topic. Idle, it was 69 to 80 ms against 62 to 64, as each topic stores its own cuts.
 - `LaneBenchmark 4 256 1000000 100000 300` has the fraud job's lanes at 485, 629 and 399 ns an event before the change, and 612, 484 and 434 after it, on a
   machine whose own speed varied as much. A record of a job with one source runs no new code.
-- The other figures are in [the manual](../docs/several-sources.md#speed).
+- The other figures are in [the manual](#speed).
+
+## Speed
+
+`benchmarks/sources files` runs `PaymentsJob` in turn on four folders and on one into which they are merged, and checks that the rows are equal.
+These are the times from the first cut to the last commit in the last three of four runs. The whole cluster, with 3 workers, had 3 AMD EPYC
+cores of a busy machine, so the spread is wider than any difference.
+
+| payments | four sources | one merged source |
+| --- | --- | --- |
+| 1,000 | 0.28 to 0.38 s | 0.26 to 0.35 s |
+| 2,000,000 | 5.8 to 11.2 s | 7.3 to 10.8 s |
+
+`benchmarks/sources kafka` runs it from four topics to two and kills a worker. It compares the sinks with a calm run's and with the known answers.
