@@ -41,6 +41,9 @@ Percent of all the workers' samples:
 
 Writing state stands out. At the smaller run's share the job would reach 3.5 times Flink. We suspect the undo log, whose pages have left the cache when they are used again, or entries that a smaller cache loses between their fetch and their write.
 
+Touching each line of an undo page before its reuse did not help. In `LaneBenchmark 16 512 3000000 800000 40`, the cards' stage took 208 to 402 ns with it and 190 to 375 without, in six runs each, side by side.
+But that was on the busy machine of family 26, where the share is small anyway. The change was not kept, and the cause is open.
+
 ## The comparison of 99bcee9b with 0dc1a56
 
 The plan was three runs of each commit in turn, each with `unpaced`, the refit and `steady`, and with Flink after the release's runs.
