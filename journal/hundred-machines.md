@@ -214,3 +214,9 @@ The load saw its longest stall, of 3.9 s with 5.7 s until it was on time, when t
 Once both had settled, a batch was published 124 to 137 ms after its close, and the worst answers took about 300 ms. The coordinator also ended a twin eight times in four minutes, mostly for a better placement. Once that fell together with the broker's death.
 
 **The synthetic job never fell behind,** even at a worker's load of 40 million a second on 600. With the third question's 225 ms and 3.1 s, that is worth 600 machines without brokers.
+
+## The eighth question
+
+A large worker no longer stalls its collector on new memory, and splits a batch's rows on all its threads. Both were found in the sixth question's profiles, and measured on one machine.
+
+**What is p99 on eight large workers now, with all defaults, and what do a killed worker and a killed broker cost at 4 million a second?** No fault has been tried at that rate since 721f7938.
