@@ -18,6 +18,21 @@ rejects each later tombstone. Without the flag, the tombstone whose row stays wo
 
 **Cost.** Such a source fetches keys and headers, and parses each key. That was not timed. One stray flags its table for good; tombstones then still delete the other rows, but are rejects too.
 
-**Open (N751).** A row that an earlier release stored, or whose record had no key, has no mark. To refuse all tombstones for those would keep deleted merchants in use in every upgraded job, so they count as having the topic's key.
+## N751: rows without a mark
 
-**Tests.** `MessagesTest` in `testkit`.
+A row that an earlier release stored, or whose record had no key, had no mark, and so counted as having the topic's key. A tombstone could still delete the wrong one of those.
+
+| option | |
+| --- | --- |
+| Trust old rows once some record has agreed with its row | A guess: one merchant who is his own owner would be enough. |
+| Read the topic again at the upgrade | It may be trimmed, and the job's maps may have changed. |
+| **Demand proof: note for each row that its record had its key** | Exact. An old row's tombstone stays a reject, as it was before the upgrade. |
+
+**Fix.** Each row carries the outcome of the comparison to its owner, which stores it in place of the mark: the same key, another, or unknown. A tombstone deletes only in the first case. In the last it is a reject that says to send the row again with its key.
+The outcome travels in the row's own envelope. As a message of its own, it would have been stored even when the row was rejected.
+
+A tombstone that finds no row of its key is no reject until the table has its flag. It deletes nothing, so the table is as it would be with one.
+
+**Cost.** An owner keeps a key and a word more for each row. The copies on the lanes do not grow. After an upgrade, a deleted merchant stays until its row has come once more, with a reject that says so.
+
+**Tests.** `MessagesTest` in `testkit`. Two of its cases deleted rows that they had sent without a key, which is the bug. They now send keys.

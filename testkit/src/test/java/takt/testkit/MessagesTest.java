@@ -17,8 +17,8 @@ import takt.api.Job;
 import takt.api.Message;
 import takt.api.MessageKey;
 import takt.api.StateSpec;
+import takt.api.Stream;
 import takt.api.connector.Semantics;
-import takt.knownbugs.KnownBug;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
@@ -61,14 +61,8 @@ class MessagesTest {
 
   /** The topic's key is the merchant's id, and one table's is its name. */
   private static final Job TWO_KEYS =
-      (job, options) -> {
-        var sales = job.source("sales", Sale.class);
-        var merchants = job.source("merchants", Merchant.class);
-        var byId = merchants.broadcast("by_id", Long.class, Merchant::id);
-        var byName = merchants.broadcast("by_name", String.class, Merchant::name);
-        sales.lookUp(byId, String.class, (sale, rows) -> idsIn(rows)).output("ids");
-        sales.lookUp(byName, String.class, (sale, rows) -> idsIn(rows)).output("names");
-      };
+      (job, options) ->
+          defineTwoKeys(job.source("sales", Sale.class), job.source("merchants", Merchant.class));
 
   @Test
   void anyKeyAndHeadersReachTheOutputUnchanged() {
@@ -105,16 +99,13 @@ class MessagesTest {
   @ValueSource(strings = {"7", "\"7\"", "{\"id\":7}", "{\"schema\":{},\"payload\":{\"id\":7}}"})
   void aTombstoneDeletesItsRowFromEachTable(String key) {
     var driver = JobDriver.start(NAMES, Sale.class);
+    driver.send("merchants", keyed(7, "a"), keyed(8, "b")).send(new Sale(7)).runBatch();
     driver
-        .send("merchants", new Merchant(7, "a"), new Merchant(8, "b"))
+        .send("merchants", keyed(7, "c"), tombstone(MessageKey.of(key)))
         .send(new Sale(7))
         .runBatch();
     driver
-        .send("merchants", new Merchant(7, "c"), tombstone(MessageKey.of(key)))
-        .send(new Sale(7))
-        .runBatch();
-    driver
-        .send("merchants", tombstone(MessageKey.of(key)), new Merchant(7, "d"))
+        .send("merchants", tombstone(MessageKey.of(key)), keyed(7, "d"))
         .send(new Sale(7))
         .runBatch();
     assertThat(driver.takeRejects()).isEmpty();
@@ -128,7 +119,7 @@ class MessagesTest {
     MessageKey binary = MessageKey.ofBytes(new byte[] {0, 0, 0, 0, 0, 0, 0, 7});
     driver.send(
         "merchants",
-        new Merchant(7, "a"),
+        keyed(7, "a"),
         tombstone(null),
         tombstone(binary),
         tombstone(MessageKey.of("x")));
@@ -158,14 +149,43 @@ class MessagesTest {
         .containsExactly(2L, 3L);
   }
 
-  /** Nothing tells such a row, or one that an earlier release stored, from the tombstone's own. */
   @Test
-  @KnownBug(id = "N751", failsWith = "the rows by name")
   void aRowWhoseRecordHadNoKeyIsSafeFromAnotherRowsTombstone() {
     var driver = JobDriver.start(TWO_KEYS, Sale.class);
     driver.send("merchants", new Merchant(7, "8"), tombstone(MessageKey.of(8)));
     driver.send(new Sale(7)).runBatch();
     assertThat(driver.take("names", String.class)).as("the rows by name").containsExactly("[7]");
+    assertThat(driver.takeRejects())
+        .singleElement()
+        .satisfies(its -> assertThat(its.reason()).contains("'by_name'", "again with its key"));
+  }
+
+  /** Its state is that of an earlier release: rows, and nothing about their records' keys. */
+  @Test
+  void aRowOfCodeThatReadNoKeysIsDeletedOnlyOnceItHasComeWithItsKey() {
+    Job before =
+        (job, options) ->
+            defineTwoKeys(
+                job.source("sales", Sale.class),
+                job.messages("merchants", Merchant.class).map(Merchant.class, Message::value));
+    var driver = JobDriver.start(before, Sale.class);
+    driver.send("merchants", keyed(7, "8"), keyed(8, "9")).runBatch().upgrade(TWO_KEYS);
+    driver.send("merchants", tombstone(MessageKey.of(8))).send(new Sale(7)).runBatch();
+    assertThat(driver.takeRejects())
+        .hasSize(2)
+        .allSatisfy(its -> assertThat(its.reason()).contains("again with its key"));
+    driver.send("merchants", keyed(8, "9"), tombstone(MessageKey.of(8)));
+    driver.send(new Sale(7)).runBatch();
+    assertThat(driver.take("names", String.class)).containsExactly("[7, 8]", "[7, 8]");
+    assertThat(driver.take("ids", String.class)).containsExactly("[7, 8]", "[7]");
+  }
+
+  @Test
+  void aRowThatARecordWithoutAKeyHasReplacedIsNotDeleted() {
+    var driver = JobDriver.start(NAMES, Sale.class);
+    driver.send("merchants", keyed(7, "a"), new Merchant(7, "b"), tombstone(MessageKey.of(7)));
+    driver.send(new Sale(7)).runBatch();
+    assertThat(driver.take("known", Boolean.class)).containsExactly(true);
   }
 
   @Test
@@ -243,6 +263,13 @@ class MessagesTest {
     Job job = (pipeline, options) -> pipeline.messages(Sale.class).keyBy(Message::timestampMs);
     assertThatThrownBy(() -> JobDriver.start(job, Sale.class))
         .hasMessageContaining("Map it to a record");
+  }
+
+  private static void defineTwoKeys(Stream<Sale> sales, Stream<Merchant> merchants) {
+    var byId = merchants.broadcast("by_id", Long.class, Merchant::id);
+    var byName = merchants.broadcast("by_name", String.class, Merchant::name);
+    sales.lookUp(byId, String.class, (sale, rows) -> idsIn(rows)).output("ids");
+    sales.lookUp(byName, String.class, (sale, rows) -> idsIn(rows)).output("names");
   }
 
   private static String idsIn(BroadcastTable.Rows<?, Merchant> rows) {

@@ -15,11 +15,11 @@ public final class RemovalStep implements Receiver {
   private final Sender toRow;
   private final Sender toFlag;
 
-  public RemovalStep(Stage stage, TableShape table, Edge edge, Strays.Layout strays) {
+  public RemovalStep(Stage stage, TableShape table, Edge edge, KeyMatches.Layout layout) {
     this.table = table;
     keys = new TopicKeys(table.key().type);
     toRow = new Sender(stage, edge);
-    toFlag = new Sender(stage, strays.toFlag());
+    toFlag = new Sender(stage, layout.toFlag());
   }
 
   @Override
@@ -32,7 +32,7 @@ public final class RemovalStep implements Receiver {
           "the tombstone's key '%.200s' is no key of the table '%s': %s; decode it in the job, with Pipeline.messages"
               .formatted(record, table.store().name(), e.getMessage()));
     }
-    Strays.sendKey(toRow, key);
-    Strays.sendToFlag(toFlag, key);
+    toRow.end(KeyMatches.beginWith(toRow, key));
+    KeyMatches.sendToFlag(toFlag, key);
   }
 }

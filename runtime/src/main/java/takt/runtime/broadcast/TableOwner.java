@@ -22,13 +22,13 @@ public final class TableOwner implements Operator.Task {
   private final Predicate<Object> removes;
   private final StoreCursor rows;
   private final List<Sender> toCopies;
-  private final @Nullable Strays strays;
+  private final @Nullable KeyMatches matches;
   private @Nullable LaneAddresses served;
   private long sent;
 
   /**
    * @param copies an edge to each stage that reads the table
-   * @param strays null before V4, which brought tombstones
+   * @param matches null before V4, which brought tombstones
    */
   public TableOwner(
       Stage stage,
@@ -36,12 +36,12 @@ public final class TableOwner implements Operator.Task {
       Edge edge,
       Predicate<Object> removes,
       List<Edge> copies,
-      Strays.@Nullable Layout strays) {
+      KeyMatches.@Nullable Layout matches) {
     this.stage = stage;
     this.table = table;
     this.edge = edge;
     this.removes = removes;
-    this.strays = strays == null ? null : new Strays(stage, table, strays);
+    this.matches = matches == null ? null : new KeyMatches(stage, table, matches);
     rows = StoreCursor.byKey(stage.state(), table.store(), table.key().type, table.row().type);
     toCopies =
         copies.stream()
@@ -52,15 +52,15 @@ public final class TableOwner implements Operator.Task {
   @Override
   public void run(Arrivals arrivals) {
     rows.begin(stage.frame.step());
-    if (strays != null) {
-      strays.begin();
+    if (matches != null) {
+      matches.begin();
     }
     while (arrivals.next()) {
       for (int i = 0; i < arrivals.count(); i++) {
         take(arrivals.words(), arrivals.start(i), 0);
       }
     }
-    stage.addWork(rows.digest() + (strays == null ? 0 : strays.digest()));
+    stage.addWork(rows.digest() + (matches == null ? 0 : matches.digest()));
     sent = 0;
     if (stage.addresses().equals(served)) {
       rows.forEachChanged(this::sendRow);
@@ -74,30 +74,39 @@ public final class TableOwner implements Operator.Task {
 
   private void take(long[] words, int start, int retries) {
     long header = words[start + 1];
-    if (strays != null && Envelope.edge(header) != edge.id()) {
-      strays.take(words, start, rows);
+    if (matches != null && Envelope.edge(header) == matches.layout.toFlag().id()) {
+      matches.takeAtFlag(words, start);
       return;
     }
     int keyAt = edge.keyAt(start, header);
     int rowAt = keyAt + edge.keyWords(words, keyAt);
     int end = start + Envelope.words(header);
+    boolean isFromSource = matches != null && matches.layout.takesTombstones();
+    boolean isTombstone = isFromSource && rowAt == end;
+    KeyMatch match = KeyMatch.UNKNOWN;
+    if (isFromSource && !isTombstone) {
+      match = KeyMatch.of(words[--end]);
+    }
     Codec codec = table.row();
     stage.admit(Hashes.ofKey(words, keyAt, rowAt - keyAt));
     stage.frame.enter(words, start);
     boolean removed;
     try {
-      // A key without a row is from a tombstone.
-      removed = rowAt == end || removes.test(codec.read(new Words(words, rowAt, end)));
+      removed = isTombstone || removes.test(codec.read(new Words(words, rowAt, end)));
     } catch (Throwable failure) {
       if (stage.retryOrReject(failure, retries, codec.type, new Words(words, rowAt, end))) {
         take(words, start, retries + 1);
       }
       return;
     }
-    if (strays != null && !strays.allows(new Words(words, keyAt, rowAt), rowAt == end)) {
-      return;
+    Words key = new Words(words, keyAt, rowAt);
+    rows.seek(key);
+    if (matches != null) {
+      if (isTombstone && rows.value() != null && !matches.allowsTombstone(key)) {
+        return;
+      }
+      matches.note(key, removed ? KeyMatch.UNKNOWN : match);
     }
-    rows.seek(new Words(words, keyAt, rowAt));
     if (removed) {
       rows.clear();
     } else {

@@ -10,11 +10,11 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import takt.api.BroadcastTable;
 import takt.api.StateSpec;
+import takt.runtime.broadcast.KeyMatches;
 import takt.runtime.broadcast.LookUpLoop;
 import takt.runtime.broadcast.RemovalStep;
+import takt.runtime.broadcast.RowStep;
 import takt.runtime.broadcast.StayStep;
-import takt.runtime.broadcast.StrayStep;
-import takt.runtime.broadcast.Strays;
 import takt.runtime.broadcast.TableCopy;
 import takt.runtime.broadcast.TableOwner;
 import takt.runtime.broadcast.TableShape;
@@ -48,34 +48,40 @@ final class Broadcasting<K, V> implements BroadcastTable<K, V> {
     StoreShape store =
         StoreShape.keyed(StateSpec.of(name, input.type), changes.keyCodec().type, row.type);
     shape = new TableShape(job.addStore(store), changes.keyCodec(), row);
-    Edge edge = changes.connect(job.nextSite(input.phase, ownerStage));
-    Strays.Layout strays = job.semantics.atLeastV4() ? addStrays() : null;
+    boolean takesTombstones = job.semantics.atLeastV4() && input.isUnshuffled();
+    Definition.Site owner = job.nextSite(input.phase, ownerStage);
+    Edge edge =
+        takesTombstones ? job.addEdge(owner, shape.key().type.words()) : changes.connect(owner);
+    KeyMatches.Layout matches =
+        job.semantics.atLeastV4() ? addMatches(owner, takesTombstones) : null;
     job.addOperator(
         input.phase,
         ownerStage,
         name,
-        lane -> new TableOwner(lane, shape, edge, (Predicate<Object>) removes, toCopies, strays));
-    if (strays != null && input.isUnshuffled()) {
-      job.takeTombstones(input.trail, lane -> new RemovalStep(lane, shape, edge, strays));
-      input.use(lane -> new StrayStep(lane, shape, changes.keyWriter().apply(lane), strays));
+        lane -> new TableOwner(lane, shape, edge, (Predicate<Object>) removes, toCopies, matches));
+    if (matches != null && takesTombstones) {
+      job.takeTombstones(input.trail, lane -> new RemovalStep(lane, shape, edge, matches));
+      input.use(lane -> new RowStep(lane, shape, edge, changes.keyWriter().apply(lane), matches));
     }
   }
 
   /** Every table has these stores, so that no upgrade which keeps the table must drop them. */
-  private Strays.Layout addStrays() {
-    Definition.Site owner = job.nextSite(Feedback.SOURCE_PHASE, ownerStage);
+  private KeyMatches.Layout addMatches(Definition.Site owner, boolean takesTombstones) {
     Type key = shape.key().type;
-    return new Strays.Layout(
-        addStore("/strays", key),
-        addStore("/has-strays", Strays.WORD),
-        job.addEdge(owner, key.words()),
-        job.addEdge(owner, 1));
+    return new KeyMatches.Layout(
+        addStore("/key-matches", key),
+        addStore("/has-other-keys", KeyMatches.WORD),
+        job.addEdge(owner, 1),
+        takesTombstones);
   }
 
   private StoreShape addStore(String part, Type key) {
     return job.addOwnStore(
         new StoreShape(
-            name() + part, Shapes.describe(key), Shapes.describe(Strays.WORD), StateSpec.NEVER));
+            name() + part,
+            Shapes.describe(key),
+            Shapes.describe(KeyMatches.WORD),
+            StateSpec.NEVER));
   }
 
   @Override
