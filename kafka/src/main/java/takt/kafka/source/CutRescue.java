@@ -27,8 +27,11 @@ import takt.kafka.Topics;
  * has begun. Thread-safe.
  */
 final class CutRescue {
-  /** How long a running job may take to hand in its seals. */
+  /** How long seals are awaited. A job that runs gives a sign of life within this time. */
   private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  /** How long a job that has given one may take to open its readers, as after a recovery. */
+  private static final Duration PATIENCE_WITH_LIVING = Duration.ofMinutes(2);
 
   /** A job has cut nothing this long after its last sign of life. */
   private static final long GONE_AFTER_MS = 3 * JobProgress.ALIVE_EVERY.toMillis();
@@ -49,6 +52,7 @@ final class CutRescue {
   private final TopicOrigin origin;
   private @Nullable Uuid foundEmpty;
   private long foundAtNanos;
+  private Map<Long, Long> firstAliveAtMs = Map.of();
 
   CutRescue(String input, int home, TopicOrigin origin) {
     this.input = input;
@@ -57,7 +61,7 @@ final class CutRescue {
   }
 
   /**
-   * What a process hands in for a partition. Only for a topic that has an id.
+   * What a process hands in for a partition.
    *
    * @param whole whether it reads the partition now, so that its job has cut nothing beyond these
    */
@@ -81,13 +85,15 @@ final class CutRescue {
         .noneMatch(end -> end.offset() == 0)) {
       return true;
     }
-    if (!id.equals(foundEmpty)) {
-      foundEmpty = id;
-      foundAtNanos = System.nanoTime();
-    }
+    long askedAtNanos = System.nanoTime();
     var groups = Groups.all(inputs);
     Map<Integer, Long> lost = LostCuts.readSoFar(groups, input);
     Map<Long, Long> aliveAtMs = JobProgress.aliveAtMs(groups, input, home);
+    if (!id.equals(foundEmpty)) {
+      foundEmpty = id;
+      foundAtNanos = System.nanoTime();
+      firstAliveAtMs = aliveAtMs;
+    }
     Map<Integer, List<Seal>> rescued = new TreeMap<>();
     if (aliveAtMs.size() > 1) {
       int partitions = inputs.describe(input).map(its -> its.partitions().size()).orElse(0);
@@ -95,9 +101,10 @@ final class CutRescue {
       for (int partition = 0; partition < partitions; partition++) {
         List<Part> parts = handedIn(groups, id, partition);
         List<Seal> seals = furthest(parts, aliveAtMs);
+        Duration patience = lacksLivingJob(parts, aliveAtMs) ? PATIENCE_WITH_LIVING : PATIENCE;
         // A process that has the missing seals may be a moment slower than the others.
         if ((seals.isEmpty() || leavesBehind(parts, seals.get(0)))
-            && System.nanoTime() - foundAtNanos < PATIENCE.toNanos()) {
+            && askedAtNanos - foundAtNanos < patience.toNanos()) {
           return false;
         }
         long reach = lost.getOrDefault(partition, 0L);
@@ -109,9 +116,23 @@ final class CutRescue {
       }
     }
     for (int log = 0; log < logs; log++) {
-      PlainWrites.append(wire, cuts.connection(), log, firstEntries(log, logs, lost, rescued));
+      PlainWrites.appendTo(
+          id, wire, cuts.connection(), log, firstEntries(log, logs, lost, rescued));
     }
     return true;
+  }
+
+  private boolean lacksLivingJob(List<Part> parts, Map<Long, Long> aliveAtMs) {
+    Set<Long> heard = heard(parts);
+    return aliveAtMs.entrySet().stream()
+        .anyMatch(
+            job ->
+                !heard.contains(job.getKey())
+                    && !job.getValue().equals(firstAliveAtMs.get(job.getKey())));
+  }
+
+  private static Set<Long> heard(List<Part> parts) {
+    return parts.stream().filter(Part::whole).map(Part::job).collect(toSet());
   }
 
   private static boolean leavesBehind(List<Part> parts, Seal first) {
@@ -126,7 +147,7 @@ final class CutRescue {
       return seals;
     }
     Seal last = SealRuns.last(seals);
-    Set<Long> heard = parts.stream().filter(Part::whole).map(Part::job).collect(toSet());
+    Set<Long> heard = heard(parts);
     boolean covers =
         parts.stream().allMatch(part -> SealRuns.last(part.seals()).offset() <= last.offset())
             && aliveAtMs.entrySet().stream()
@@ -145,16 +166,15 @@ final class CutRescue {
       OffsetAndMetadata note = group.getValue().get(new TopicPartition(input, partition));
       long[] numbers =
           note != null && JobProgress.hasSeals(group.getKey()) ? Groups.numbers(note) : new long[0];
-      if (numbers.length > HEAD_NUMBERS + 1
-          && numbers[1] == home
-          && numbers[2] == id.getLeastSignificantBits()) {
+      if (numbers.length > HEAD_NUMBERS + 1 && numbers[1] == home) {
         List<Seal> seals = new ArrayList<>();
         Seal seal = new Seal(0, 0);
         for (int at = HEAD_NUMBERS; at + 1 < numbers.length; at += 2) {
           seal = new Seal(seal.offset() + numbers[at], seal.timeMs() + numbers[at + 1]);
           seals.add(seal);
         }
-        parts.add(new Part(numbers[0], numbers[3] == 1, seals));
+        boolean whole = numbers[3] == 1 && numbers[2] == id.getLeastSignificantBits();
+        parts.add(new Part(numbers[0], whole, seals));
       }
     }
     return parts;

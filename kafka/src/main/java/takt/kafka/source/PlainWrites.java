@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -56,6 +57,17 @@ final class PlainWrites {
   static void append(
       BrokerRequests wire, KafkaConnection connection, int partition, SimpleRecord... records)
       throws IOException {
+    appendTo(Uuid.ZERO_UUID, wire, connection, partition, records);
+  }
+
+  /** The same, but not to a later topic of that name. A zero id stands for any. */
+  static void appendTo(
+      Uuid id,
+      BrokerRequests wire,
+      KafkaConnection connection,
+      int partition,
+      SimpleRecord... records)
+      throws IOException {
     long startNanos = System.nanoTime();
     boolean limitRaised = false;
     while (true) {
@@ -63,6 +75,9 @@ final class PlainWrites {
           && System.nanoTime() - startNanos < PATIENCE.toNanos()) {
         wire.passLeadOn(partition);
         wire.poll(RETRY_MS);
+      }
+      if (!id.equals(Uuid.ZERO_UUID) && wire.knowsTopic() && !wire.topicId().equals(id)) {
+        throw new IOException(wire + " has been made anew");
       }
       ProduceResponse answer =
           wire.ask(

@@ -12,20 +12,31 @@ final class SealRuns {
 
   private SealRuns() {}
 
-  /** The longest stretch without a gap that ends with the last of all. Empty if there are none. */
+  /**
+   * The longest stretch without a gap that ends with the last of all. Empty if there are none.
+   * Where two differ, the one that reaches further holds: the other ends with seals that an earlier
+   * rescue left out, and that no job has followed.
+   */
   static List<Seal> joined(Collection<List<Seal>> runs) {
-    List<Seal> all = new ArrayList<>();
+    List<Seal> all = List.of();
     for (List<Seal> run :
-        runs.stream().sorted(Comparator.comparing(its -> its.get(0), IN_ORDER)).toList()) {
-      if (!all.isEmpty() && run.get(0).timeMs() > last(all).timeMs()) {
-        all.clear();
-      }
-      for (Seal seal : run) {
-        if (all.isEmpty() || IN_ORDER.compare(seal, last(all)) > 0) {
-          all.add(seal);
-        }
-      }
+        runs.stream().sorted(Comparator.comparing(SealRuns::last, IN_ORDER.reversed())).toList()) {
+      all = all.isEmpty() ? run : prolonged(all, run);
     }
+    return all.stream().distinct().toList();
+  }
+
+  /** A stretch may begin with a reader's start, which then gives way to the seals around it. */
+  private static List<Seal> prolonged(List<Seal> later, List<Seal> earlier) {
+    Seal first = later.get(0);
+    if (IN_ORDER.compare(earlier.get(0), first) >= 0 || last(earlier).timeMs() < first.timeMs()) {
+      return later;
+    }
+    boolean isPassed = later.size() > 1 && earlier.contains(later.get(1));
+    List<Seal> kept = later.subList(isPassed ? 1 : 0, later.size());
+    List<Seal> all = new ArrayList<>(earlier);
+    all.removeIf(seal -> IN_ORDER.compare(seal, kept.get(0)) >= 0);
+    all.addAll(kept);
     return all;
   }
 

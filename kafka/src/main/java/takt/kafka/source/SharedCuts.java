@@ -98,6 +98,16 @@ final class SharedCuts {
     }
   }
 
+  /** Hands in all that this process remembers, once the topic that had those seals is gone. */
+  void handIn(List<ReaderPartitions> readers) throws IOException {
+    readers.forEach(this::remember);
+    try {
+      progress.handIn(Uuid.ZERO_UUID, Map.copyOf(remembered), Set.of());
+    } catch (KafkaFailure e) {
+      LOG.warn("The last cuts of {} were not handed in: {}", input.pinned, e.getMessage());
+    }
+  }
+
   private static List<Seal> lastOf(List<Seal> older, List<Seal> newer) {
     List<Seal> all = SealRuns.joined(List.of(older, newer));
     return List.copyOf(

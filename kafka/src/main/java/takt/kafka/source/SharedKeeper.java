@@ -78,6 +78,7 @@ final class SharedKeeper {
     private final CutTopic.Incarnation incarnation;
     private List<ReaderPartitions> served = readers;
     private SealKeeper keeper;
+    private boolean wasGone;
 
     Shifts(BrokerRequests wire) {
       this.wire = wire;
@@ -91,7 +92,24 @@ final class SharedKeeper {
         served = readers;
         keeper = new SealKeeper(cuts, wire, incarnation, served, writer, clockMs);
       }
-      keeper.step();
+      try {
+        keeper.step();
+      } finally {
+        handInIfGone();
+      }
+    }
+
+    /**
+     * The job's next attempt may do without this process, and so cannot be left to hand in its
+     * seals.
+     */
+    private void handInIfGone() throws IOException {
+      boolean isGone =
+          wire.missesTopic() || (wire.knowsTopic() && !wire.topicId().equals(incarnation.id()));
+      if (isGone && !wasGone && writer.exact()) {
+        cuts.handIn(served);
+      }
+      wasGone = isGone;
     }
 
     @Override

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
+import takt.api.connector.SourceReader;
 import takt.kafka.SharedBroker;
 
 /** Jobs on one topic make the same batches, or one of them is refused. */
@@ -87,6 +88,51 @@ class AgreementTest {
       new Thread(other).start();
       assertThat(behind.recoverUntil(3).records).isEqualTo(other.get().records);
     }
+  }
+
+  @Test
+  void alsoIfTheJobAheadGoesOnWithoutTheWorkerThatHasItsSeals() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun behind = new ReaderRun(topic, "").untilNow();
+        ReaderRun ahead = overtake(behind, topic)) {
+      deleteCuts(topic);
+      SourceReader stuck = ahead.reopenWith(1);
+      while (!stuck.waitingFor().contains("which is missing")) {
+        boolean unused = stuck.ready(ahead.nextBatch());
+        Thread.sleep(10);
+      }
+      ahead.moveToAnotherWorker();
+      send(topic, 0, ahead.originMs, "later");
+      FutureTask<ReaderRun> other = new FutureTask<>(() -> ahead.recoverUntil(3));
+      new Thread(other).start();
+      assertThat(behind.recoverUntil(3).records).isEqualTo(other.get().records);
+    }
+  }
+
+  /** Its coordinator counts the partitions meanwhile, which gives the signs of life. */
+  @Test
+  void alsoIfItsRecoveryOutlastsTheWaitForAJobThatIsDown() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun behind = new ReaderRun(topic, "").untilNow();
+        ReaderRun ahead = overtake(behind, topic)) {
+      deleteCuts(topic);
+      send(topic, 0, ahead.originMs, "later");
+      FutureTask<ReaderRun> other = new FutureTask<>(() -> behind.recoverUntil(3));
+      new Thread(other).start();
+      for (int second = 0; second < 18; second++) {
+        assertThat(ahead.source.partitions()).isOne();
+        Thread.sleep(1_000);
+      }
+      assertThat(ahead.recoverUntil(3).records).isEqualTo(other.get().records);
+    }
+  }
+
+  @Test
+  void aSealThatAnEarlierRescueLeftOutDoesNotComeBack() {
+    List<Seal> stale = List.of(new Seal(1, 100), new Seal(2, 200), new Seal(3, 310));
+    List<Seal> followed = List.of(new Seal(2, 200), new Seal(5, 300), new Seal(6, 400));
+    assertThat(SealRuns.joined(List.of(stale, followed)))
+        .containsExactly(new Seal(1, 100), new Seal(2, 200), new Seal(5, 300), new Seal(6, 400));
   }
 
   @Test

@@ -31,7 +31,7 @@ final class ReaderRun implements AutoCloseable {
 
   final SourceContext job;
   final String pinned;
-  final Source source;
+  Source source;
   long originMs;
 
   /** As "batch partition value". */
@@ -147,6 +147,12 @@ final class ReaderRun implements AutoCloseable {
             pinned
                 .replace("\"version\":3", "\"version\":1")
                 .replaceAll(",\"backlog_end_ms.*", "}"));
+  }
+
+  /** Stops, and goes on in a process that remembers nothing once it is reopened. */
+  void moveToAnotherWorker() throws IOException {
+    close();
+    source = new KafkaSourceProvider().open(pinned, job);
   }
 
   ReaderRun inLanes(int count) throws IOException {
