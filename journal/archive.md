@@ -52,7 +52,7 @@ so a job without one still fails there.
 The search starts at the record's timestamp, and goes on for 512 MiB in all, to notice a repeat. Records that are alike in value and millisecond are told apart by their count.
 A skip names an offset, so a job in a mirror drops its skips, and is held again if it meets that record.
 
-The first run with MirrorMaker 2 scored 100 aborted records: by default it copies them as ordinary ones. Nothing in the mirror shows that, so the manual and the submit's notice say it.
+The first run with MirrorMaker 2 scored 100 aborted records: by default it copies them as ordinary ones. [N616](N616-mirror-with-other-records.md) has what the submit now refuses.
 
 ## S3's documentation
 

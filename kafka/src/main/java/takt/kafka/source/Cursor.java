@@ -67,6 +67,12 @@ final class Cursor {
     Optional<Gap> firstInDoubt(List<Gap> gaps);
   }
 
+  /** Also sees the markers and aborted batches that the cursor passes over. */
+  interface BatchWatcher {
+    void saw(RecordBatch batch, boolean isCommittedData);
+  }
+
+  BatchWatcher watcher = (batch, isCommittedData) -> {};
   final int partition;
   final FetchSize size;
   final GapsByCopy gapsByCopy = new GapsByCopy();
@@ -442,7 +448,9 @@ final class Cursor {
     RecordBatch unfinished = null;
     for (RecordBatch batch : batches) {
       end = batch.nextOffset();
-      if (aborts.isCommittedData(batch)) {
+      boolean isCommittedData = aborts.isCommittedData(batch);
+      watcher.saw(batch, isCommittedData);
+      if (isCommittedData) {
         stamped = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
         try (Unpacker.Batch records = unpacker.open(batch)) {
           weightBytes += records.read(from, maxUnpackedBytes(), messages);

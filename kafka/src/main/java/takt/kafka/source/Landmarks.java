@@ -1,5 +1,6 @@
 package takt.kafka.source;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.connectors.Pins;
 
@@ -16,8 +18,13 @@ import takt.connectors.Pins;
  * do, since it covers the offset, and its 21 bits would match by chance in a long search.
  *
  * @param partitions one for each position, in their order
+ * @param hasTransactions whether any producer of the topic is known to use them
  */
-record Landmarks(String topicId, List<Landmark> partitions) {
+record Landmarks(
+    String topicId,
+    List<Landmark> partitions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasTransactions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Aborted aborted) {
   private static final int VERSION = 1;
 
   /** How many offsets on each side of a position are searched for records that are all alike. */
@@ -38,13 +45,25 @@ record Landmarks(String topicId, List<Landmark> partitions) {
     }
   }
 
+  /** A record near a position that a transaction has aborted. A sound mirror lacks it. */
+  record Aborted(int partition, long timeMs, long checksum) {
+    boolean isOf(TopicRecord record) {
+      return record.timeMs() == timeMs && checksumOf(record) == checksum;
+    }
+  }
+
   /** Blocks. */
   static Landmarks of(InputTopic topic, List<Position> positions) throws IOException {
     List<Landmark> all = new ArrayList<>();
     long nowMs = System.currentTimeMillis();
+    boolean hasTransactions = false;
+    Aborted aborted = null;
     try (TopicScan scan = new TopicScan(topic)) {
       for (Position at : positions) {
-        List<TopicRecord> near = near(scan, at);
+        TransactionSigns signs = new TransactionSigns();
+        List<TopicRecord> near = near(scan, at, signs);
+        hasTransactions |= signs.hasAny();
+        aborted = aborted != null ? aborted : unlikeAny(near, at.partition(), signs.aborted());
         List<TopicRecord> before = near.stream().filter(one -> one.offset() < at.offset()).toList();
         if (near.isEmpty()) {
           all.add(new Landmark(nowMs, 0, 0, 0));
@@ -59,12 +78,22 @@ record Landmarks(String topicId, List<Landmark> partitions) {
                 (int) near.stream().filter(its::isOf).count(),
                 (int) before.stream().filter(its::isOf).count()));
       }
+      hasTransactions = hasTransactions || TransactionSigns.areOnBrokers(topic, scan.partitions);
     }
-    return new Landmarks(topic.pinned.topicId(), all);
+    return new Landmarks(topic.pinned.topicId(), all, hasTransactions, aborted);
+  }
+
+  /** A producer may send an aborted record again, with its timestamp, and commit it. */
+  private static @Nullable Aborted unlikeAny(
+      List<TopicRecord> committed, int partition, @Nullable TopicRecord record) {
+    Aborted its =
+        record == null ? null : new Aborted(partition, record.timeMs(), checksumOf(record));
+    return its == null || committed.stream().anyMatch(its::isOf) ? null : its;
   }
 
   /** Aborted transactions may fill any number of offsets before the position. */
-  private static List<TopicRecord> near(TopicScan scan, Position at) throws IOException {
+  private static List<TopicRecord> near(TopicScan scan, Position at, TransactionSigns signs)
+      throws IOException {
     long start = scan.start(at.partition());
     if (start > at.offset()) {
       throw new IOException(
@@ -74,11 +103,11 @@ record Landmarks(String topicId, List<Landmark> partitions) {
     for (long width = NEAR; ; width *= WIDENING) {
       long from = Math.max(start, at.offset() - width);
       Deque<TopicRecord> near = new ArrayDeque<>();
+      Cursor cursor = scan.cursor(at.partition(), from, TopicScan.GLANCE_BYTES);
+      cursor.watcher = signs;
       scan.read(
-          at.partition(),
-          from,
+          cursor,
           at.offset() + NEAR,
-          TopicScan.GLANCE_BYTES,
           record -> {
             if (near.size() == NEAR && record.offset() < at.offset()) {
               near.removeFirst();
@@ -92,7 +121,7 @@ record Landmarks(String topicId, List<Landmark> partitions) {
   }
 
   /** The value's CRC-32C and CRC-32. */
-  private static long checksumOf(TopicRecord record) {
+  static long checksumOf(TopicRecord record) {
     long both = 0;
     for (Checksum sum : List.of(new CRC32C(), new CRC32())) {
       sum.update(record.bytes(), record.start(), record.length());

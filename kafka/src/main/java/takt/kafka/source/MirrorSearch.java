@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import takt.api.connector.Position;
@@ -13,9 +14,10 @@ import takt.api.connector.Position;
 /** Finds a job's positions in a mirror of its topic, by their {@link Landmarks}. Blocks. */
 record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> notices) {
   /**
-   * For {@code accept=}. It gains a job on a mirror that lacks or repeats the record at its place;
-   * there is no figure, since the job is otherwise refused. Off because records may then be missed
-   * or scored twice. Turn it on if there is no better mirror. See journal/archive.md.
+   * For {@code accept=}. It gains a job on a mirror that lacks or repeats records, or may have
+   * aborted ones; there is no figure, since the job is otherwise refused. Off because records may
+   * then be missed or scored twice. Turn it on if there is no better mirror, or if you know what
+   * Takt cannot check. See journal/N616-mirror-with-other-records.md.
    */
   static final String RISK = "inexact_mirror";
 
@@ -38,6 +40,7 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
         Landmarks.Landmark landmark = landmarks.partitions().get(found.size());
         found.add(Marks.movedTo(at, offsetOf(at, landmark, scan)));
       }
+      checkAborts(landmarks, scan);
     }
     return found;
   }
@@ -46,30 +49,16 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
       throws IOException {
     int partition = at.partition();
     if (at.offset() == 0 && scan.start(partition) == 0 && landmark.alike() == 0) {
-      return 0;
+      return unrepeated(partition, 0, scan);
     }
     long from = firstFrom(partition, landmark.timeMs(), scan);
     if (landmark.alike() == 0) {
       return at.offset() > 0 && from == scan.start(partition)
-          ? from
+          ? unrepeated(partition, from, scan)
           : inexact(at, "has no record by which to tell", from);
     }
-    List<Long> matches = new ArrayList<>();
-    long[] leftBytes = {REPEATS_WITHIN_BYTES / scan.partitions};
-    scan.read(
-        partition,
-        from,
-        Long.MAX_VALUE,
-        Fetches.limitBytes(1),
-        record -> {
-          if (landmark.isOf(record)) {
-            matches.add(record.offset());
-          }
-          if (!matches.isEmpty() || record.timeMs() > landmark.timeMs()) {
-            leftBytes[0] -= CutRules.weight(record);
-          }
-          return leftBytes[0] > 0 && matches.size() <= landmark.alike();
-        });
+    List<Long> matches =
+        matches(partition, from, landmark.timeMs(), landmark::isOf, landmark.alike(), scan);
     String record = "the record of " + Instant.ofEpochMilli(landmark.timeMs()) + " that marks";
     if (matches.isEmpty()) {
       long next = firstFrom(partition, landmark.timeMs() + Math.min(1, landmark.before()), scan);
@@ -78,11 +67,103 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
     int before = Math.min(landmark.before(), matches.size());
     long offset = before == 0 ? matches.get(0) : matches.get(before - 1) + 1;
     return matches.size() == landmark.alike()
-        ? offset
+        ? unrepeated(partition, offset, scan)
         : inexact(
             at,
             (matches.size() > landmark.alike() ? "repeats " : "lacks a copy of ") + record,
             offset);
+  }
+
+  /** Gives an exact place back, once the records after it have been searched for a repeat. */
+  private long unrepeated(int partition, long place, TopicScan scan) throws IOException {
+    RepeatSearch search = new RepeatSearch();
+    long[] leftBytes = {REPEATS_WITHIN_BYTES / scan.partitions};
+    long[] last = {place};
+    scan.read(
+        partition,
+        place,
+        Long.MAX_VALUE,
+        Fetches.limitBytes(1),
+        record -> {
+          last[0] = record.offset();
+          leftBytes[0] -= CutRules.weight(record);
+          return !search.add(record.timeMs(), Landmarks.checksumOf(record)) && leftBytes[0] > 0;
+        });
+    if (search.isInRepeat()) {
+      refuseUnlessAccepted(
+          nameOf(partition) + " has the records up to its offset " + last[0] + " twice",
+          "to score them twice");
+    } else if (leftBytes[0] <= 0) {
+      notices.accept(nameOf(partition) + " was searched for repeats only up to offset " + last[0]);
+    }
+    return place;
+  }
+
+  /** A mirror copies all aborted records or none, so one of them shows which it does. */
+  private void checkAborts(Landmarks landmarks, TopicScan scan) throws IOException {
+    Landmarks.Aborted aborted = landmarks.aborted();
+    boolean leavesThemOut = false;
+    if (aborted != null) {
+      int partition = aborted.partition();
+      long from = firstFrom(partition, aborted.timeMs(), scan);
+      List<Long> copies = matches(partition, from, aborted.timeMs(), aborted::isOf, 0, scan);
+      if (!copies.isEmpty()) {
+        refuseUnlessAccepted(
+            nameOf(partition)
+                + " has a record that a transaction aborted, at its offset "
+                + copies.get(0),
+            "to score such records");
+        return;
+      }
+      leavesThemOut = from > scan.start(partition) && from < scan.end(partition);
+    }
+    if (landmarks.hasTransactions() && !leavesThemOut) {
+      refuseUnlessAccepted(
+          "the job's topic had transactions, and nothing shows whether topic '%s' has their aborted records"
+              .formatted(mirror.pinned.topic()),
+          "if it was copied with isolation.level=read_committed");
+    }
+  }
+
+  /** The offsets of a record's copies, up to one more than are expected. */
+  private static List<Long> matches(
+      int partition,
+      long from,
+      long timeMs,
+      Predicate<TopicRecord> isCopy,
+      int expected,
+      TopicScan scan)
+      throws IOException {
+    List<Long> matches = new ArrayList<>();
+    long[] leftBytes = {REPEATS_WITHIN_BYTES / scan.partitions};
+    scan.read(
+        partition,
+        from,
+        Long.MAX_VALUE,
+        Fetches.limitBytes(1),
+        record -> {
+          if (isCopy.test(record)) {
+            matches.add(record.offset());
+          }
+          if (!matches.isEmpty() || record.timeMs() > timeMs) {
+            leftBytes[0] -= CutRules.weight(record);
+          }
+          return leftBytes[0] > 0 && matches.size() <= expected;
+        });
+    return matches;
+  }
+
+  private void refuseUnlessAccepted(String flaw, String when) {
+    if (!acceptsInexact) {
+      throw new IllegalArgumentException(
+          "the source is not the exported job's topic, and may have other records: %s. Use another mirror, or add accept=%s to the address %s"
+              .formatted(flaw, RISK, when));
+    }
+    notices.accept(flaw);
+  }
+
+  private String nameOf(int partition) {
+    return "partition %d of topic '%s'".formatted(partition, mirror.pinned.topic());
   }
 
   /** The offset of the first record with this timestamp or a later one, or else the end. */
@@ -112,8 +193,8 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
 
   private long inexact(Position at, String how, long offset) {
     String flaw =
-        "partition %d of topic '%s' %s the exported job's place, its offset %d"
-            .formatted(at.partition(), mirror.pinned.topic(), how, at.offset());
+        "%s %s the exported job's place, its offset %d"
+            .formatted(nameOf(at.partition()), how, at.offset());
     if (!acceptsInexact) {
       throw new IllegalArgumentException(
           ("the source is not the exported job's topic, and no exact mirror of it: %s. Let the mirror catch up, or add accept=%s to the address"

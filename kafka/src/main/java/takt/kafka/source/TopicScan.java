@@ -38,9 +38,16 @@ final class TopicScan implements AutoCloseable {
   /** Shows the committed records between two offsets, for as long as the reader wants more. */
   void read(int partition, long from, long to, int fetchBytes, Predicate<TopicRecord> reader)
       throws IOException {
-    Cursor cursor = new Cursor(partition, from, topic.hasGaps(), fetchBytes);
+    read(cursor(partition, from, fetchBytes), to, reader);
+  }
+
+  Cursor cursor(int partition, long from, int fetchBytes) throws IOException {
+    return new Cursor(partition, from, topic.hasGaps(), fetchBytes);
+  }
+
+  void read(Cursor cursor, long to, Predicate<TopicRecord> reader) throws IOException {
     boolean goesOn = true;
-    while (goesOn && cursor.offset() < Math.min(to, end(partition))) {
+    while (goesOn && cursor.offset() < Math.min(to, end(cursor.partition))) {
       List<TopicRecord> records = fetches.awaitRecords(cursor);
       goesOn =
           !records.isEmpty()

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,69 @@ class MirrorTest {
       }
       assertThat(notices).hasSize(flaw.isEmpty() ? 0 : 1);
     }
+  }
+
+  /** The job has read "a0". */
+  @ParameterizedTest
+  @CsvSource({
+    "a0 b1 c2 b1 c2 d3, 4",
+    "a0 b1 x2 x2 c3 x2 x2 c3 d4, 7",
+    "a0 b1 c2 d3 b1 c2, 5",
+    "a0 b1 b1 b1 c2 d2 c2 d2 e3, -1",
+    "a0 b1 c2 b3 c4, -1",
+    "a0 b1 c2 b1 d3, -1"
+  })
+  void aMirrorThatRepeatsLaterRecordsIsRefused(String mirrored, long repeatEnd) throws Exception {
+    String mirror = fill(newTopic(1), mirrored);
+    try (ReaderRun old = new ReaderRun(fill(newTopic(1), "a0"), "").until(1)) {
+      assertFlaw(old, mirror, repeatEnd < 0 ? "" : "up to its offset " + repeatEnd + " twice");
+    }
+  }
+
+  /**
+   * The topic has "a0", a transaction with "t1", and so many later records, which the job has read.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 1, a0 t1, 'a transaction aborted, at its offset 1'",
+    "false, 1, a0, ''",
+    "true, 1, a0 t1, nothing shows whether",
+    "false, 100, a0 t1, nothing shows whether"
+  })
+  void aMirrorOfTransactionsIsRefusedUnlessItLacksAnAbortedRecord(
+      boolean commits, int later, String mirrored, String flaw) throws Exception {
+    String topic = fill(newTopic(1), "a0");
+    try (var producer = SharedBroker.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(SharedBroker.record(topic, 0, pastMs + 1, "t")).get();
+      if (commits) {
+        producer.commitTransaction();
+      } else {
+        producer.abortTransaction();
+      }
+    }
+    String rest =
+        IntStream.range(2, 2 + later).mapToObj(i -> "r" + i).collect(Collectors.joining(" "));
+    String mirror = fill(newTopic(1), mirrored + " " + rest);
+    try (ReaderRun old = new ReaderRun(fill(topic, rest), "").until(later + (commits ? 2 : 1))) {
+      assertFlaw(old, mirror, flaw);
+    }
+  }
+
+  /** An empty flaw stands for a sound mirror. */
+  private void assertFlaw(ReaderRun old, String mirror, String flaw) throws Exception {
+    String landmarks = old.landmarks();
+    if (flaw.isEmpty()) {
+      old.inMirror(mirror, "", landmarks, notices::add).close();
+      assertThat(notices).isEmpty();
+      return;
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> old.inMirror(mirror, "", landmarks, notices::add))
+        .withMessageContainingAll(mirror, flaw, "accept=inexact_mirror");
+    old.inMirror(mirror, "accept=inexact_mirror", landmarks, notices::add).close();
+    assertThat(notices).singleElement().asString().contains(flaw);
   }
 
   @Test

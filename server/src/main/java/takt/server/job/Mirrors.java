@@ -71,7 +71,7 @@ final class Mirrors {
     long first = from.descent().firstBatch();
     notices.add(
         ("the job goes on in a mirror of its input. Batches up to %d are final. From batch %d on, which opened at %s, decisions that job '%s' has made are made again;"
-                + " they have the mirror's offsets, and a record that was late may get another. A record that the mirror has repeated, or copied from an aborted transaction, counts as input")
+                + " they have the mirror's offsets, and a record that was late may get another. What the mirror gets from now on is not searched for repeats")
             .formatted(
                 first - 1,
                 first,
