@@ -207,7 +207,12 @@ public final class Topics implements Closeable {
   }
 
   public boolean exists(String topic) throws IOException {
-    return askAnyBroker("list the topics", any -> any.listTopics().names()).contains(topic);
+    return names().contains(topic);
+  }
+
+  /** Of the topics that the login may see. */
+  public Set<String> names() throws IOException {
+    return askAnyBroker("list the topics", any -> any.listTopics().names());
   }
 
   /**

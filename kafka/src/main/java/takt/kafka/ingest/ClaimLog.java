@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,8 +57,8 @@ final class ClaimLog implements Closeable {
   private volatile boolean closed;
 
   /** Does not wait for the network. */
-  ClaimLog(KafkaConnection connection, String inputTopicId) {
-    topic = new ClaimTopic(connection, inputTopicId);
+  ClaimLog(KafkaConnection connection, String inputTopicId, Uuid id) {
+    topic = new ClaimTopic(connection, inputTopicId, id);
     KafkaConnection.daemon("claims", this::follow).start();
   }
 
@@ -73,6 +74,10 @@ final class ClaimLog implements Closeable {
       awaitRead(end, deadline);
       return find(name);
     }
+  }
+
+  boolean seemsGone() {
+    return topic.seemsGone();
   }
 
   synchronized boolean hasRoom() {

@@ -61,10 +61,15 @@ final class ClaimTopic implements Closeable {
   private final PieceSender sender;
   private final AtomicBoolean doubtsLeader = new AtomicBoolean();
 
-  /** Does not wait for the network. */
+  /** Whichever topic has the name. */
   ClaimTopic(KafkaConnection connection, String inputTopicId) {
+    this(connection, inputTopicId, Uuid.ZERO_UUID);
+  }
+
+  /** Only the topic with this id. Does not wait for the network. */
+  ClaimTopic(KafkaConnection connection, String inputTopicId, Uuid id) {
     name = nameFor(inputTopicId);
-    sender = new PieceSender(connection, name, Uuid.ZERO_UUID.toString());
+    sender = new PieceSender(connection, name, id.toString());
   }
 
   long end(Deadline deadline) throws IOException {
@@ -115,12 +120,17 @@ final class ClaimTopic implements Closeable {
     sender.close();
   }
 
-  static void createIfMissing(KafkaConnection connection, String inputTopicId) throws IOException {
-    try (Topics topics = new Topics(connection)) {
-      topics.createIfMissing(nameFor(inputTopicId), 1, SETTINGS);
-      setIfAllowed(topics, nameFor(inputTopicId), List.of(BROKERS_TIME));
-      setIfAllowed(topics, nameFor(inputTopicId), KEPT_BY_SIZE);
-    }
+  /** Whether a broker has last said that the topic is missing, or is another. */
+  boolean seemsGone() {
+    return sender.missesTopic();
+  }
+
+  /** Returns its id. */
+  static Uuid createIfMissing(Topics topics, String inputTopicId) throws IOException {
+    Uuid id = topics.createIfMissing(nameFor(inputTopicId), 1, SETTINGS).topicId();
+    setIfAllowed(topics, nameFor(inputTopicId), List.of(BROKERS_TIME));
+    setIfAllowed(topics, nameFor(inputTopicId), KEPT_BY_SIZE);
+    return id;
   }
 
   /** Earlier releases made the topic without these settings, and a service may refuse them. */

@@ -89,6 +89,10 @@ final class KeyedAppends implements Closeable {
     return log.findLatest(KeyedCall.nameOf(key), Deadline.after(KeyedCall.PATIENCE)) != null;
   }
 
+  boolean doubtsKeys() {
+    return log.seemsGone();
+  }
+
   boolean hasSeen(String key) {
     return log.find(KeyedCall.nameOf(key)) != null;
   }

@@ -121,6 +121,7 @@ class PieceSender implements Closeable {
   private final AtomicInteger fittingBytes = new AtomicInteger(Integer.MAX_VALUE);
 
   private final AtomicInteger refusals = new AtomicInteger();
+  private volatile boolean missesTopic;
 
   PieceSender(KafkaConnection connection, String topic, String topicId) {
     this.topicId = Uuid.fromString(topicId);
@@ -260,11 +261,21 @@ class PieceSender implements Closeable {
     }
   }
 
-  /** The job reads only the topic that it was submitted with. Zero stands for an unknown id. */
-  private void requireSameTopic(Uuid found) throws IOException {
-    if (!found.equals(topicId)
+  /** Whether the last call found no topic of its name, or one with another id. */
+  boolean missesTopic() {
+    return missesTopic;
+  }
+
+  /** Zero stands for an unknown id. */
+  private boolean isAnother(Uuid found) {
+    return !found.equals(topicId)
         && !found.equals(Uuid.ZERO_UUID)
-        && !topicId.equals(Uuid.ZERO_UUID)) {
+        && !topicId.equals(Uuid.ZERO_UUID);
+  }
+
+  /** The job reads only the topic that it was submitted with. */
+  private void requireSameTopic(Uuid found) throws IOException {
+    if (isAnother(found)) {
       throw new IOException(
           "topic '" + topic + "' has been deleted and made anew, so the job cannot read it");
     }
@@ -449,6 +460,7 @@ class PieceSender implements Closeable {
     } catch (KafkaFailure e) {
       throw mayHaveStored ? e : new NotStoredException(String.valueOf(e.getMessage()));
     } finally {
+      missesTopic = wire.missesTopic() || isAnother(wire.topicId());
       idle.push(wire);
     }
   }

@@ -27,6 +27,7 @@ public final class RequestAppender implements Closeable {
   private volatile int refusalsAtReading;
   private volatile @Nullable PlainAppends plain;
   private volatile @Nullable KeyedAppends keyed;
+  private volatile @Nullable KeysTrace trace;
   private volatile boolean isPrepared;
   private int calls;
   private boolean closed;
@@ -60,6 +61,15 @@ public final class RequestAppender implements Closeable {
     isPrepared = true;
   }
 
+  /**
+   * Whether the topic of keys seems deleted, so that it must be {@linkplain #prepare prepared}
+   * again.
+   */
+  public boolean doubtsKeys() {
+    KeyedAppends open = keyed;
+    return open != null && open.doubtsKeys();
+  }
+
   /** Whether a record of this size can be {@linkplain #submit submitted}, as far as is known. */
   public boolean isPreparedFor(int recordBytes) {
     return isPrepared && recordBytes <= Topics.maxRecordBytes(maxBatchBytes);
@@ -70,8 +80,10 @@ public final class RequestAppender implements Closeable {
    * prepared}. The request may go to another partition, so as to share an append with others.
    */
   public CompletableFuture<AppendedRecords> submit(KeyedRequest request, int partition) {
+    KeyedAppends open = keyed;
     try {
-      return whileOpen(() -> keyed().submit(request, partition, true));
+      int unused = maxRecordBytes(0);
+      return whileOpen(() -> (open != null ? open : keyed()).submit(request, partition, true));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -148,13 +160,25 @@ public final class RequestAppender implements Closeable {
 
   private KeyedAppends keyed() throws IOException {
     int limitBytes = maxRecordBytes(0);
-    if (keyed == null) {
-      ClaimTopic.createIfMissing(connection, topicId);
+    KeyedAppends open = keyed;
+    if (open != null && !open.doubtsKeys()) {
+      return open;
+    }
+    KeysTrace found;
+    try (Topics topics = new Topics(connection)) {
+      found = KeysTrace.provide(topics, topicId, trace);
     }
     synchronized (opening) {
-      if (keyed == null) {
-        keyed = new KeyedAppends(new ClaimLog(connection, topicId), sender, limitBytes);
+      KeyedAppends old = keyed;
+      KeysTrace before = trace;
+      trace = found;
+      if (old != null && before != null && before.claimTopicId().equals(found.claimTopicId())) {
+        return old;
+      } else if (old != null) {
+        old.close();
       }
+      ClaimLog log = new ClaimLog(connection, topicId, found.claimTopicId());
+      keyed = new KeyedAppends(log, sender, limitBytes);
       return keyed;
     }
   }

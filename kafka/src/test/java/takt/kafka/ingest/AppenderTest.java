@@ -197,6 +197,37 @@ class AppenderTest {
     assertThat(SharedBroker.values(topic)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(240)
+  void onceTheKeysAreDeletedNoAppenderTakesOneUntilTheLossIsAccepted(boolean madeAnew)
+      throws Exception {
+    KeyedRequest earlier = new KeyedRequest("a", records("a", 1));
+    KeyedRequest later = new KeyedRequest("b", records("b", 1));
+    String keys = ClaimTopic.nameFor(topicId);
+    try (RequestAppender running = appender();
+        RequestAppender restarted = appender()) {
+      running.append(earlier, 0);
+      String trace = "takt-keys-" + topicId + "-" + TOPICS.describe(keys).orElseThrow().topicId();
+      SharedBroker.deleteTopic(keys);
+      if (madeAnew) {
+        SharedBroker.createTopic(keys, 1, Map.of());
+      }
+      while (!running.doubtsKeys()) {
+        Thread.sleep(10);
+      }
+      for (RequestAppender each : List.of(running, restarted)) {
+        assertThatThrownBy(() -> each.append(earlier, 0))
+            .isInstanceOf(NotStoredException.class)
+            .hasMessageContainingAll(keys, "delete the topic '" + trace + "'");
+      }
+
+      SharedBroker.deleteTopic(trace);
+      assertThat(running.append(later, 0)).isEqualTo(restarted.append(later, 0));
+    }
+    assertThat(SharedBroker.values(topic)).containsExactly("a, record 0", "b, record 0");
+  }
+
   @AfterEach
   void closeSenders() {
     senders.forEach(PieceSender::close);
@@ -388,12 +419,12 @@ class AppenderTest {
             assertThat(call.join()).isEqualTo(answers.computeIfAbsent(key, first -> call.join())));
   }
 
-  private List<KeyedCall> claimTogether(Step step, String... keys) {
+  private List<KeyedCall> claimTogether(Step step, String... keys) throws IOException {
     List<KeyedCall> calls =
         Stream.of(keys)
             .map(key -> new KeyedCall(new KeyedRequest(key, records(key, 1)), 0, false))
             .toList();
-    try (ClaimLog log = new ClaimLog(TOPICS.connection(), topicId)) {
+    try (ClaimLog log = claimLog()) {
       new ClaimedPieces(log, sender(step))
           .begin(0, calls.stream().map(call -> new ClaimedPieces.Load(call, call.rest())).toList());
     }
@@ -532,8 +563,11 @@ class AppenderTest {
   }
 
   private KeyedAppends appends(Step step) throws IOException {
-    ClaimTopic.createIfMissing(TOPICS.connection(), topicId);
-    return new KeyedAppends(new ClaimLog(TOPICS.connection(), topicId), sender(step), 200);
+    return new KeyedAppends(claimLog(), sender(step), 200);
+  }
+
+  private ClaimLog claimLog() throws IOException {
+    return new ClaimLog(TOPICS.connection(), topicId, ClaimTopic.createIfMissing(TOPICS, topicId));
   }
 
   private PieceSender sender(Step step) {

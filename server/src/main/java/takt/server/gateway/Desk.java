@@ -62,7 +62,10 @@ final class Desk {
    */
   boolean decide(KeyedRequest request, CompletableFuture<Decision> decision, Runnable appended) {
     Inlet open = inlet;
-    if (open != null && open.isCurrent() && open.lastingRefusal(request).isEmpty()) {
+    if (open != null
+        && open.isCurrent()
+        && !open.doubtsKeys()
+        && open.lastingRefusal(request).isEmpty()) {
       open.decide(request, decision, appended);
       return true;
     }

@@ -110,6 +110,10 @@ final class Inlet {
     return decisions.isOpen();
   }
 
+  boolean doubtsKeys() {
+    return appender.doubtsKeys();
+  }
+
   /** Blocks until it knows all by which these requests are to be judged. */
   void catchUp(List<KeyedRequest> requests) throws IOException {
     decisions.catchUp();
