@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +63,12 @@ public final class Publisher {
   /** The lifetime of the {@link LogsPublisher}, or of the steps that lead to one. */
   private Scope run;
 
+  /**
+   * Open while this worker makes the sink's opening. That takes seconds and suits any attempt, so
+   * it outlasts the runs. The first opening that any worker stores counts.
+   */
+  private Scope beginning;
+
   private @Nullable RollCall rollCall;
   private @Nullable OpenLogs openLogs;
   private @Nullable CommittedBatches log;
@@ -101,6 +106,8 @@ public final class Publisher {
     attempt = scope.child();
     turn = scope.child();
     run = scope.child();
+    beginning = scope.child();
+    beginning.close();
     strand = world.strand("sink-" + job.spec().name());
     reach =
         new SinkAccess(
@@ -273,6 +280,7 @@ public final class Publisher {
   private void halt() {
     endRun();
     turn.close();
+    beginning.close();
     attempt.close();
     stopGathering();
   }
@@ -304,9 +312,12 @@ public final class Publisher {
 
   private void found(@Nullable AppendProgress stored) {
     logCount = stored == null ? 0 : stored.tips().size();
-    if (stored == null && place.rank() == 0) {
+    if (stored != null) {
+      beginning.close();
+    } else if (place.rank() == 0 && !beginning.isOpen()) {
       begin();
-    } else if (stored == null) {
+    }
+    if (stored == null) {
       startAfter(Intervals.QUICK_LOOK_MS * (1 + place.rank() / PublishTuning.QUICK_LOOKERS));
     } else if (!mayHaveAPart()) {
       standBy();
@@ -368,12 +379,13 @@ public final class Publisher {
   }
 
   private void begin() {
+    beginning = scope.child();
     LogSink sink = publisherContext.sink();
     reach.waitsFor(
         "the sink, which has not answered yet", "Check that this worker reaches it.", true);
     OpenLogs.run(
         strand,
-        run,
+        beginning,
         () -> {
           sink.reach();
           return sink;
@@ -381,13 +393,22 @@ public final class Publisher {
         reached -> {
           reach.recovered();
           reach.waitsFor("the sink to be opened", "This ends by itself.", false);
-          call(() -> openingOf(sink), this::store);
+          makeOpening(sink);
         },
         cause -> {
           // A sink may have another way than from this machine, which counts for no reach.
           reach.failed(cause);
-          call(() -> openingOf(sink), this::store);
+          makeOpening(sink);
         });
+  }
+
+  private void makeOpening(LogSink sink) {
+    OpenLogs.run(strand, beginning, () -> openingOf(sink), this::store, this::failBeginning);
+  }
+
+  private void failBeginning(Throwable cause) {
+    beginning.close();
+    fail(cause);
   }
 
   /** An opening as it is to be stored, and the first batch from which on the sink has no rows. */
@@ -405,17 +426,18 @@ public final class Publisher {
   }
 
   private void store(Begun begun) {
-    Consumer<Boolean> tried = stored -> startAfter(stored ? 0 : Intervals.QUICK_LOOK_MS);
-    new OpeningCheck(run, host.blocks(), job, store(), this::fail)
-        .run(begun.firstUnwritten(), () -> store().open(begun.opening(), tried));
+    Consumer<Boolean> tried =
+        stored -> {
+          beginning.close();
+          startAfter(stored ? 0 : Intervals.QUICK_LOOK_MS);
+        };
+    ProgressStore progress = new ProgressStore(beginning, job, publisherContext.route());
+    new OpeningCheck(beginning, host.blocks(), job, progress, this::failBeginning)
+        .run(begun.firstUnwritten(), () -> progress.open(begun.opening(), tried));
   }
 
   private ProgressStore store() {
     return new ProgressStore(run, job, publisherContext.route());
-  }
-
-  private <T> void call(Callable<T> task, Consumer<T> done) {
-    OpenLogs.run(strand, run, task, done, this::fail);
   }
 
   /** Starts from what is stored. */

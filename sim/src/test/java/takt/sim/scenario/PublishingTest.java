@@ -200,6 +200,20 @@ class PublishingTest {
   }
 
   @Test
+  void aSlowOpeningOfTheSinkOutlastsNewAttempts() {
+    submit(1, 300);
+    workers.forEach(each -> sink.setReachTime(each.machine().address(), 8_000));
+    for (int restart = 0; restart < 5; restart++) {
+      trial.sim().runFor(4_000);
+      workers.get(5).machine().kill();
+      workers.get(5).start();
+    }
+    assertThat(run.ledger().record().lastAttempt().attempt()).isGreaterThan(3);
+    assertThat(sink.nextListed()).isPositive();
+    run.finish();
+  }
+
+  @Test
   void aWorkerThatReachesTheSinkButCannotWriteToItIsReplaced() {
     submit(1, 900);
     run.until(10);
