@@ -25,3 +25,6 @@ A review of the same code found that a fetch from the gap at a segment's end pas
 with ef2796fd in turn; its p99 was 24, 22 and 19 ms against 23, 18 and 20 ms. Fetches of compacted topics were not timed.
 
 **Test.** `GuardsTest.aBatchThatHasMovedIntoAGapIsNotServed`, `GapListTest` and `RebuildTest.aBatchThatHasMovedIntoAGapIsTakenFromAnotherCopy`.
+
+**A later fix, for rebuilds.** A rebuild took its list from the disk, so a batch that moved between its write and that scan got a list that vouched for it. A fetched segment with gaps is now compared with a checksum
+of what the donors sent, after its list is written. That reads such a segment once more. `RebuildTest.oneThatMovesWhileItIsCopiedFailsTheRebuild` shows it. Damage from before an upgrade is [an assumption](assumptions.md).

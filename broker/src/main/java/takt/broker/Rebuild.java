@@ -9,14 +9,19 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.broker.FolderSurvey.Sound;
@@ -47,6 +52,9 @@ final class Rebuild {
 
   /** Where our segments start, as far as they are on the best copy's branch. */
   private final NavigableSet<Long> boundaries = new TreeSet<>();
+
+  /** By the offset that names a fetched segment, the checksum of what the donors sent for it. */
+  private final Map<Long, CRC32C> sent = new HashMap<>();
 
   private final long start;
   private long lastBase = -1;
@@ -113,6 +121,7 @@ final class Rebuild {
     FolderSurvey made = new FolderSurvey(staged, true, Set.of(), start, RecordedLogEnd.NONE);
     requireBest(made);
     made.prepare(topic, start);
+    requireAsSent(staged);
     folder.replace(log, doubted());
     return made.copy();
   }
@@ -163,9 +172,10 @@ final class Rebuild {
     }
     Long boundary = boundaries.higher(from);
     Path file = fileFor(from, staged);
+    CRC32C sum = sent.computeIfAbsent(KafkaSegment.baseOffset(file), base -> new CRC32C());
     long reached;
     try (OutputStream out = Files.newOutputStream(file, CREATE, APPEND)) {
-      var buffered = new BufferedOutputStream(out, 1 << 16);
+      var buffered = new BufferedOutputStream(new CheckedOutputStream(out, sum), 1 << 16);
       reached =
           offer.donor.read(log, from, boundary == null ? to : Math.min(to, boundary), buffered);
       buffered.flush();
@@ -178,6 +188,8 @@ final class Rebuild {
       KafkaSegment.Batch first = segment.at(0);
       if (first != null && first.offset() < KafkaSegment.baseOffset(file)) {
         Files.move(file, KafkaSegment.path(staged, first.offset()));
+        sent.remove(KafkaSegment.baseOffset(file));
+        sent.put(first.offset(), sum);
       }
     }
     return reached;
@@ -206,6 +218,24 @@ final class Rebuild {
             || copy.agreement(best) >= Span.agreement(best.held(), best.held());
     if (!same || !made.isWhole() || copy.end() != best.end()) {
       throw new IOException("what was copied of " + log + " did not pass its check");
+    }
+  }
+
+  /**
+   * No checksum covers a batch's offset. One that this disk has moved into a gap would pass the
+   * scan, and the {@link GapList} would then vouch for it.
+   */
+  private void requireAsSent(Path staged) throws IOException {
+    for (var each : sent.entrySet()) {
+      Path segment = KafkaSegment.path(staged, each.getKey());
+      if (Files.exists(GapList.beside(segment))) {
+        try (var in = new CheckedInputStream(Files.newInputStream(segment), new CRC32C())) {
+          in.transferTo(OutputStream.nullOutputStream());
+          if (in.getChecksum().getValue() != each.getValue().getValue()) {
+            throw new IOException("what was copied of " + log + " has changed on this disk");
+          }
+        }
+      }
     }
   }
 

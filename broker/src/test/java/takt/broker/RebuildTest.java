@@ -1,10 +1,12 @@
 package takt.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static takt.broker.Folders.LOG;
 import static takt.broker.Folders.bytes;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,6 +140,47 @@ class RebuildTest {
     assertThat(bytes(log)).isEqualTo(whole);
     assertThat(folder("a").survey(LOG, true).isWhole()).isTrue();
     assertThat(GapList.beside(KafkaSegment.path(log, 0))).hasSize(2 * GapList.ENTRY_BYTES);
+  }
+
+  @Test
+  void oneThatMovesWhileItIsCopiedFailsTheRebuild() throws IOException {
+    thinned = true;
+    byte[] whole = bytes(compacted("b"));
+    LogFolder ours = folder("a");
+    LogFolder theirs = folder("b");
+    Files.createDirectories(ours.path(LOG));
+    Path copied = KafkaSegment.path(ours.stage(), 0);
+    Donor ontoABadDisk =
+        new Donor() {
+          @Override
+          public MetadataCopy metadata() throws IOException {
+            return theirs.metadata();
+          }
+
+          @Override
+          public Copy copy(String log, boolean isThinned) throws IOException {
+            return theirs.copy(log, isThinned);
+          }
+
+          @Override
+          public long read(String log, long from, long to, OutputStream into) throws IOException {
+            long reached = theirs.read(log, from, to, into);
+            into.flush();
+            if (from == 0) {
+              int offsetsLowByte = 7;
+              GuardedLog.flip(copied, BATCH_BYTES + offsetsLowByte, 2);
+            }
+            return reached;
+          }
+        };
+    var sources = List.of(sources("a").get(0), new Source(ontoABadDisk, theirs.copy(LOG, true)));
+    var rebuild = new Rebuild(ours, LOG, ours.survey(LOG, true), sources, choice("b").best());
+
+    assertThatIOException()
+        .isThrownBy(() -> rebuild.run(PartitionStates.idFile(Folders.TOPIC)))
+        .withMessageContaining("has changed on this disk");
+    rebuild("a", "b");
+    assertThat(bytes(ours.path(LOG))).isEqualTo(whole);
   }
 
   /** A log that has been through a start, and whose second batch lies between two gaps. */
