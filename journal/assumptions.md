@@ -17,3 +17,16 @@ the arguments checked each. They are now [in the guarantees](../docs/guarantees.
 L1's other remainder, an earlier release's folder that must be emptied by hand, stays a known issue: an old disk is a fault after which a node should catch up by itself.
 
 **Tests.** Those of E4, E5, C6, N4 and N120 that were expected to fail are deleted, since the same classes already check what holds. For N120 that is only the neighbouring case: no test has a stranger's transaction after the rows. Nor has one the silent cases of E8 and L1. The others were rewritten. E9's five now demand the message that their marks only named, and that nothing is committed or served.
+
+## What was "only partly fixed"
+
+These arguments came later, and nobody else has checked them. None of the silent cases has a test, since each leaves the same bytes as a sound one.
+
+| id | what is left | why it is outside |
+| --- | --- | --- |
+| W13 | A worker's copy of a file differed beyond the first GiB, with the same size and time, before an earlier release's submit. | The job never had one input. A run without faults reads the same mixture, and nothing says which copy was meant. A change after the submit stops the job. |
+| N35 | A sink partition loses all rows of ef2796fd before this release has seen one, and a stranger's batch ends at the same offset. | Every copy of acknowledged rows is gone, and the log equals one in which they expired. |
+| N187, N189 | A broker's log was damaged under an earlier release, which compacted it, or an offset moved within a gap before this release first scanned it. | The folder passes every check that its format allows, so that node lies. This release lets no such folder arise. A comparison with other brokers could find some cases, but they compact at other times, and none was built. |
+| E3 | A range and a live job put a record in different batches, if none had cut it at the range's submit. | No fault is needed, and none changes either job's rows. A job's input is the log and its cuts, and a range's are those stored at its submit. |
+
+N214, N246, C9 and C19 lose nothing and give no wrong row: each stops or delays work. They stay known issues.

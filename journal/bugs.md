@@ -33,7 +33,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | W10 | jobs on one topic differed | [jobs on one topic](W10-jobs-on-one-topic.md) | `AgreementTest` | fixed |
 | W11 | a change was not made exactly once | [changes made once](W11-changes-made-once.md) | `CommandsTest` | fixed |
 | W12 | a lagging registry, and keys aged by wrong clocks | [registry and key clocks](W12-registry-and-key-clocks.md) | `MisfitsTest`, `AppenderTest`, `ClaimsTest` | fixed |
-| W13 | input was changed in silence | [input changed in silence](W13-input-changed-in-silence.md) | `MisfitsTest`, `FilesTest`, `ChangedFilesTest`, `TimeUnitsTest` | partly fixed; nothing can vouch for a large file that was copied before an earlier release's job began |
+| W13 | input was changed in silence | [input changed in silence](W13-input-changed-in-silence.md) | `MisfitsTest`, `FilesTest`, `ChangedFilesTest`, `TimeUnitsTest` | fixed; the rest is [an assumption](assumptions.md) |
 | W14 | joins, sums, maps and the test kit | [joins sums maps and the test kit](W14-joins-sums-maps-and-the-test-kit.md) | `OneEntryForManyTest`, `LargeSumsTest`, `SmallPromisesTest` | fixed |
 | W15 | a repeat without a key is scored twice | [resend without key](W15-resend-without-key.md) | `KafkaJobsTest` | fixed, the request is refused (K7) |
 | W16 | a fault moves records to other batches | [faults move records](W16-faults-move-records.md) | `FormerLeadersTest`, `PausedLeaderTest`, `AgreementTest` | fixed by [K6](K6-the-brokers-clock.md) where the brokers stamp the records; elsewhere the rest is an assumption, and the waits stay |
@@ -64,7 +64,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | G6 | catch-up takes over 10 s | [catch up](G6-catch-up.md), [scattered losses](G6-scattered-losses.md) | `LatenessTest`, `ScatteredLossesTest`, `DiskDoubtsTest` | fixed for forced checkpoints; a busy cluster is open |
 | G7 | stalls with no fault, which `takt bench` hid | [bench hid stalls](G7-bench-hid-stalls.md) | `ReportTest`, `LatenessTest` | the figure is fixed; [short stalls](G6-catch-up.md) are open |
 | E1 | a backfill differs once every trace is gone | [jobs on one topic](W10-jobs-on-one-topic.md) | `AgreementTest` | [an assumption](assumptions.md) |
-| E3 | a range ignored the stored cuts | [range ignores cuts](E3-range-ignores-cuts.md) | `SealedRangeTest`, `SchemaLogTest` | partly fixed; the README has the rest, which has no test |
+| E3 | a range ignored the stored cuts | [range ignores cuts](E3-range-ignores-cuts.md) | `SealedRangeTest`, `SchemaLogTest` | fixed; the rest is [an assumption](assumptions.md) |
 | E4 | a refill lacks rows past the retention | [lost sink rows](L12-lost-sink-rows.md) | `SinkLossTest` | [an assumption](assumptions.md); the sink names the rows |
 | E5 | publishing waits after a crash that outlasts Kafka's memory | [deleted before checked](C7-deleted-before-checked.md) | `SinkLossTest` | fixed for cancelled and failed jobs; after a crash [an assumption](assumptions.md) |
 | E7 | librdkafka repeats records | [librdkafka repeats](E7-librdkafka-repeats.md) | `SequenceGapsTest` | fixed for leader changes on Takt's brokers; the rest is [an assumption](assumptions.md) |
@@ -105,7 +105,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N32 | a command with nothing to change was made later, or confirmed in vain | [nothing to change](N32-nothing-to-change.md) | `CommandsTest` | fixed |
 | N33 | a command for a deleted job changed its namesake | [commands for a namesake](N33-commands-for-a-namesake.md) | `HttpApiTest` | fixed |
 | N34 | a rollback went back to the same code | [rollback to the same code](N34-rollback-to-the-same-code.md) | `RollbackChoiceTest` | fixed |
-| N35 | a tip of ef2796fd hid a loss | [old tip](N35-old-tip-hides-a-loss.md) | `SinkTipsTest` | partly fixed; the README has the rest, which has no test |
+| N35 | a tip of ef2796fd hid a loss | [old tip](N35-old-tip-hides-a-loss.md) | `SinkTipsTest` | fixed; the rest is [an assumption](assumptions.md) |
 | N36 | an ended job showed an attempt that never ran | [ended attempt](N36-ended-attempt.md) | `PublishingTest` | fixed |
 | N37 | a write went over a new connection without a look | [renewed connection](N37-write-on-a-renewed-connection.md) | `TopicLinkTest` | fixed |
 | N38 | a sink asked for a limit that was not enough | [limit too low](N38-limit-named-too-low.md) | `SinkLimitsTest` | fixed |
@@ -203,9 +203,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
 | N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
 | N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `StartReadsTest`, `DurabilityTest` (slow) | fixed |
-| N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | partly fixed; the README has the rest, which has no test |
+| N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | fixed; the rest is [an assumption](assumptions.md) |
 | N188 | a look-up by time believed a damaged batch | [look-up by time](N188-look-up-by-time.md) | `GuardsTest` | fixed |
-| N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapListTest` | partly fixed; the README has the rest, which has no test |
+| N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapListTest` | fixed; the rest is [an assumption](assumptions.md) |
 | N190 | `retire` gave up the last copy of a block | [retiring workers that are down](N190-retiring-workers-that-are-down.md) | `RetireTest` | fixed |
 | N191 | After a restore, a `Sink` of the user's lost and repeated rows | [own sink after a restore](N191-own-sink-after-a-restore.md) | `SinkAcrossRevisionsTest` | fixed |
 | N192 | A nested Protobuf message after a map field was read as its neighbour | [nested protobuf types](N192-nested-protobuf-types.md) | `MisfitsTest` | fixed |
@@ -329,11 +329,11 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N573 | a lost request to a busy gatherer was not repeated | [sinks that stood still](N570-sinks-that-stood-still.md) | `GatheringTest` | fixed |
 | N574 | rows with large texts filled a publisher's heap | [large texts at the sink](N574-large-texts-at-the-sink.md) | `RowTableTest` | fixed |
 | N575 | sparse history is slow to reach a keyed sink | [history into a keyed sink](N575-history-into-a-keyed-sink.md) | none; the order of batches asks for it | open |
-| N645 | a sink took 30 to 45 s to begin while a broker was cut off | [each new client waits for the silent broker](N645-each-new-client-waits-for-the-silent-broker.md) | `FirstDialTest` | partly fixed |
+| N645 | a sink took 30 to 45 s to begin while a broker was cut off | [each new client waits for the silent broker](N645-each-new-client-waits-for-the-silent-broker.md) | `FirstDialTest`, `PublishingTest` | partly fixed |
 | N540 | on starved cores, the check's own producers refused half a million records | [records without an ack](N540-records-without-an-ack.md) | `checker/check` now fails on such a stall | fixed |
 | N541 | a standby's lag became the cluster's, and records went in early batches | [a standby's lag](N541-a-standbys-lag-becomes-the-clusters.md) | `SlowTimeAnswerTest`, `FutureRecordsTest` | fixed |
 | N615 | a held heir takes a change that its forebear may have passed | [the fence](N723-fence-in-the-cuts.md) | `HeirTest` | fixed |
-| N616 | a mirror's aborted and repeated records are scored | [a mirror](archive.md#a-mirror) | none; nothing in a mirror shows them | open |
+| N616 | a mirror's aborted and repeated records were scored | [a mirror with other records](N616-mirror-with-other-records.md) | `MirrorTest` | fixed; what looks like sound input is an assumption |
 | N630 | a job that was behind fetched its input again for each batch | [a backlog was fetched again](N630-a-backlog-was-fetched-again.md) | `ReaderMemoryTest` | fixed |
 | N705 | a tombstone was a reject, and its row stayed in a table | [keys and headers](keys-and-headers.md) | `MessagesTest` | fixed |
 | N706 to N710 | five faults of the status page | [status page](N706-status-page.md) | `StatusPageTest`, `BlameTest` | fixed |
@@ -349,7 +349,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N821 | N723 and N820, on a source without stored cuts | [the fence](N723-fence-in-the-cuts.md#left) | `AnsweredBatchesTest` | open |
 | N724 | an archived job's upgrade never ended if its sink was not yet open | [upgrade before the sink opens](N724-upgrade-before-the-sink-opens.md) | `ArchiveTest` | fixed |
 | N750 | a tombstone deleted another key's row | [tombstones and other keys](N750-tombstone-deleted-another-row.md) | `MessagesTest` | fixed |
-| N751 | it still can, if an earlier release stored the row or its record had no key | [tombstones and other keys](N750-tombstone-deleted-another-row.md) | `MessagesTest` | open |
+| N751 | it still could, if an earlier release stored the row or its record had no key | [tombstones and other keys](N750-tombstone-deleted-another-row.md) | `MessagesTest` | fixed |
 | N752 | a repeat after retention got 504 for ever | [repeat after retention](N752-repeat-after-retention.md) | `BatchFinderTest` | fixed |
 | N753 | an unpaced batch closed before the one before it | [closing times](N753-closing-times-went-back.md) | `ClosingTimesTest` | fixed |
 | N754 | a call whose target was a whole URL got 429 for ever | [whole URL](N754-call-with-a-whole-url.md) | `WebServerTest` | fixed |
@@ -366,6 +366,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N767 | on shared cores, a twin's repair makes the job late again | [late again](N766-late-again.md) | none | open |
 | N740 | the heir of a cancelled job never published | [never publishes](N740-heir-never-publishes.md) | `HeirTest` | fixed |
 | N810 | a short stall of a new job at a high rate mutes its producers | [a new job's quota](N810-new-job-muted-producers.md) | `ProducerQuotaTest`, `UsualBacklogTest` | fixed |
-| N811 | two jobs stopped after their topic of cuts was deleted twice; W10's case had held before batches ran beside their cuts | not traced | none | open |
+| N811 | two jobs stopped after their topic of cuts was deleted twice | [seals of a worker left out](N811-seals-of-a-worker-left-out.md) | `AgreementTest` | fixed |
+| N840 | a restart hid the deletion of the idempotency keys | [deleted keys](N840-deleted-keys.md) | `AppenderTest` | fixed; the loss itself is an assumption |
 | N960 | under overload, output that was not lost was made again | [busy holders](N960-busy-holders-looked-like-a-loss.md) | `PutAndGetTest` | fixed |
 | N940 | with an archive, sparse history reached its sink at one batch a minute | [sparse history](N940-sparse-history-with-an-archive.md) | `ArchiveTest` | fixed |
