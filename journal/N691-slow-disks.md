@@ -15,7 +15,7 @@ In the simulator, four workers with heaps of 10 kB and expiring lists do the sam
 
 **What is left.** All three were seen before the fix, which does not touch them. The last two are from two real heaps of 240 MB on crowded cores, where checkpoints did count.
 
-- A disk that is only the first of several to stall is taken for broken. That is the one worker in the table.
+- A disk that is only the first of several to stall is taken for broken. That is the one worker in the table. [More patience mends it](large-workers.md#remedies-in-a-backlog), but is not in yet.
 - An unpaced job went on without one of its two workers, "which held batches up". That cost 38 s. Such a job has no lag, so it probably never gets a backlog's excuse.
 - A move waited 21 s for the batches under way, and discarded them. The price of a pause learns that only afterwards.
 
