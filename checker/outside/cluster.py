@@ -53,7 +53,7 @@ class Cluster:
         return self.command("read", "--name", job, *(["--batches"] if view == "batches" else ["--output", view]))
 
     def status(self) -> Entry:
-        return status_of(self.takt, self.folder)
+        return whole_status_of(self.takt, self.folder)
 
     def events(self) -> list[Entry]:
         """The latest on the leader's status page."""
@@ -152,4 +152,13 @@ def coordinators_of(status: Entry, scheme: str = "http") -> list[str]:
 def status_of(takt: str, folder: Path) -> Entry:
     status: Entry = json.loads(subprocess.run([takt, "status", "--cluster", str(folder), "--json"],
                                               stdout=subprocess.PIPE, check=True, timeout=60).stdout)
+    return status
+
+
+def whole_status_of(takt: str, folder: Path) -> Entry:
+    """A starved command can miss a metastore that serves (N902). A fault would then miss its leader."""
+    for _ in range(5):
+        status = status_of(takt, folder)
+        if "no majority" not in (status.get("problem") or ""):
+            break
     return status

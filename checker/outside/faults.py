@@ -12,7 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from . import damage
-from .cluster import Cluster, status_of
+from .cluster import Cluster, whole_status_of
 from .exits import Exits
 from .record import Entry, Ledger, now_ms
 from .stock import StockBrokers
@@ -54,7 +54,7 @@ class LocalFaults:
         subprocess.run([self.takt, "cluster", "down", "--dir", str(self.folder)], check=True, timeout=120)
 
     def status(self) -> Entry:
-        return status_of(self.takt, self.folder)
+        return whole_status_of(self.takt, self.folder)
 
     def timed_outages(self, ledger: Ledger) -> None:
         for kind in ("kill", "freeze"):
