@@ -163,3 +163,9 @@ class SecondRelease(FirstRelease):
 
 class ThirdRelease(FirstRelease):
     commit = "721f7938"
+
+    def test_an_export_goes_on_in_its_jobs_sink(self) -> None:
+        """From this release on, an export has the facts by which its sink is checked."""
+        self.ok("submit", "--name", "heir", "--from", str(self.scratch / "export"), "--source", SOURCE,
+                "--sink", self.new.address("heirloom"))
+        self.require_sink("heirloom", self.expected("stopped"), self.finish("heir"))
