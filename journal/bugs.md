@@ -370,3 +370,5 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N840 | a restart hid the deletion of the idempotency keys | [deleted keys](N840-deleted-keys.md) | `AppenderTest` | fixed; the loss itself is an assumption |
 | N960 | under overload, output that was not lost was made again | [busy holders](N960-busy-holders-looked-like-a-loss.md) | `PutAndGetTest` | fixed |
 | N940 | with an archive, sparse history reached its sink at one batch a minute | [sparse history](N940-sparse-history-with-an-archive.md) | `ArchiveTest` | fixed |
+| N900 | a job failed for memory though its state could go to disk | [failed before state gave way](N900-failed-before-state-gave-way.md) | none | open |
+| N901 | under overload, `retire` had not returned after 300 s | [slow retirement](N901-slow-retirement.md) | none | open |
