@@ -347,6 +347,10 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N723 | a forebear that runs on answers without its heir's changes | [the fence](N723-fence-in-the-cuts.md) | `AnsweredBatchesTest`, `DeedLogTest` | fixed |
 | N820 | a submit from a stale replica ended the running job | [stale replica](N820-stale-replica.md) | `StaleReplicaTest` | fixed |
 | N821 | N723 and N820, on a source without stored cuts | [the fence](N723-fence-in-the-cuts.md#left) | `AnsweredBatchesTest` | open |
+| N970 | two replicas of an archive can each give an heir | [around the fence](N970-around-the-fence.md) | none | open |
+| N971 | a forebear takes a change although a replica has given an heir | [around the fence](N970-around-the-fence.md) | none | open |
+| N972 | an heir with a wrong option answers calls | [around the fence](N970-around-the-fence.md) | none | open |
+| N973 | an overloaded broker without TLS took no new connections | [around the fence](N970-around-the-fence.md) | none | open |
 | N724 | an archived job's upgrade never ended if its sink was not yet open | [upgrade before the sink opens](N724-upgrade-before-the-sink-opens.md) | `ArchiveTest` | fixed |
 | N750 | a tombstone deleted another key's row | [tombstones and other keys](N750-tombstone-deleted-another-row.md) | `MessagesTest` | fixed |
 | N751 | it still could, if an earlier release stored the row or its record had no key | [tombstones and other keys](N750-tombstone-deleted-another-row.md) | `MessagesTest` | fixed |
