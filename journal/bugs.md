@@ -64,7 +64,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | G6 | catch-up takes over 10 s | [catch up](G6-catch-up.md), [scattered losses](G6-scattered-losses.md) | `LatenessTest`, `ScatteredLossesTest`, `DiskDoubtsTest` | fixed for forced checkpoints; a busy cluster is open |
 | G7 | stalls with no fault, which `takt bench` hid | [bench hid stalls](G7-bench-hid-stalls.md) | `ReportTest`, `LatenessTest` | the figure is fixed; [short stalls](G6-catch-up.md) are open |
 | E1 | a backfill differs once every trace is gone | [jobs on one topic](W10-jobs-on-one-topic.md) | `AgreementTest` | [an assumption](assumptions.md) |
-| E3 | a range ignored the stored cuts | [range ignores cuts](E3-range-ignores-cuts.md) | `SealedRangeTest`, `SchemaLogTest` | fixed; the rest is [an assumption](assumptions.md) |
+| E3 | a range ignored the stored cuts | [range ignores cuts](E3-range-ignores-cuts.md) | `SealedRangeTest`, `SchemaLogTest` | partly fixed; [the rest](assumptions.md) has no test |
 | E4 | a refill lacks rows past the retention | [lost sink rows](L12-lost-sink-rows.md) | `SinkLossTest` | [an assumption](assumptions.md); the sink names the rows |
 | E5 | publishing waits after a crash that outlasts Kafka's memory | [deleted before checked](C7-deleted-before-checked.md) | `SinkLossTest` | fixed for cancelled and failed jobs; after a crash [an assumption](assumptions.md) |
 | E7 | librdkafka repeats records | [librdkafka repeats](E7-librdkafka-repeats.md) | `SequenceGapsTest` | fixed for leader changes on Takt's brokers; the rest is [an assumption](assumptions.md) |
@@ -105,7 +105,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N32 | a command with nothing to change was made later, or confirmed in vain | [nothing to change](N32-nothing-to-change.md) | `CommandsTest` | fixed |
 | N33 | a command for a deleted job changed its namesake | [commands for a namesake](N33-commands-for-a-namesake.md) | `HttpApiTest` | fixed |
 | N34 | a rollback went back to the same code | [rollback to the same code](N34-rollback-to-the-same-code.md) | `RollbackChoiceTest` | fixed |
-| N35 | a tip of ef2796fd hid a loss | [old tip](N35-old-tip-hides-a-loss.md) | `SinkTipsTest` | fixed; the rest is [an assumption](assumptions.md) |
+| N35 | a tip of ef2796fd hid a loss | [old tip](N35-old-tip-hides-a-loss.md) | `SinkTipsTest` | partly fixed; [the rest](assumptions.md) has no test |
 | N36 | an ended job showed an attempt that never ran | [ended attempt](N36-ended-attempt.md) | `PublishingTest` | fixed |
 | N37 | a write went over a new connection without a look | [renewed connection](N37-write-on-a-renewed-connection.md) | `TopicLinkTest` | fixed |
 | N38 | a sink asked for a limit that was not enough | [limit too low](N38-limit-named-too-low.md) | `SinkLimitsTest` | fixed |
@@ -203,9 +203,9 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N184 | a hand-over of over 1 GiB failed the job | [state that fits no frame](N184-state-that-fits-no-frame.md) | `RetireTest` | fixed |
 | N185 | a broker served a batch whose offset was too low | [offset too low](N185-offset-too-low-served.md) | `DurabilityTest` | fixed |
 | N186 | a broker with two damaged segments died at every start | [dies at every start](N186-dies-at-every-start.md) | `StartReadsTest`, `DurabilityTest` (slow) | fixed |
-| N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | fixed; the rest is [an assumption](assumptions.md) |
+| N187 | compaction gave damage a new checksum | [compaction hides damage](N187-compaction-hides-damage.md) | `GuardsTest` | partly fixed; [the rest](assumptions.md) has no test |
 | N188 | a look-up by time believed a damaged batch | [look-up by time](N188-look-up-by-time.md) | `GuardsTest` | fixed |
-| N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapListTest` | fixed; the rest is [an assumption](assumptions.md) |
+| N189 | a batch whose offset had moved into a gap was served | [offset within a gap](N189-offset-within-a-gap.md) | `GuardsTest`, `GapListTest` | partly fixed; [the rest](assumptions.md) has no test |
 | N190 | `retire` gave up the last copy of a block | [retiring workers that are down](N190-retiring-workers-that-are-down.md) | `RetireTest` | fixed |
 | N191 | After a restore, a `Sink` of the user's lost and repeated rows | [own sink after a restore](N191-own-sink-after-a-restore.md) | `SinkAcrossRevisionsTest` | fixed |
 | N192 | A nested Protobuf message after a map field was read as its neighbour | [nested protobuf types](N192-nested-protobuf-types.md) | `MisfitsTest` | fixed |
