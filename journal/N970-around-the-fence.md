@@ -7,7 +7,7 @@ Neither deed names the other heir, so only a Kafka sink's claim stops one. On re
 The remedy is to let the first deed decide, in the read that `Deeds.fence` already makes. The loser's replica must then give no heir either.
 
 **N971: a forebear takes a change.** If the heir came from a replica, the forebear's own bucket knows of no heir. In the simulator, a stopped forebear took a `set` after its heir had passed it.
-The fence bounds only its cuts, so nothing but its sink keeps it from making the batches before the deed with that change.
+The fence bounds only its cuts, so nothing but its sink keeps it from making the batches before the deed with that change. There the sink did stop it before any commit, so a second answer is inferred and was not seen.
 
 **N972: an heir answers before its digests are compared.** The gateway answers at the commit, and `Takeover` compares later. An heir with a wrong `--option` gave 134 of 677 keys a second answer.
 Its sink listed no batch with records, so it never failed. Another wrong heir had committed batch 11,556 when it failed at the digest of batch 557.
