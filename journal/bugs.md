@@ -376,3 +376,6 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N940 | with an archive, sparse history reached its sink at one batch a minute | [sparse history](N940-sparse-history-with-an-archive.md) | `ArchiveTest` | fixed |
 | N900 | a job failed for memory though its state could go to disk | [failed before state gave way](N900-failed-before-state-gave-way.md) | none | open |
 | N901 | under overload, `retire` had not returned after 300 s | [slow retirement](N901-slow-retirement.md) | none | open |
+| N902 | a starved `takt status` said that a working metastore had no majority | [everything together](outside-check-together.md#n902) | none | open |
+| N903 | under overload, a worker ended on SIGTERM and a job rebuilt its key groups | [everything together](outside-check-together.md#the-breaches-of-the-run-with-twins) | none | open |
+| N904 | an upgrade paused a job with an archive for over nine minutes | [everything together](outside-check-together.md#the-breaches-of-the-run-with-twins) | none | open |
