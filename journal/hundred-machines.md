@@ -220,3 +220,11 @@ Once both had settled, a batch was published 124 to 137 ms after its close, and 
 A large worker no longer stalls its collector on new memory, and splits a batch's rows on all its threads. Both were found in the sixth question's profiles, and measured on one machine.
 
 **What is p99 on eight large workers now, with all defaults, and what do a killed worker and a killed broker cost at 4 million a second?** No fault has been tried at that rate since 721f7938.
+
+### The run
+
+**It failed.** At 81bd37da, on other machines, hosts kept back 60% of two brokers' time, and up to 26% of a worker's. Even empty batches were confirmed 180 to 270 ms after their close.
+Under load, commits were mostly 0.3 to 0.6 s late, but the sink's rounds took longer than a batch. It fell 57 s behind, backpressure slowed the producers, and answers were 204 s late when the time limit ended the load unchecked.
+The rebuild after the killed worker took 1.8 s, and the job waited about 3 s for the killed broker. Their catch-up could not be measured.
+
+So one slow broker is enough to stop a strict sink from keeping up. That is the design's limit, and this run says nothing about the two changes.
