@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Callable
 
 from drill.findings import until
-from drill.network import Network
+from outside.network import Network
 
 from .control import NAMESPACE, ControlPlane
 from .pods import Pods

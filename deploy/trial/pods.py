@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from drill.network import Network
+from outside.network import Network
 
 from .control import NAMESPACE, ControlPlane
 
