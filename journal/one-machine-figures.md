@@ -2,6 +2,20 @@
 
 [Performance](../docs/performance.md) holds only the latest figure of each kind. This file has how they were taken, and [another](earlier-figures.md) has what they replaced.
 
+## The comparison of 74a2b946 with 721f7938
+
+One fresh VM, like those of the next section, ran these rows in order. Its vCPUs waited under 5 s for the host in each. Every digest was right.
+
+| Commit | `unpaced`, million a second | its workers' ns an event | the refit, ms | Flink, million a second |
+| --- | --- | --- | --- | --- |
+| 74a2b946 | 23.1 | 637 | 2.18 | 8.0 |
+| 721f7938 | 27.3 | 531 | 3.21 | |
+| 74a2b946 | 22.3 | 633 | 2.01 | 9.4 |
+| 721f7938 | 25.5 | 556 | 3.19 | |
+
+**The unpaced job has probably become slower,** by 13 and 15% in these pairs. From the one pair of the next section, which went the other way, we had concluded that nothing was lost.
+Neither a bisection nor a profile of the release was made. [Writing state](#the-built-in-jobs-profile) is the first place to look. `steady`, which ran once each afterwards, shows no loss: its workers took 4.27 cores against 4.43.
+
 ## The comparison of ded1228e with 721f7938
 
 Two fresh VMs, each with 32 vCPUs of an AMD EPYC of family 25, ran these in order.
@@ -39,7 +53,7 @@ Percent of all the workers' samples:
 | compilers | 3.1 | 14.9 |
 | checkpoints, block writers, the collector and the rest | 4.4 | 4.3 |
 
-Writing state stands out. At the smaller run's share the job would reach 3.5 times Flink. We suspect the undo log, whose pages have left the cache when they are used again, or entries that a smaller cache loses between their fetch and their write.
+Writing state stands out. At the smaller run's share the job would come close to 3.5 times Flink. We suspect the undo log, whose pages have left the cache when they are used again, or entries that a smaller cache loses between their fetch and their write.
 
 Touching each line of an undo page before its reuse did not help. In `LaneBenchmark 16 512 3000000 800000 40`, the cards' stage took 208 to 402 ns with it and 190 to 375 without, in six runs each, side by side.
 But that was on the busy machine of family 26, where the share is small anyway. The change was not kept, and the cause is open.
