@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
  *     Grid} and hold copies only of lineage, where the others are too few.
  * @param retiring the seats that were told to leave and have not left. One that goes down stays
  *     among them, and is {@link Standing#LEAVING} again when it is back.
+ * @param level the version of the {@link Protocol} that all coordinators and workers have, or 0
+ *     before version 5. It never falls, and older nodes are refused.
  */
 @Message(tag = 3)
 @Dropped(in = 4, components = Roster.Former.class)
@@ -23,11 +25,16 @@ public record Roster(
     int copies,
     List<Member> members,
     @Since(2) BitSet spares,
-    @Since(3) BitSet retiring) {
+    @Since(3) BitSet retiring,
+    @Since(5) @Added(5) int level) {
   public static final Roster EMPTY = new Roster(0, 1, List.of());
 
   public Roster(long version, int copies, List<Member> members) {
     this(version, copies, members, new BitSet(), new BitSet());
+  }
+
+  public Roster(long version, int copies, List<Member> members, BitSet spares, BitSet retiring) {
+    this(version, copies, members, spares, retiring, 0);
   }
 
   /** From these, version 3 guessed whether a worker that is down had a last copy. */
@@ -72,6 +79,11 @@ public record Roster(
     }
   }
 
+  /** Whether what came with this version of the protocol may be stored and relied on. */
+  public boolean hasLevel(int protocol) {
+    return level >= protocol;
+  }
+
   public Member member(int seat) {
     return members.get(seat);
   }
@@ -82,14 +94,14 @@ public record Roster(
 
   /** The same workers, as if each had cores of its own. */
   public Roster withoutSpares() {
-    return new Roster(version, copies, members, new BitSet(), retiring);
+    return new Roster(version, copies, members, new BitSet(), retiring, level);
   }
 
   /** The same workers, as if those that are down were up. */
   public Roster withNoneDown() {
     List<Member> all =
         members.stream().map(m -> m.standing() == Standing.DOWN ? m.with(Standing.UP) : m).toList();
-    return new Roster(version, copies, all, spares, retiring);
+    return new Roster(version, copies, all, spares, retiring, level);
   }
 
   /** An earlier release stored only the standing. */

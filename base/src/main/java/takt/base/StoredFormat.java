@@ -9,9 +9,9 @@ import java.util.zip.CRC32C;
  * A record type that outlives a release. Its bytes are a version byte, the {@link Wire} form, and a
  * CRC-32C of both. Earlier versions lack the components that are marked {@link Since}.
  *
- * @param version the one that is written
- * @param newestRead nodes of two releases share what is stored, so one release learns to read a
- *     version, and the next one writes it
+ * @param version the oldest that is written. Every node that may run beside this build reads it.
+ * @param newestRead a version above {@code version} is written only for a value that needs it, so
+ *     fill its components only once the {@linkplain Roster#level cluster's level} has them
  */
 public record StoredFormat<M extends Record>(
     String name, int version, int newestRead, Class<M> type) {
@@ -28,10 +28,22 @@ public record StoredFormat<M extends Record>(
     Arrays.stream(formats).forEach(format -> format.wire(format.version));
   }
 
+  /** Writes the oldest version that holds all of the value. */
   public byte[] encode(M value) {
-    byte[] body = WireWriter.bytesOf(out -> wire(version).writeFields(value, out));
+    byte[] whole = encode(value, newestRead);
+    for (int older = version; older < newestRead; older++) {
+      byte[] bytes = encode(value, older);
+      if (Arrays.equals(encode(decode(bytes), newestRead), whole)) {
+        return bytes;
+      }
+    }
+    return whole;
+  }
+
+  private byte[] encode(M value, int inVersion) {
+    byte[] body = WireWriter.bytesOf(out -> wire(inVersion).writeFields(value, out));
     ByteBuffer bytes =
-        ByteBuffer.allocate(1 + body.length + Integer.BYTES).put((byte) version).put(body);
+        ByteBuffer.allocate(1 + body.length + Integer.BYTES).put((byte) inVersion).put(body);
     return bytes.putInt(checksum(bytes.array(), bytes.position())).array();
   }
 

@@ -39,7 +39,7 @@ class StoredFormatsTest {
   @MethodSource("formats")
   <M extends Record> void goldenBytesAreReadAndWrittenAsTheyWere(StoredFormat<M> format)
       throws IOException {
-    Path file = goldenFile(format, format.version());
+    Path file = goldenFile(format, format.newestRead());
     if (!Files.exists(file)) {
       Files.createDirectories(GOLDEN);
       Files.write(file, lines(format, SampleRecords.of(format.type(), new SplittableRandom(1))));
@@ -55,7 +55,7 @@ class StoredFormatsTest {
   @MethodSource("formats")
   <M extends Record> void earlierVersionsKeepEveryField(StoredFormat<M> format) throws IOException {
     int first = format.equals(CodeArchive.FORMAT) ? 3 : 1;
-    for (int version = first; version < format.version(); version++) {
+    for (int version = first; version < format.newestRead(); version++) {
       List<String> golden = Files.readAllLines(goldenFile(format, version));
       List<String> fields =
           golden.stream().skip(1).filter(line -> !isDropped(format, line)).toList();
@@ -63,6 +63,10 @@ class StoredFormatsTest {
       assertThat(lines(format, format.decode(HexFormat.of().parseHex(golden.get(0)))))
           .map(line -> withoutLaterConstants(line, fields))
           .containsSubsequence(fields);
+      if (version >= format.version()) {
+        byte[] bytes = HexFormat.of().parseHex(golden.get(0));
+        assertThat(format.encode(format.decode(bytes))).as("for older nodes").isEqualTo(bytes);
+      }
     }
   }
 
@@ -109,7 +113,8 @@ class StoredFormatsTest {
   @ParameterizedTest
   @MethodSource("formats")
   <M extends Record> void aLaterVersionIsRefusedByName(StoredFormat<M> format) {
-    StoredFormat<M> later = new StoredFormat<>(format.name(), format.version() + 1, format.type());
+    StoredFormat<M> later =
+        new StoredFormat<>(format.name(), format.newestRead() + 1, format.type());
     byte[] bytes = later.encode(SampleRecords.of(format.type(), new SplittableRandom(2)));
 
     assertThatThrownBy(() -> format.decode(bytes))

@@ -126,6 +126,12 @@ public final class Coordinator {
         (from, m) ->
             inTerm(
                 now -> now.withJob(m.job(), job -> job.archiver().ifPresent(its -> its.heard(m)))));
+    messenger.on(
+        ClusterClock.ClocksAre.class,
+        (from, m) -> {
+          clockPoll.answered(from, m);
+          inTerm(now -> now.term().membership().level().heard(from.address(), m.protocol()));
+        });
     messenger.on(RemakeMessages.StateIs.class, (from, m) -> inTerm(now -> now.heard(m)));
     messenger.on(Control.Busy.class, (from, m) -> inTerm(now -> now.term().membership().heard(m)));
     messenger.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));

@@ -66,5 +66,11 @@ public final class Intervals {
   /** A worker does so too, and more seldom, since there may be hundreds. */
   public static final long WORKER_LEASE_MS = 10_000;
 
+  /**
+   * A node that has been silent for this long no longer holds the cluster's level back. It outlasts
+   * a restart, after which an operator may still want the earlier release.
+   */
+  public static final long ABSENT_FROM_UPGRADE_MS = 300_000;
+
   private Intervals() {}
 }

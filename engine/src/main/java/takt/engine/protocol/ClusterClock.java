@@ -7,9 +7,11 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.base.Added;
 import takt.base.EventLoop;
 import takt.base.Message;
 import takt.base.Messenger;
+import takt.base.Protocol;
 import takt.base.World;
 import takt.engine.meta.ClockJumps;
 import takt.engine.policy.ClockTuning;
@@ -59,9 +61,16 @@ public final class ClusterClock {
 
   /**
    * @param isSet whether {@code clusterMs} is a leader's time, and not only the machine's own
+   * @param protocol as in a {@link Heartbeat}. Coordinators send none, and every release answers
+   *     this.
    */
   @Message(tag = 501)
-  public record ClocksAre(ClocksAsked question, long machineMs, long clusterMs, boolean isSet) {}
+  public record ClocksAre(
+      ClocksAsked question,
+      long machineMs,
+      long clusterMs,
+      boolean isSet,
+      @Added(5) int protocol) {}
 
   /**
    * What an answer proves. The leader read its clock at some point of the round trip, and a pause
@@ -124,7 +133,9 @@ public final class ClusterClock {
     messenger.on(
         ClocksAsked.class,
         (from, m) ->
-            messenger.send(from, new ClocksAre(m, loop.wallMicros() / 1000, millis(), isSet)));
+            messenger.send(
+                from,
+                new ClocksAre(m, loop.wallMicros() / 1000, millis(), isSet, Protocol.VERSION)));
     messenger.on(TimeIs.class, this::onAnswer);
   }
 

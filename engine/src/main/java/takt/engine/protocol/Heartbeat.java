@@ -2,6 +2,7 @@ package takt.engine.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.base.Added;
 import takt.base.CpuUse;
 import takt.base.Fence;
 import takt.base.Message;
@@ -27,6 +28,7 @@ import takt.store.BlockId;
  * @param trails what the process before it has left
  * @param outlived the {@linkplain AttemptStart#suspects suspects} that this process has run and
  *     outlived, each with the last attempt in which it did
+ * @param protocol its build's version of the protocol, or 0 before version 5
  */
 @Message(tag = 120)
 public record Heartbeat(
@@ -45,7 +47,8 @@ public record Heartbeat(
     List<BlockId> missingBlocks,
     List<WaitReason> reasons,
     List<Trail> trails,
-    List<Trail> outlived) {
+    List<Trail> outlived,
+    @Added(5) int protocol) {
   /**
    * The time between a worker's heartbeats: 8 ms for each worker, and at least 500 ms. So a
    * coordinator gets at most 125 a second.

@@ -13,6 +13,7 @@ import takt.base.CpuUse;
 import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.base.Messenger;
+import takt.base.Protocol;
 import takt.base.Roster;
 import takt.base.World;
 import takt.engine.commit.PossibleLoss;
@@ -339,7 +340,8 @@ public final class CoordinatorLink {
         toldMissing,
         toldReasons,
         trails.left(),
-        trails.outlived());
+        trails.outlived(),
+        Protocol.VERSION);
   }
 
   private void findCoordinators() {

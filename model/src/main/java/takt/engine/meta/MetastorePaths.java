@@ -29,7 +29,7 @@ public final class MetastorePaths {
   public static final String PUBLISHED = "/published";
 
   public static final StoredFormat<Roster> ROSTER_FORMAT =
-      new StoredFormat<>("roster", 4, Roster.class);
+      new StoredFormat<>("roster", 4, 5, Roster.class);
 
   private MetastorePaths() {}
 

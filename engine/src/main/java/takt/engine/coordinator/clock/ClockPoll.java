@@ -70,7 +70,6 @@ public final class ClockPoll {
     scope = context.scope();
     clock = context.clock();
     asker = scope.world().random().nextLong();
-    context.messenger().on(ClocksAre.class, this::answered);
     clock.whenSet(
         () -> {
           heldBack.values().forEach(hear);
@@ -172,7 +171,7 @@ public final class ClockPoll {
     context.messenger().send(address, new ClocksAsked(asker, scope.millis()));
   }
 
-  private void answered(Messenger.Route from, ClocksAre said) {
+  public void answered(Messenger.Route from, ClocksAre said) {
     long nowMs = scope.millis();
     long roundTripMs = nowMs - said.question().sentMs();
     if (said.question().asker() == asker && roundTripMs <= ClockTuning.LONGEST_ROUND_TRIP_MS) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
 import takt.base.MessageCodec;
 import takt.base.Metastore;
+import takt.base.Protocol;
 import takt.base.Roster;
 import takt.base.Roster.Member;
 import takt.base.Roster.Standing;
@@ -44,6 +45,7 @@ public final class Membership {
   private final Runnable onChange;
   private final FailureDetector failureDetector;
   private final Retirements retirements;
+  private final ClusterLevel level;
   private final List<Member> wanted;
   private final Map<String, Integer> seats = new HashMap<>();
   private final Map<Integer, Long> arrivalsMs = new HashMap<>();
@@ -71,7 +73,13 @@ public final class Membership {
     failureDetector = new FailureDetector(reign, jobs, this::roster, this::markDown);
     roster =
         stored == null
-            ? new Roster(0, reign.context().config().copies(), List.of())
+            ? new Roster(
+                0,
+                reign.context().config().copies(),
+                List.of(),
+                new BitSet(),
+                new BitSet(),
+                Protocol.VERSION)
             : MetastorePaths.ROSTER_FORMAT.decode(stored.data());
     storedVersion = stored == null ? Metastore.NO_VERSION : stored.version();
     announcement = announcement();
@@ -81,6 +89,9 @@ public final class Membership {
     retirements =
         new Retirements(
             reign, jobs, Collections.unmodifiableList(wanted), retiring, new RosterKeeper());
+    level =
+        new ClusterLevel(
+            reign, roster.level(), Collections.unmodifiableList(wanted), () -> storeIn(0));
     changedAtMs = scope.millis();
     arrivedAtMs = changedAtMs;
   }
@@ -100,6 +111,11 @@ public final class Membership {
               }
             });
     scope.every(Intervals.REVIEW_MS, this::watch);
+    level.review();
+  }
+
+  public ClusterLevel level() {
+    return level;
   }
 
   public Roster roster() {
@@ -142,6 +158,11 @@ public final class Membership {
   public int heard(Heartbeat heartbeat) {
     Member self = heartbeat.self().with(Standing.UP);
     Integer seat = seats.get(self.id());
+    level.heard(self.address(), heartbeat.protocol());
+    if (heartbeat.protocol() < level.wanted()) {
+      refuseOldRelease(self, seat);
+      return -1;
+    }
     if (seat == null) {
       admit(self);
       return -1;
@@ -310,6 +331,14 @@ public final class Membership {
             + " cannot join, since the roster is full; retire a worker, or use a shorter --id and --host");
   }
 
+  private void refuseOldRelease(Member member, @Nullable Integer seat) {
+    String why = "it runs an earlier release than the rest of the cluster; upgrade it";
+    tellOnce(member.id() + " cannot join: " + why);
+    if (seat != null && wanted.get(seat).address().equals(member.address())) {
+      markDown(seat, why);
+    }
+  }
+
   private void tellOnce(String event) {
     if (told.add(event)) {
       reign.context().events().add(ClusterView.Kind.WORKER, "", event);
@@ -377,7 +406,8 @@ public final class Membership {
             roster.copies(),
             List.copyOf(wanted),
             spares,
-            (BitSet) retiring.clone());
+            (BitSet) retiring.clone(),
+            level.wanted());
     byte[] bytes = MetastorePaths.ROSTER_FORMAT.encode(next);
     Metastore.Change change =
         storedVersion == Metastore.NO_VERSION
@@ -391,7 +421,9 @@ public final class Membership {
           storedVersion = Metastore.versionAfter(storedVersion);
           roster = next;
           changedAtMs = scope.millis();
-          if (!wanted.equals(next.members()) || !retiring.equals(next.retiring())) {
+          if (!wanted.equals(next.members())
+              || !retiring.equals(next.retiring())
+              || level.wanted() != next.level()) {
             // Stores the further changes at once. Workers that fail together are found a moment
             // apart, and one recovery can then serve them all.
             scope.execute(this::store);
