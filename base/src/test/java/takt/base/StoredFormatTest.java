@@ -33,11 +33,12 @@ class StoredFormatTest {
   record Growing(long epoch, long count, @Since(2) String note) {}
 
   @Test
-  void aVersionCanBeReadBeforeItIsWritten() {
+  void theOldestVersionThatHoldsAValueIsWritten() {
     Growing value = new Growing(3, 1000, "new");
     var reading = new StoredFormat<>("fence", 1, 2, Growing.class);
     var writing = new StoredFormat<>("fence", 2, Growing.class);
-    assertThat(FORMAT.decode(reading.encode(value))).isEqualTo(VALUE);
+    assertThat(FORMAT.decode(reading.encode(new Growing(3, 1000, "")))).isEqualTo(VALUE);
+    assertThat(reading.encode(value)).isEqualTo(writing.encode(value));
     assertThat(reading.decode(writing.encode(value))).isEqualTo(value);
   }
 
