@@ -137,7 +137,8 @@ final class LogSealer {
   private Retention.Trim nextTrim(long published, List<Manifest> tail) {
     long beforeMs = clock.expiredBefore(job.spec().settings().retainMs());
     checks.keepTo(log.head());
-    return new Retention(beforeMs, clock.latestStampMs(), published).next(log.head(), tail, checks);
+    return new Retention(job.mode(), beforeMs, clock.latestStampMs(), published)
+        .next(log.head(), tail, checks);
   }
 
   private void expire(List<Manifest> tail) {

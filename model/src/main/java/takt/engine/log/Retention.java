@@ -5,19 +5,21 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import takt.base.Metastore;
+import takt.engine.job.JobMode;
 import takt.engine.meta.MetastorePaths;
 
 /**
  * Decides what may be removed from a job's log. A batch's output may go once it has expired, is
  * published and lies before the last checkpoint. Its lineage stays until no {@linkplain Anchors
- * replay} needs it.
+ * replay} needs it. An iterative job's load shows with its first iteration, and goes only with
+ * that.
  *
  * @param beforeMs batches that were committed before this have expired
  * @param aheadMs a stamp after this is of a clock that has since been set back. Its batch expires
  *     with the next that does.
  * @param published the last batch that the sink has
  */
-public record Retention(long beforeMs, long aheadMs, long published) {
+public record Retention(JobMode mode, long beforeMs, long aheadMs, long published) {
   /**
    * What a log keeps from now on. It may be applied to a later head than it was made of.
    *
@@ -57,8 +59,12 @@ public record Retention(long beforeMs, long aheadMs, long published) {
             .takeWhile(m -> mayBeOld(m.committedAtMs()) && isSpare(head, m.lastBatch()))
             .filter(m -> m.committedAtMs() < beforeMs)
             .mapToLong(Manifest::lastBatch);
-    long firstOutput =
-        Math.max(head.firstKept(), LongStream.concat(pages, entries).max().orElse(-1) + 1);
+    long lastExpired =
+        LongStream.concat(pages, entries)
+            .filter(last -> last >= head.shownZero(mode))
+            .max()
+            .orElse(-1);
+    long firstOutput = Math.max(head.firstKept(), lastExpired + 1);
     long firstNeeded = hasWhollyExpired(head, tail) ? head.committed() + 1 : head.firstKept();
     List<Checkpoint> superseded = Anchors.superseded(head, firstNeeded, isWhole);
     Head without = new Trim(head.firstKept(), 0, superseded).apply(head);
@@ -79,13 +85,14 @@ public record Retention(long beforeMs, long aheadMs, long published) {
 
   /** Whether only its age keeps the oldest output of this log from being removed. */
   public boolean mayFreeMore(Head head) {
+    long oldest = Math.max(head.firstKept(), head.shownZero(mode));
     return isSpare(
         head,
         head.pages().stream()
             .mapToLong(SegmentRef::lastBatch)
-            .filter(last -> last >= head.firstKept())
+            .filter(last -> last >= oldest)
             .findFirst()
-            .orElse(head.firstKept()));
+            .orElse(oldest));
   }
 
   /**

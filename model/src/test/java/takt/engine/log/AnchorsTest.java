@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
+import takt.engine.job.JobMode;
 import takt.runtime.Counts;
 import takt.store.BlockId;
 import takt.store.BlockRef;
@@ -123,7 +124,8 @@ class AnchorsTest {
                 Counts.NONE)
             .counting(new Checkpoint(first + 50, 0, 0, List.of(full), 0), null, false);
     Retention retention =
-        new Retention(next.committed() - RETAIN_MS, Long.MAX_VALUE, Long.MAX_VALUE);
+        new Retention(
+            JobMode.SCHEDULED, next.committed() - RETAIN_MS, Long.MAX_VALUE, Long.MAX_VALUE);
     for (int step = 0; step < 2; step++) {
       next = retention.next(next, List.of(), isWhole).apply(next);
     }

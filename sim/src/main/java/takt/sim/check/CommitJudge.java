@@ -281,6 +281,10 @@ public final class CommitJudge {
 
   private void trimmed(Head next) {
     Violation.unless(next.firstKept() >= head.firstKept(), () -> "trimmed batches came back");
+    Violation.unless(
+        next.firstKept() == head.firstKept()
+            || next.firstKept() > next.shownZero(Objects.requireNonNull(record).mode()),
+        () -> "a load was trimmed before the iteration that shows it");
     while (!kept.isEmpty() && kept.firstKey() < next.firstKept()) {
       Manifest gone = Objects.requireNonNull(kept.pollFirstEntry()).getValue().manifest();
       long ageMs = cluster.sim().unixMs() - gone.committedAtMs();

@@ -107,7 +107,8 @@ final class InactiveJobExpiry {
     long retainMs = record.spec().settings().retainMs();
     ClusterClock clock = term.context().clock();
     Retention retention =
-        new Retention(clock.expiredBefore(retainMs), clock.latestStampMs(), published);
+        new Retention(
+            record.mode(), clock.expiredBefore(retainMs), clock.latestStampMs(), published);
     long tailStart = head.tail().length > 0 ? head.tail()[0] : head.committed() + 1;
     LogReader.ofLineage(look, term.context().blocks(), record.id())
         .readAll(
