@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import takt.base.DamagedException;
 import takt.engine.job.ArchiveStore;
+import takt.engine.job.EarlierCheckpoints;
 import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
 import takt.engine.job.Pack;
@@ -56,7 +58,10 @@ public record ExportFolder(ExportStore store, Export export) {
     return opened;
   }
 
-  /** Reads only the description. All else is checked as it is read. */
+  /**
+   * Reads only the description, and of an archive takes the newest checkpoint whose objects are all
+   * there. Their bytes are checked as they are read.
+   */
   public static ExportFolder open(ExportStore store) throws IOException {
     String name = ExportStore.DESCRIPTION;
     byte[] description = store.read(name, 0, MAX_DESCRIPTION_BYTES);
@@ -66,10 +71,17 @@ public record ExportFolder(ExportStore store, Export export) {
               .formatted(store, name));
     }
     try {
-      return new ExportFolder(store, Export.FORMAT.decode(description));
+      Export described = Export.FORMAT.decode(description);
+      return new ExportFolder(
+          store, described.growth() == null ? described : newestWhole(store, described));
     } catch (DamagedException e) {
       throw new TaktException(store + "/" + name + " cannot be read: " + e.getMessage(), e);
     }
+  }
+
+  private static Export newestWhole(ExportStore store, Export described) throws IOException {
+    Map<String, Long> sizes = store.list(Pack.FOLDER);
+    return EarlierCheckpoints.newestWhole(described, pack -> pack.isWholeAmong(sizes));
   }
 
   /** The address of the archive that this is, or empty for any other export. */
@@ -86,10 +98,12 @@ public record ExportFolder(ExportStore store, Export export) {
 
   /**
    * The file parameters that were set. In an export, a reference holds its file's size and
-   * checksum.
+   * checksum. An archive of version 3 has {@link StoredFile#EMPTY} too, which needs no import.
    */
   List<Parameter> files() {
-    return export.parameters().stream().filter(p -> StoredFile.isReference(p.json())).toList();
+    return export.parameters().stream()
+        .filter(p -> StoredFile.isReference(p.json()) && !p.json().equals(StoredFile.EMPTY))
+        .toList();
   }
 
   byte[] read(Parameter file) throws IOException {

@@ -3,10 +3,14 @@ package takt.client;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import takt.engine.job.ExportStore;
 
 /** A folder whose files are an export's objects. It does not sync what it writes. */
@@ -27,6 +31,19 @@ record FolderStore(Path folder) implements ExportStore {
       }
     }
     return bytes;
+  }
+
+  @Override
+  public Map<String, Long> list(String prefix) throws IOException {
+    Map<String, Long> sizes = new TreeMap<>();
+    try (Stream<Path> files = Files.walk(folder, 2, FileVisitOption.FOLLOW_LINKS)) {
+      for (String name : files.map(file -> folder.relativize(file).toString()).toList()) {
+        if (name.startsWith(prefix)) {
+          sizeOf(name).ifPresent(size -> sizes.put(name, size));
+        }
+      }
+    }
+    return sizes;
   }
 
   @Override

@@ -16,6 +16,7 @@ import takt.base.StoredFormat;
 import takt.engine.job.Descent;
 import takt.engine.job.Export;
 import takt.engine.job.Parameter;
+import takt.engine.job.StoredFile;
 import takt.runtime.Counts;
 
 class ExportFolderTest {
@@ -32,28 +33,7 @@ class ExportFolderTest {
             new Export.Chunk(1, 2, Export.checksum("aa".getBytes(UTF_8))),
             new Export.Chunk(0, 3, Export.checksum("bbb".getBytes(UTF_8))));
     Export export =
-        new Export(
-            "pay",
-            1,
-            0,
-            true,
-            new Descent(1, 4, 5, 0),
-            new Export.CodeNote(
-                "pay.jar", jar.length, Export.checksum(jar), List.of(), "", List.of(), List.of()),
-            new Export.SourceNote("files", "", Map.of()),
-            "store",
-            100,
-            2,
-            -1,
-            List.of(),
-            new byte[0],
-            List.of(new Parameter("model", earlier, 3), new Parameter("model", last, 9)),
-            chunks,
-            null,
-            Counts.NONE,
-            List.of(),
-            List.of(),
-            null);
+        export(jar, chunks, new Parameter("model", earlier, 3), new Parameter("model", last, 9));
     Files.write(
         folder.resolve("checkpoint"), new StoredFormat<>("export", 2, Export.class).encode(export));
 
@@ -68,6 +48,43 @@ class ExportFolderTest {
     write("state", "aabBb");
     assertThatThrownBy(() -> ExportFolder.open(folder))
         .hasMessageContainingAll("state is damaged", "byte 2");
+  }
+
+  @Test
+  void anEmptyFileAsVersion3HasItIsAValueOfAnyJobAndNeedsNoImport() throws IOException {
+    Parameter empty = new Parameter("blocked", "file:AQDiw++l", 3);
+    Files.write(
+        folder.resolve("checkpoint"), Export.FORMAT.encode(export(new byte[0], List.of(), empty)));
+
+    ExportFolder opened = ExportFolder.open(folder);
+    assertThat(opened.files()).isEmpty();
+    assertThat(opened.export().parameters()).containsExactly(empty);
+    assertThat(StoredFile.of(empty.json()).blocks()).isEmpty();
+  }
+
+  private static Export export(byte[] jar, List<Export.Chunk> chunks, Parameter... values) {
+    return new Export(
+        "pay",
+        1,
+        0,
+        true,
+        new Descent(1, 4, 5, 0),
+        new Export.CodeNote(
+            "pay.jar", jar.length, Export.checksum(jar), List.of(), "", List.of(), List.of()),
+        new Export.SourceNote("files", "", Map.of()),
+        "store",
+        100,
+        2,
+        -1,
+        List.of(),
+        new byte[0],
+        List.of(values),
+        chunks,
+        null,
+        Counts.NONE,
+        List.of(),
+        List.of(),
+        null);
   }
 
   private byte[] write(String name, String text) throws IOException {

@@ -29,8 +29,10 @@ import takt.console.cluster.LocalCluster;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Export;
 import takt.engine.job.Growth;
+import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Pack;
+import takt.engine.log.Head;
 import takt.s3.Bucket;
 import takt.s3.S3Address;
 import takt.tools.bench.BenchCluster;
@@ -181,6 +183,7 @@ class ArchiveInS3Test {
       cluster.client.delete("heir");
       eachOutputKeepsItsTopicAfterAnUpgrade(cluster, at);
       aSinkThatWasNeverOpenedIsTakenOverToo(cluster, at);
+      soIsOneThatEndsWhereTheJobWasMoved(cluster, at);
     }
   }
 
@@ -214,7 +217,53 @@ class ArchiveInS3Test {
   private static void aSinkThatWasNeverOpenedIsTakenOverToo(KafkaCluster cluster, String at)
       throws Exception {
     ArchiveStore store = store(server.port(), "pay");
-    Export late = ExportFolder.open(store).export();
+    forgetTheSinks(store, ExportFolder.open(store).export());
+    cluster.topics.admin().deleteTopics(List.of("out", "out._batches")).all().get();
+
+    assertThat(
+            server.takt(
+                "submit",
+                at,
+                "--name=early",
+                "--from=" + store,
+                "--source=" + cluster.address("in"),
+                "--sink=" + cluster.address("out")))
+        .contains("its archive is " + store);
+  }
+
+  /** A job that has been moved runs from its export's checkpoint, and has yet to open its sink. */
+  private static void soIsOneThatEndsWhereTheJobWasMoved(KafkaCluster cluster, String at)
+      throws Exception {
+    cluster.client.stop("next");
+    long stoppedAt = cluster.client.awaitEnd("next", status -> {}).committedBatch();
+    BenchCluster.await(
+        "the archive", () -> cluster.client.job("next").archive().nextBatch() > stoppedAt);
+    JobRecord job = cluster.client.catalog().jobOrThrow("next");
+    Head head = cluster.client.catalog().head(job);
+    cluster.client.delete("next");
+    ArchiveStore store = store(server.port(), "trees");
+    Export stopped = ExportFolder.open(store).export();
+    var contents =
+        new Export.Contents(
+            Export.sumOf(new byte[0]), List.of(), stopped.packs(), stopped.connectors());
+    forgetTheSinks(
+        store, Export.of(job, head, stopped.point(), contents, false, 0).with(stopped.growth()));
+
+    assertThat(
+            server.takt(
+                "submit",
+                at,
+                "--name=moved",
+                "--from=" + store,
+                "--option=features=1",
+                "--source=" + cluster.address("in"),
+                "--sink=" + cluster.address("scores?format=csv")))
+        .contains("its archive is " + store);
+    cluster.kcat(KafkaJobsTest.lines(100, 110), "-P", "-t", "in");
+    assertThat(cluster.consume("scores", 110)).hasSize(110).doesNotHaveDuplicates();
+  }
+
+  private static void forgetTheSinks(ArchiveStore store, Export late) throws IOException {
     Growth was = late.growth();
     Growth early =
         new Growth(
@@ -231,17 +280,6 @@ class ArchiveInS3Test {
             was.outputs(),
             "");
     store.write(ArchiveStore.DESCRIPTION, Export.FORMAT.encode(late.with(early)));
-    cluster.topics.admin().deleteTopics(List.of("out", "out._batches")).all().get();
-
-    assertThat(
-            server.takt(
-                "submit",
-                at,
-                "--name=early",
-                "--from=" + store,
-                "--source=" + cluster.address("in"),
-                "--sink=" + cluster.address("out")))
-        .contains("its archive is " + store);
   }
 
   private static ArchiveStore store(int port, String prefix) {

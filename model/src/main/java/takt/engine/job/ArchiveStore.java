@@ -2,7 +2,6 @@ package takt.engine.job;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -23,9 +22,6 @@ public interface ArchiveStore extends ExportStore {
 
   /** Writes an object if it has this version, and then gives its new one. */
   Optional<String> replace(String name, String version, byte[] bytes) throws IOException;
-
-  /** The sizes of all objects whose names start so. */
-  Map<String, Long> list(String prefix) throws IOException;
 
   @Override
   default boolean create(String name, byte[] bytes) throws IOException {

@@ -56,7 +56,8 @@ public record Export(
     @Since(3) List<Pack> packs,
     @Since(3) List<String> landmarks,
     @Since(3) @Nullable Growth growth) {
-  public static final StoredFormat<Export> FORMAT = new StoredFormat<>("export", 3, Export.class);
+  public static final StoredFormat<Export> FORMAT =
+      new StoredFormat<>("export", 3, 4, Export.class);
 
   /** Far more than a chunk ever has. */
   private static final int MAX_CHUNK_BYTES = 256 << 20;

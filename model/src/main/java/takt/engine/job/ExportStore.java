@@ -1,6 +1,7 @@
 package takt.engine.job;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
@@ -16,6 +17,9 @@ public interface ExportStore {
 
   /** Gives fewer bytes than asked for if the object ends sooner, and none if it is missing. */
   byte[] read(String name, long offset, int length) throws IOException;
+
+  /** The sizes of all objects whose names start so. */
+  Map<String, Long> list(String prefix) throws IOException;
 
   void write(String name, byte[] bytes) throws IOException;
 

@@ -3,7 +3,9 @@ package takt.engine.job;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.base.Since;
 import takt.runtime.OutputSchema;
 
 /**
@@ -20,6 +22,7 @@ import takt.runtime.OutputSchema;
  * @param sinks those sinks of logs that have been opened, each filled at least up to the checkpoint
  * @param outputs all that the job has had, in the order by which its sinks number their logs
  * @param movedTo where the owner keeps the archive, if that is elsewhere; or empty
+ * @param earlier null if there are none
  */
 public record Growth(
     long owner,
@@ -33,7 +36,8 @@ public record Growth(
     Settings settings,
     List<Progress> sinks,
     List<OutputSchema> outputs,
-    String movedTo) {
+    String movedTo,
+    @Since(4) @Nullable EarlierCheckpoints earlier) {
   private static final int MOST_FORMER_OWNERS = 64;
 
   /**
@@ -43,6 +47,36 @@ public record Growth(
    * @param stored as in the metastore
    */
   public record Progress(String sink, byte[] stored) {}
+
+  /** Without earlier checkpoints. */
+  public Growth(
+      long owner,
+      int generation,
+      long serial,
+      long[] formerOwners,
+      long decisions,
+      int revision,
+      boolean repeatable,
+      Semantics semantics,
+      Settings settings,
+      List<Progress> sinks,
+      List<OutputSchema> outputs,
+      String movedTo) {
+    this(
+        owner,
+        generation,
+        serial,
+        formerOwners,
+        decisions,
+        revision,
+        repeatable,
+        semantics,
+        settings,
+        sinks,
+        outputs,
+        movedTo,
+        null);
+  }
 
   /** Changes with all that an heir must know. A later checkpoint alone does not change it. */
   public long terms() {
@@ -70,6 +104,24 @@ public record Growth(
         settings,
         sinks,
         outputs,
-        elsewhere);
+        elsewhere,
+        earlier);
+  }
+
+  Growth with(@Nullable EarlierCheckpoints next) {
+    return new Growth(
+        owner,
+        generation,
+        serial,
+        formerOwners,
+        decisions,
+        revision,
+        repeatable,
+        semantics,
+        settings,
+        sinks,
+        outputs,
+        movedTo,
+        next);
   }
 }

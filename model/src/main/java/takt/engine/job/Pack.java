@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -149,6 +150,11 @@ public record Pack(String name, String file, List<BlockRef> blocks, BitSet passe
 
   public int sizeBytes() {
     return blocks.stream().mapToInt(BlockRef::sizeBytes).sum();
+  }
+
+  /** Whether a store's listing has it, at its full size. */
+  public boolean isWholeAmong(Map<String, Long> sizes) {
+    return sizes.getOrDefault(name, -1L) == sizeBytes();
   }
 
   private Stream<BlockRef> partsOfFile() {

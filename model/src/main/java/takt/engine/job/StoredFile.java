@@ -17,6 +17,9 @@ public record StoredFile(List<BlockRef> blocks) {
   public static final StoredFormat<StoredFile> FORMAT =
       new StoredFormat<>("parameter file", 1, StoredFile.class);
 
+  /** The reference of an empty file. It names no block, and so holds in any job. */
+  public static final String EMPTY = new StoredFile(List.of()).reference();
+
   public static boolean isReference(String value) {
     return value.startsWith(ParameterFiles.PREFIX);
   }

@@ -71,7 +71,10 @@ final class JobSinks {
           its -> context(submission.name(), firstId, jobId, its, taken, known);
       try {
         Endpoint.Member part = inherited.get(name);
-        parts.add(part != null ? part : pin(name, each.getValue(), asName, taken, from));
+        parts.add(
+            part != null
+                ? part
+                : pin(name, each.getValue(), asName, taken, from, takenOver.contains(name)));
       } catch (IllegalArgumentException e) {
         throw Addresses.naming("the sink of output", name, e);
       }
@@ -143,7 +146,8 @@ final class JobSinks {
       String address,
       Function<String, SinkContext> asName,
       List<OutputSchema> taken,
-      @Nullable Export from)
+      @Nullable Export from,
+      boolean isTakenOver)
       throws IOException {
     if (address.equals(STORE) || address.equals(DISCARD)) {
       return Addresses.member(name, address, "");
@@ -156,7 +160,7 @@ final class JobSinks {
     // The address of a jar's sink has a form of its own, and its provider knows no such option.
     String own =
         Proxy.isProxyClass(provider.getClass()) ? SinkSeam.withoutAcceptance(address) : address;
-    SinkSeam seam = new SinkSeam(from, name, !own.equals(address));
+    SinkSeam seam = new SinkSeam(from, name, !own.equals(address), from.settled() || isTakenOver);
     Endpoint.Member part =
         Addresses.member(name, own, provider.pinFrom(own, seam.facts(provider.scheme()), context));
     seam.check(part, taken, its -> provider.open(part.pinned(), asName.apply(its)));

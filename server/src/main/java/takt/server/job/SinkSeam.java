@@ -18,8 +18,10 @@ import takt.runtime.OutputSchema;
  *
  * @param name see {@link Endpoint.Member#name}
  * @param acceptsUnchecked see {@link #ACCEPTANCE}
+ * @param isStill whether the exported job can add nothing to the sink: it had stopped, or it had
+ *     yet to open the sink and now loses its archive
  */
-record SinkSeam(Export from, String name, boolean acceptsUnchecked) {
+record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isStill) {
   /**
    * Lets a job from an export fill a sink that does not know its writer. There is no figure, since
    * the submit is otherwise refused. It is off because two such jobs could then both write. Give it
@@ -32,6 +34,10 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked) {
 
   /** How far a sink is filled, and whether it can tell the jobs from one export apart. */
   private record Filled(ShardProgress progress, boolean knowsWriter) {}
+
+  SinkSeam(Export from, String name, boolean acceptsUnchecked) {
+    this(from, name, acceptsUnchecked, from.settled());
+  }
 
   static String withoutAcceptance(String address) {
     return address.replaceFirst("[?&]" + ACCEPTANCE + "$", "");
@@ -133,7 +139,7 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked) {
   private void requireSeam(Endpoint.Member sink, ShardProgress found) {
     long first = from.descent().firstBatch();
     if (!found.equals(ShardProgress.START)
-        && !(from.settled() && found.equals(new ShardProgress(first, first)))) {
+        && !(isStill && found.equals(new ShardProgress(first, first)))) {
       throw new IllegalArgumentException(
           ("%s has the output of job '%s' through batch %d, and the export %s batch %d, so rows could be repeated or lost;"
                   + " stop the job that fills it with 'takt stop' and export that, or give another sink%s")
@@ -141,7 +147,7 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked) {
                   sink.label(),
                   from.job(),
                   found.nextBatch() - 1,
-                  from.settled() ? "ends with" : "was taken as the job ran, after",
+                  isStill ? "ends with" : "was taken as the job ran, after",
                   first - 1,
                   from.growth() == null ? "" : HEIRS));
     }

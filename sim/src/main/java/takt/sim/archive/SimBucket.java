@@ -1,5 +1,7 @@
 package takt.sim.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
@@ -12,7 +14,9 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import takt.engine.job.ArchiveStore;
+import takt.engine.job.EarlierCheckpoints;
 import takt.engine.job.Export;
+import takt.engine.job.Pack;
 import takt.simworld.Simulation;
 
 /**
@@ -55,6 +59,13 @@ public final class SimBucket implements ArchiveStore {
   public @Nullable Export description() {
     Versioned found = objects.get(DESCRIPTION);
     return found == null ? null : Export.FORMAT.decode(found.bytes());
+  }
+
+  /** The export that a submit would read of it at this instant. */
+  public Export newestWhole() {
+    Map<String, Long> sizes = sizesUnder(Pack.FOLDER);
+    return EarlierCheckpoints.newestWhole(
+        requireNonNull(description()), pack -> pack.isWholeAmong(sizes));
   }
 
   /** What it holds at this instant. A change to that is damage. */
@@ -107,14 +118,15 @@ public final class SimBucket implements ArchiveStore {
 
   @Override
   public Map<String, Long> list(String prefix) throws IOException {
-    return call(
-        () -> {
-          Map<String, Long> sizes = new TreeMap<>();
-          objects
-              .subMap(prefix, prefix + Character.MAX_VALUE)
-              .forEach((name, its) -> sizes.put(name, (long) its.bytes().length));
-          return sizes;
-        });
+    return call(() -> sizesUnder(prefix));
+  }
+
+  private Map<String, Long> sizesUnder(String prefix) {
+    Map<String, Long> sizes = new TreeMap<>();
+    objects
+        .subMap(prefix, prefix + Character.MAX_VALUE)
+        .forEach((name, its) -> sizes.put(name, (long) its.bytes().length));
+    return sizes;
   }
 
   @Override

@@ -109,7 +109,7 @@ final class ArchivedRun {
   }
 
   Trial heirOfTheReplica() {
-    return heirFrom(otherBucket.description(), log -> {}, otherBucket, otherBucket);
+    return heirFrom(otherBucket.newestWhole(), log -> {}, otherBucket, otherBucket);
   }
 
   private Trial heirFrom(Export from, Consumer<SimLog> input, SimBucket read, SimBucket kept) {

@@ -22,6 +22,7 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.Reign;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Descent;
+import takt.engine.job.EarlierCheckpoints;
 import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
 import takt.engine.job.Growth;
@@ -343,8 +344,12 @@ public final class Archiver {
       note(noteOf(draft, now, before, before.serial()));
     } else {
       uploads.forget(Sweep.deadBy(draft.description()));
+      Export next =
+          described != null && term.roster().hasLevel(5)
+              ? EarlierCheckpoints.carriedOver(described, draft.description())
+              : draft.description();
       call(
-          () -> Title.write(store(), found, draft.description()),
+          () -> Title.write(store(), found, next),
           written -> {
             hold(written);
             served.forEach(this::begin);

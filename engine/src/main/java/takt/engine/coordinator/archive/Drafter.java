@@ -306,7 +306,7 @@ final class Drafter {
     for (Parameter value : Parameter.neededFrom(dated, batch + 1)) {
       String json = value.json();
       List<BlockRef> pieces = StoredFile.blocksOf(value).toList();
-      if (!pieces.isEmpty()) {
+      if (!pieces.isEmpty() || json.equals(StoredFile.EMPTY)) {
         Code.Piece sum = sumOf(pieces);
         isWhole &= sum != null;
         json = sum == null ? json : Export.fileReference(sum);

@@ -50,8 +50,6 @@ final class Sweep {
         store.delete(name);
       }
     }
-    return latest.packs().stream()
-        .filter(pack -> sizes.getOrDefault(pack.name(), -1L) != pack.sizeBytes())
-        .toList();
+    return latest.packs().stream().filter(pack -> !pack.isWholeAmong(sizes)).toList();
   }
 }

@@ -1,0 +1,71 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static takt.sim.scenario.ArchivedRun.NAME;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.engine.job.Export;
+import takt.engine.job.ExportStore;
+import takt.sim.input.SimCuts;
+
+/** A replica that has the newest description, and not yet all that this names. */
+class PartialReplicaTest {
+  private final ArchivedRun run = new ArchivedRun(1, new SimCuts());
+
+  /** The first is before any checkpoint. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 100})
+  void givesAnHeirFromAnEarlierCheckpointWithEveryChangeSince(int replicatedAt) {
+    run.until(run.trial, replicatedAt);
+    run.replicate();
+    long whole = run.otherBucket.description().descent().checkpointBatch();
+    run.setWeights(run.trial, 1);
+    run.until(run.trial, replicatedAt + 60);
+    run.setWeights(run.trial, 2);
+    run.until(run.trial, replicatedAt + 200);
+    run.trial.cluster().nodes().forEach(node -> node.machine().kill());
+    replicateOnlyTheDescription();
+
+    Trial heir = run.heirOfTheReplica();
+    assertThat(heir.cluster().job(NAME).spec().descent().checkpointBatch()).isEqualTo(whole);
+    assertThat(heir.cluster().job(NAME).parameters())
+        .isEqualTo(run.trial.cluster().job(NAME).parameters());
+    assertThat(run.awaitEnd(heir)).isEmpty();
+    run.assertSinkIsExact(heir);
+  }
+
+  @Test
+  void alsoIfItHasNoPackOfTheLatestHeir() {
+    run.until(run.trial, 100);
+    run.trial.cluster().nodes().forEach(node -> node.machine().kill());
+    run.replicate();
+    Trial first = run.heir();
+    run.until(first, 200);
+    first.cluster().nodes().forEach(node -> node.machine().kill());
+    replicateOnlyTheDescription();
+
+    Trial heir = run.heirOfTheReplica();
+    assertThat(run.awaitEnd(heir)).isEmpty();
+    run.assertSinkIsExact(heir);
+  }
+
+  @Test
+  void neverPairsNewCodeWithACheckpointFromBeforeItsUpgrade() {
+    run.until(run.trial, 100);
+    run.replicate();
+    run.ask(run.trial, admin -> admin.upgrade(NAME, NAME, run.jobOn(run.trial).jar(), Map.of()));
+    run.until(run.trial, 200);
+    replicateOnlyTheDescription();
+
+    Export chosen = run.otherBucket.newestWhole();
+    assertThat(chosen.descent()).isEqualTo(run.bucket.description().descent());
+  }
+
+  private void replicateOnlyTheDescription() {
+    String name = ExportStore.DESCRIPTION;
+    run.otherBucket.objects().put(name, run.bucket.objects().get(name));
+  }
+}
