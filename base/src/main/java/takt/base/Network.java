@@ -4,7 +4,8 @@ import io.netty.buffer.ByteBuf;
 
 /**
  * Messages between nodes, used on the loop. Only holders of the cluster's secret can take part. A
- * message arrives whole or not at all, and may be lost when its link breaks or is full.
+ * message arrives whole, at the node that it was sent to, or not at all. It may be lost when its
+ * link breaks or is full.
  */
 public interface Network {
   int MAX_MESSAGE_BYTES = 1 << 30;
@@ -30,7 +31,7 @@ public interface Network {
     /**
      * A link was reset or could not be opened.
      *
-     * @param refused whether the machine answered that nothing listens there
+     * @param refused whether the machine answered that nothing listens there, or another node does
      */
     void broken(String address, boolean refused);
   }

@@ -13,23 +13,29 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import takt.base.ClusterId;
 import takt.base.Protocol;
 
 /**
- * Makes both ends of a new connection prove that they know the secret, then leaves the pipeline.
+ * Makes both ends of a new connection prove that they know the secret and who they are, then leaves
+ * the pipeline.
  *
  * <pre>
  * acceptor: "TAKT" 1 nonce(16)
- * dialer:   nonce(16) HMAC("dial", both nonces, name, cluster)(32) length(1) name cluster(8)
- * acceptor: HMAC("accept", both nonces, name, cluster)(32) cluster(8)
+ * dialer:   nonce(16) HMAC("dial", both nonces, name, claims)(32) length(1) name claims
+ * acceptor: HMAC("accept", both nonces, name, claims)(32) claims
+ * claims:   cluster(8) length(1) acceptor
  * nonce:    "vers" oldest(1) newest(1) random(10)
  * </pre>
  *
- * The versions of the {@link Protocol} stand in the nonces, where the proofs cover them. The first
- * release's nonces are random throughout. Each side's {@link ClusterId} is left out if either is
- * older than version 3, so that it can be told why it is refused. A stranger gets the versions and
- * a random number, and can make the node hold about 300 bytes.
+ * The dialer claims the acceptor that it meant. The acceptor repeats that if it answers to it, and
+ * else gives its own name; see {@link LinkNames}.
+ *
+ * <p>The versions of the {@link Protocol} stand in the nonces, where the proofs cover them. The
+ * first release's nonces are random throughout. The claims end before the acceptor if either side
+ * is older than version 5, and are empty if either is older than 3. A stranger gets the versions
+ * and a random number, and can make the node hold about 600 bytes.
  */
 final class Handshake extends ByteToMessageDecoder {
   /** Hears on the loop how far a handshake has come. */
@@ -37,8 +43,15 @@ final class Handshake extends ByteToMessageDecoder {
     /** The dialer is about to name itself, after which the acceptor may use the connection. */
     void proving();
 
-    /** The peer knows the secret. {@code dialer} is the name of the side that dialed. */
-    void proven(String dialer, Protocol peer, ClusterId cluster);
+    /** The peer knows the secret. */
+    void proven(Ends ends, Protocol peer, ClusterId cluster);
+  }
+
+  /** Who dialed, whom it meant and who answered. Before version 5 the last two are empty. */
+  record Ends(String dialer, String meant, String acceptor) {
+    boolean areCrossed() {
+      return !meant.equals(acceptor);
+    }
   }
 
   static final int MAX_NAME_BYTES = 255;
@@ -46,6 +59,8 @@ final class Handshake extends ByteToMessageDecoder {
   private static final byte[] GREETING = {'T', 'A', 'K', 'T', 1};
   private static final int VERSIONS_FOLLOW = 0x76657273;
   private static final int CLUSTER_SINCE_VERSION = 3;
+  private static final int ACCEPTOR_SINCE_VERSION = 5;
+  private static final int ACCEPTOR_OFFSET = Long.BYTES + 1;
   private static final int NONCE_BYTES = 16;
   private static final int PROOF_BYTES = 32;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -53,24 +68,25 @@ final class Handshake extends ByteToMessageDecoder {
   private final Secret secret;
   private final Protocol own;
   private final ClusterId cluster;
-  private final boolean dialing;
-  private final String ownName;
+  private final LinkNames names;
+  private final @Nullable String dialed;
   private final Listener listener;
   private final byte[] nonce = new byte[NONCE_BYTES];
   private byte[] challenge = {};
 
+  /** {@code dialed} is the address that this side dialed, or null if it accepted. */
   Handshake(
       Secret secret,
       Protocol own,
       ClusterId cluster,
-      boolean dialing,
-      String ownName,
+      LinkNames names,
+      @Nullable String dialed,
       Listener listener) {
     this.secret = secret;
     this.own = own;
     this.cluster = cluster;
-    this.dialing = dialing;
-    this.ownName = ownName;
+    this.names = names;
+    this.dialed = dialed;
     this.listener = listener;
     RANDOM.nextBytes(nonce);
     ByteBuffer.wrap(nonce)
@@ -81,7 +97,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (!dialing) {
+    if (dialed == null) {
       send(context, GREETING, nonce);
     }
     context.fireChannelActive();
@@ -92,19 +108,17 @@ final class Handshake extends ByteToMessageDecoder {
       throws IOException {
     if (!context.channel().isActive()) {
       in.skipBytes(in.readableBytes());
-    } else if (!dialing) {
+    } else if (dialed == null) {
       checkDialer(context, in);
     } else if (challenge.length == 0) {
-      answerChallenge(context, in);
-    } else if (in.isReadable(PROOF_BYTES + ownCluster().length)) {
-      byte[] proof = take(in, PROOF_BYTES);
-      byte[] peerCluster = take(in, ownCluster().length);
-      require(secret.sign("accept", challenge, nonce, ownName.getBytes(UTF_8), peerCluster), proof);
-      finish(context, ownName, peerCluster);
+      answerChallenge(context, in, dialed);
+    } else {
+      checkAcceptor(context, in, dialed);
     }
   }
 
-  private void answerChallenge(ChannelHandlerContext context, ByteBuf in) throws IOException {
+  private void answerChallenge(ChannelHandlerContext context, ByteBuf in, String address)
+      throws IOException {
     if (!in.isReadable(GREETING.length + NONCE_BYTES)) {
       return;
     }
@@ -112,10 +126,11 @@ final class Handshake extends ByteToMessageDecoder {
       throw new IOException("the peer is not a node of Takt");
     }
     challenge = take(in, NONCE_BYTES);
-    byte[] name = ownName.getBytes(UTF_8);
+    byte[] name = names.dialerOf(address).getBytes(UTF_8);
+    byte[] claims = claims(names.meantBy(address));
     listener.proving();
-    byte[] proof = secret.sign("dial", challenge, nonce, name, ownCluster());
-    send(context, nonce, proof, new byte[] {(byte) name.length}, name, ownCluster());
+    byte[] proof = secret.sign("dial", challenge, nonce, name, claims);
+    send(context, nonce, proof, new byte[] {(byte) name.length}, name, claims);
   }
 
   private void checkDialer(ChannelHandlerContext context, ByteBuf in) throws IOException {
@@ -124,25 +139,40 @@ final class Handshake extends ByteToMessageDecoder {
       return;
     }
     challenge = ByteBufUtil.getBytes(in, in.readerIndex(), NONCE_BYTES);
-    int nameBytes = in.getUnsignedByte(in.readerIndex() + fixed - 1);
-    if (!in.isReadable(fixed + nameBytes + ownCluster().length)) {
+    int claimsAt = fixed + in.getUnsignedByte(in.readerIndex() + fixed - 1);
+    if (!in.isReadable(claimsAt + claimsBytes(in, claimsAt))) {
       return;
     }
     byte[] proof = take(in.skipBytes(NONCE_BYTES), PROOF_BYTES);
     byte[] name = take(in, in.readUnsignedByte());
-    byte[] peerCluster = take(in, ownCluster().length);
-    require(secret.sign("dial", nonce, challenge, name, peerCluster), proof);
-    send(context, secret.sign("accept", nonce, challenge, name, ownCluster()), ownCluster());
-    finish(context, new String(name, UTF_8), peerCluster);
+    byte[] theirs = take(in, claimsBytes(in, 0));
+    require(secret.sign("dial", nonce, challenge, name, theirs), proof);
+    String meant = acceptorIn(theirs);
+    byte[] ours = claims(names.answersTo(meant) ? meant : names.own());
+    send(context, secret.sign("accept", nonce, challenge, name, ours), ours);
+    finish(context, new Ends(new String(name, UTF_8), meant, acceptorIn(ours)), theirs);
   }
 
-  private void finish(ChannelHandlerContext context, String dialer, byte[] peerCluster) {
+  private void checkAcceptor(ChannelHandlerContext context, ByteBuf in, String address)
+      throws IOException {
+    if (!in.isReadable(PROOF_BYTES + claimsBytes(in, PROOF_BYTES))) {
+      return;
+    }
+    byte[] proof = take(in, PROOF_BYTES);
+    byte[] theirs = take(in, claimsBytes(in, 0));
+    String name = names.dialerOf(address);
+    require(secret.sign("accept", challenge, nonce, name.getBytes(UTF_8), theirs), proof);
+    String meant = acceptorIn(claims(names.meantBy(address)));
+    finish(context, new Ends(name, meant, acceptorIn(theirs)), theirs);
+  }
+
+  private void finish(ChannelHandlerContext context, Ends ends, byte[] peerClaims) {
     listener.proven(
-        dialer,
+        ends,
         peerProtocol(),
-        peerCluster.length == 0
+        peerClaims.length == 0
             ? ClusterId.NONE
-            : new ClusterId(ByteBuffer.wrap(peerCluster).getLong()));
+            : new ClusterId(ByteBuffer.wrap(peerClaims).getLong()));
     context.pipeline().remove(this);
   }
 
@@ -153,11 +183,37 @@ final class Handshake extends ByteToMessageDecoder {
         : new Protocol(1, 1);
   }
 
-  /** As it is sent to this peer, whose own is as long. */
-  private byte[] ownCluster() {
-    return Math.min(own.newest(), peerProtocol().newest()) < CLUSTER_SINCE_VERSION
-        ? new byte[0]
-        : ByteBuffer.allocate(Long.BYTES).putLong(cluster.bits()).array();
+  private boolean bothHave(int version) {
+    return Math.min(own.newest(), peerProtocol().newest()) >= version;
+  }
+
+  /** As much of this side's claims as the peer reads. */
+  private byte[] claims(String acceptor) {
+    ByteBuf claims = Unpooled.buffer();
+    if (bothHave(CLUSTER_SINCE_VERSION)) {
+      claims.writeLong(cluster.bits());
+    }
+    if (bothHave(ACCEPTOR_SINCE_VERSION)) {
+      byte[] name = acceptor.getBytes(UTF_8);
+      int length = Math.min(name.length, MAX_NAME_BYTES);
+      claims.writeByte(length).writeBytes(name, 0, length);
+    }
+    return ByteBufUtil.getBytes(claims);
+  }
+
+  /** The size of the peer's claims, which begin at this offset, as far as it can be told yet. */
+  private int claimsBytes(ByteBuf in, int offset) {
+    if (!bothHave(ACCEPTOR_SINCE_VERSION)) {
+      return bothHave(CLUSTER_SINCE_VERSION) ? Long.BYTES : 0;
+    }
+    return in.isReadable(offset + ACCEPTOR_OFFSET)
+        ? ACCEPTOR_OFFSET + in.getUnsignedByte(in.readerIndex() + offset + Long.BYTES)
+        : ACCEPTOR_OFFSET;
+  }
+
+  private static String acceptorIn(byte[] claims) {
+    int start = Math.min(ACCEPTOR_OFFSET, claims.length);
+    return new String(claims, start, claims.length - start, UTF_8);
   }
 
   private static void require(byte[] expected, byte[] proof) throws IOException {

@@ -23,7 +23,6 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,6 @@ import takt.base.Protocol;
 /** The network: a TCP connection to each peer, all served by the node's loop. */
 final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
-  private static final String CLIENT_PREFIX = "client/";
   private static final long WARNING_GAP_MS = 10_000;
 
   /** A new dial, from a new port, gets through sooner than TCP's own slowing retries. */
@@ -57,7 +55,7 @@ final class NettyNetwork implements Network {
   private final @Nullable Tls tls;
   private final @Nullable SslContext dialerTls;
   private final Map<String, PeerLink> links = new HashMap<>();
-  private volatile String address = CLIENT_PREFIX + UUID.randomUUID();
+  private volatile LinkNames names;
   private ClusterId cluster = ClusterId.NONE;
   private @Nullable Channel listener;
   private @Nullable Receiver receiver;
@@ -74,6 +72,7 @@ final class NettyNetwork implements Network {
     this.loop = loop;
     this.allocator = allocator;
     this.lookups = lookups;
+    names = LinkNames.ofNewClient(access.settings().members());
     secret = access.secret();
     tls = access.tls().orElse(null);
     dialerTls = tls == null ? null : tls.clientContext();
@@ -109,15 +108,16 @@ final class NettyNetwork implements Network {
     }
     listener = bound.channel();
     int port = ((InetSocketAddress) listener.localAddress()).getPort();
-    address = (advertised.port() == 0 ? advertised.withPort(port) : advertised).toString();
+    String address = (advertised.port() == 0 ? advertised.withPort(port) : advertised).toString();
     if (address.getBytes(UTF_8).length > Handshake.MAX_NAME_BYTES) {
       throw new SetupException("the address " + address + " is too long; advertise a shorter one");
     }
+    names = new LinkNames(address, names.members());
   }
 
   @Override
   public String address() {
-    return address;
+    return names.own();
   }
 
   @Override
@@ -130,7 +130,7 @@ final class NettyNetwork implements Network {
 
   @Override
   public void connect(String peer) {
-    if (!peer.equals(address)) {
+    if (!peer.equals(address())) {
       link(peer).connect();
     }
   }
@@ -143,8 +143,8 @@ final class NettyNetwork implements Network {
     link(peer).send(message);
   }
 
-  static boolean isClient(String address) {
-    return address.startsWith(CLIENT_PREFIX);
+  LinkNames names() {
+    return names;
   }
 
   NettyLoop loop() {
@@ -207,9 +207,12 @@ final class NettyNetwork implements Network {
     }
   }
 
-  /** Starts one dial. The link hears of the result later, never inside this call. */
+  /**
+   * Starts one dial, with a look-up of its own. The link hears of the result later, never inside
+   * this call.
+   */
   void dial(PeerLink link) {
-    if (isClient(link.address())) {
+    if (LinkNames.isClient(link.address())) {
       loop.execute(() -> link.dialFailed("a client cannot be dialed", true));
       return;
     }

@@ -133,7 +133,7 @@ final class PeerLink {
       dialFailed(reason, refused);
     } else if (connection.equals(open)) {
       open = null;
-      LOG.atLevel(NettyNetwork.isClient(address) ? Level.DEBUG : Level.INFO)
+      LOG.atLevel(LinkNames.isClient(address) ? Level.DEBUG : Level.INFO)
           .log("Lost the link to {}: {}", address, reason);
       pauseThenDial(FIRST_PAUSE_MS);
       network.broken(address, false);

@@ -45,6 +45,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
   private boolean proven;
   private boolean tlsFailed;
   private boolean incompatible;
+  private boolean crossed;
   private boolean flushDue;
   private String ending = "it was closed by the peer";
 
@@ -70,8 +71,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
                 network.secret(),
                 network.protocol(),
                 network.cluster(),
-                dialed,
-                network.address(),
+                network.names(),
+                link == null ? null : link.address(),
                 this));
     channel.pipeline().addLast(this);
     deadline = network.loop().schedule(HANDSHAKE_TIMEOUT_MS, () -> close("it did not answer"));
@@ -89,9 +90,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
   }
 
   @Override
-  public void proven(String dialer, Protocol peer, ClusterId cluster) {
+  public void proven(Handshake.Ends ends, Protocol peer, ClusterId cluster) {
     deadline.cancel();
-    String name = link == null ? dialer + " at " + channel.remoteAddress() : link.address();
+    String name = link == null ? ends.dialer() + " at " + channel.remoteAddress() : link.address();
     if (network.protocol().agreedWith(peer).isEmpty()) {
       refuse(name, peer);
       return;
@@ -102,12 +103,26 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
           "it belongs to cluster %s, and this node to %s".formatted(cluster, network.cluster()));
       return;
     }
+    if (ends.areCrossed()) {
+      refuseCrossed(name, ends);
+      return;
+    }
     proven = true;
     ending = "it was closed by the peer";
     if (link == null) {
-      link = network.link(dialer);
+      link = network.link(ends.dialer());
     }
     link.opened(this, dialed);
+  }
+
+  /** No denial, since the next dial looks the name up again and may find the right node. */
+  private void refuseCrossed(String name, Handshake.Ends ends) {
+    crossed = true;
+    String reason =
+        "a call for %s reached %s; if that lasts, check DNS and --advertise"
+            .formatted(ends.meant(), ends.acceptor());
+    network.warnOfRefusal(name, reason);
+    close(reason);
   }
 
   private void refuse(String name, Protocol peer) {
@@ -226,11 +241,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
   public void channelInactive(ChannelHandlerContext context) {
     if (dialed && incompatible) {
       network.denied("cannot be used: " + ending);
-    } else if (dialed && !proven && (named || tlsFailed)) {
+    } else if (dialed && !proven && !crossed && (named || tlsFailed)) {
       network.denied("refuses this secret or certificate; use those in that cluster's folder");
     }
     if (link != null) {
-      link.ended(this, ending, false);
+      link.ended(this, ending, crossed);
     } else {
       LOG.debug("Turned away {}: {}", channel.remoteAddress(), ending);
     }

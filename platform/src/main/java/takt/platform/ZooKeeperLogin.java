@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * asks only the JVM's one JAAS configuration, so this adds sections to whatever that was.
  */
 public final class ZooKeeperLogin extends Configuration {
-  private static final String USER = "takt";
+  public static final String USER = "takt";
   private static final Map<String, Map<String, String>> SECTIONS = new ConcurrentHashMap<>();
 
   private final Configuration previous;
@@ -29,9 +29,13 @@ public final class ZooKeeperLogin extends Configuration {
       Configuration.setConfiguration(new ZooKeeperLogin(current));
     }
     String name = "Takt" + secret.password("zookeeper section").substring(0, 16);
-    String password = secret.password("zookeeper");
+    String password = password(secret);
     SECTIONS.put(name, Map.of("username", USER, "password", password, "user_" + USER, password));
     return name;
+  }
+
+  public static String password(Secret secret) {
+    return secret.password("zookeeper");
   }
 
   @Override

@@ -58,6 +58,18 @@ class VersionsTest {
   }
 
   @Test
+  void aBuildThatNamesNoAcceptorDialsAndIsDialed() throws Exception {
+    sendFrom(new Protocol(4, 4));
+    assertThat(next(node.messages).bytes()).hasSize(4);
+
+    NettyNetwork older = networkOf(new Protocol(4, 4));
+    older.bind(HostAndPort.loopback(0), HostAndPort.loopback(0));
+    peer.onLoop(() -> older.listen(peer));
+    node.send(older.address(), new byte[] {1});
+    assertThat(next(peer.messages).from()).isEqualTo(node.address());
+  }
+
+  @Test
   void aBuildWithNoneIsToldWhichSideToUpgrade() throws Exception {
     sendFrom(new Protocol(200, 201));
     assertThat(next(denials))
@@ -94,6 +106,11 @@ class VersionsTest {
     assertThat(node.messages).isEmpty();
   }
 
+  private NettyNetwork networkOf(Protocol protocol) {
+    var loop = (NettyLoop) peer.world.loop();
+    return new NettyNetwork(loop, ByteBufAllocator.DEFAULT, Runnable::run, access, protocol);
+  }
+
   private void sendFrom(Protocol protocol) {
     sendFrom(protocol, ClusterId.NONE);
   }
@@ -101,9 +118,7 @@ class VersionsTest {
   private void sendFrom(Protocol protocol, ClusterId cluster) {
     peer.onLoop(
         () -> {
-          var loop = (NettyLoop) peer.world.loop();
-          var network =
-              new NettyNetwork(loop, ByteBufAllocator.DEFAULT, Runnable::run, access, protocol);
+          NettyNetwork network = networkOf(protocol);
           network.joined(cluster);
           network.onDenial(denials::add);
           network.send(node.address(), Unpooled.copyInt(7));

@@ -2,6 +2,7 @@ package takt.platform.metastore;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ final class GuardedPeer extends QuorumPeer {
   private static final int STUCK_CHECKS = 3;
 
   private final JoinPermission permission;
+  private final MemberLogin login;
   private final String root;
   private final CompletableFuture<Void> strayed = new CompletableFuture<>();
   private final CompletableFuture<LogTail> offered = new CompletableFuture<>();
@@ -54,13 +56,16 @@ final class GuardedPeer extends QuorumPeer {
   private int checksWhileElecting;
   private long auditedZxid;
 
-  GuardedPeer(JoinPermission permission, String root, Path dir, DataFolder folder)
+  GuardedPeer(
+      JoinPermission permission, MemberLogin login, String root, Path dir, DataFolder folder)
       throws SaslException {
     this.permission = permission;
+    this.login = login;
     this.root = root;
     this.dir = dir;
     this.folder = folder;
     database = new MemberDatabase(folder);
+    setFollowersLogin();
   }
 
   /** Completes if this server must be replaced by an empty one; see {@link Census#ownIsStray}. */
@@ -181,15 +186,26 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog logs) throws IOException {
-    return new OpenDoorLeader(this, new LeaderZooKeeperServer(logs, this, getZkDb()));
+    return new OpenDoorLeader(this, new LeaderZooKeeperServer(logs, this, getZkDb()), login);
   }
 
   @Override
   public QuorumCnxManager createCnxnManager() {
+    return new OpenDoorElection(this, login);
+  }
+
+  /** ZooKeeper would make its own logins here, in place of the {@link MemberLogin}. */
+  @Override
+  public void initialize() {}
+
+  /** ZooKeeper has no setting or hook for a follower's login, so its field is set. */
+  private void setFollowersLogin() {
     try {
-      return new OpenDoorElection(this, quorumServerLoginContext);
-    } catch (SaslException e) {
-      throw new UncheckedIOException(e);
+      Field following = QuorumPeer.class.getDeclaredField("authLearner");
+      following.setAccessible(true);
+      following.set(this, login.dialer(() -> getCurrentVote().getId()));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this is not the ZooKeeper that Takt was built for", e);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import takt.base.Added;
 import takt.base.DiskSpace;
 import takt.base.EventLoop;
 import takt.base.Message;
@@ -64,9 +65,11 @@ final class Inquiry {
 
   /**
    * @param treeDigest 0 if the member cannot say
+   * @param member the id of the one that answers, or empty before version 5
    */
   @Message(tag = 321)
-  record Answer(long number, Report report, DiskSpace space, long treeDigest) {}
+  record Answer(
+      long number, Report report, DiskSpace space, long treeDigest, @Added(5) String member) {}
 
   private final RealWorld world;
   private final Messenger messenger;
@@ -87,13 +90,26 @@ final class Inquiry {
         Answer.class,
         (from, answer) -> {
           int member = addresses.indexOf(from.address());
-          if (answer.number() == number && awaited.contains(member)) {
+          if (answer.number() == number && awaited.contains(member) && counts(answer, member)) {
             answers.put(member, answer);
             spaces.put(member, answer.space());
             settle(member);
           }
         });
     messenger.onBroken((address, refused) -> settle(addresses.indexOf(address)));
+  }
+
+  /**
+   * No member counts twice, or for another in a member's own census. Only the former holds for a
+   * client, whose list may be in any order.
+   */
+  private boolean counts(Answer answer, int asked) {
+    if (answer.member().isEmpty()) {
+      return true;
+    }
+    return addresses.contains(messenger.address())
+        ? answer.member().equals(MemberStatus.id(asked))
+        : answers.values().stream().noneMatch(other -> other.member().equals(answer.member()));
   }
 
   /** Blocks, off the loop. Members that do not answer are left out. */

@@ -166,7 +166,9 @@ public final class Member {
     ServiceUtils.setSystemExitProcedure(
         code ->
             (folder.hasFailed() ? ServiceUtils.LOG_ONLY : ServiceUtils.SYSTEM_EXIT).accept(code));
-    GuardedPeer server = new GuardedPeer(permission, access.settings().root(), dir, folder);
+    GuardedPeer server =
+        new GuardedPeer(
+            permission, new MemberLogin(access.secret()), access.settings().root(), dir, folder);
     peer = server;
     var cause = CompletableFuture.anyOf(folder.failure(), server.strayed(), server.offered());
     var stopped = cause.thenRunAsync(() -> stop(server, folder), reporter);
@@ -316,7 +318,8 @@ public final class Member {
           }
           DiskSpace space =
               new DiskSpace(dir.toFile().getUsableSpace(), dir.toFile().getTotalSpace());
-          Answer answer = new Answer(question.number(), report, space, digest);
+          Answer answer =
+              new Answer(question.number(), report, space, digest, MemberStatus.id(index));
           world.loop().execute(() -> messenger.send(from, answer));
         });
   }

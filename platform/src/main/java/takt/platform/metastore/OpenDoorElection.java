@@ -1,13 +1,10 @@
 package takt.platform.metastore;
 
 import java.net.Socket;
-import java.util.Set;
-import javax.security.sasl.SaslException;
+import java.util.Objects;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.server.quorum.auth.QuorumAuth;
-import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthLearner;
-import org.apache.zookeeper.server.quorum.auth.SaslQuorumAuthServer;
 import takt.platform.Daemons;
 
 /**
@@ -18,21 +15,28 @@ final class OpenDoorElection extends QuorumCnxManager {
   /** The pool is left to dialing, which takes a thread for each other member. */
   private static final int DIALING_THREADS = 20;
 
+  /** The server that a thread is dialing, which ZooKeeper does not tell the login. */
+  private static final ThreadLocal<Long> DIALED = new ThreadLocal<>();
+
   private final UnprovenConnections<Thread> strangers = new UnprovenConnections<>();
 
-  /** {@code login} names the section of the JAAS configuration that has the password. */
-  OpenDoorElection(QuorumPeer peer, String login) throws SaslException {
+  OpenDoorElection(QuorumPeer peer, MemberLogin login) {
     super(
         peer,
         peer.getMyId(),
         peer.getView(),
-        new SaslQuorumAuthServer(true, login, Set.of()),
-        new SaslQuorumAuthLearner(
-            true, QuorumAuth.QUORUM_KERBEROS_SERVICE_PRINCIPAL_DEFAULT_VALUE, login),
+        login.acceptor(peer.getMyId()),
+        login.dialer(() -> Objects.requireNonNull(DIALED.get())),
         peer.getTickTime() * peer.getSyncLimit(),
         peer.getQuorumListenOnAllIPs(),
         DIALING_THREADS,
         true);
+  }
+
+  @Override
+  public void initiateConnection(MultipleAddresses address, Long server) {
+    DIALED.set(server);
+    super.initiateConnection(address, server);
   }
 
   @Override

@@ -18,11 +18,14 @@ import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
  */
 final class OpenDoorLeader extends Leader {
   private final QuorumPeer peer;
+  private final QuorumAuthServer door;
   private final UnprovenConnections<DataInputStream> strangers = new UnprovenConnections<>();
 
-  OpenDoorLeader(QuorumPeer peer, LeaderZooKeeperServer server) throws IOException {
+  OpenDoorLeader(QuorumPeer peer, LeaderZooKeeperServer server, MemberLogin login)
+      throws IOException {
     super(peer, server);
     this.peer = peer;
+    door = login.acceptor(peer.getMyId());
   }
 
   /** Called on the accepting thread, which so only takes note of a connection. */
@@ -45,7 +48,7 @@ final class OpenDoorLeader extends Leader {
       if (in == null) {
         throw new IOException("too many others came after it");
       }
-      super.getQuorumAuthServer().authenticate(socket, in);
+      door.authenticate(socket, in);
       if (!equals(peer.leader)) {
         throw new IOException("this member no longer leads");
       }

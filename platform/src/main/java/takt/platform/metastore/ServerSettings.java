@@ -79,11 +79,6 @@ final class ServerSettings {
     settings.put("authProvider.sasl", SASLAuthenticationProvider.class.getName());
     settings.put("enforce.auth.enabled", "true");
     settings.put("enforce.auth.schemes", "sasl");
-    settings.put("quorum.auth.enableSasl", "true");
-    settings.put("quorum.auth.learnerRequireSasl", "true");
-    settings.put("quorum.auth.serverRequireSasl", "true");
-    settings.put("quorum.auth.learner.saslLoginContext", section);
-    settings.put("quorum.auth.server.saslLoginContext", section);
     HostAndPort clients = new MemberPorts(listen).zooKeeper();
     settings.put("clientPortAddress", clients.host());
     settings.put("clientPort", "" + clients.port());

@@ -48,7 +48,8 @@ class TreeAuditTest {
     for (int member = 0; member < 3; member++) {
       Phase phase = member == 0 ? Phase.LEADING : Phase.FOLLOWING;
       Report report = new Report(phase, MemberProgress.NONE, 0, HistoryOrigin.BLANK, 0, "");
-      answers.put(member, new Answer(1, report, DiskSpace.NONE, digests[member]));
+      answers.put(
+          member, new Answer(1, report, DiskSpace.NONE, digests[member], MemberStatus.id(member)));
     }
     answers.values().removeIf(answer -> answer.treeDigest() < 0);
 
