@@ -38,7 +38,12 @@ public final class StalledClient implements AutoCloseable {
       proxies.add(new StallingProxy(member, this::carries));
     }
     List<HostAndPort> members = proxies.stream().map(StallingProxy::endpoint).toList();
-    world = RealWorld.client(access, Throwable::printStackTrace);
+    ClusterSettings listed =
+        access
+            .settings()
+            .withMetastore(String.join(",", members.stream().map(HostAndPort::toString).toList()));
+    Access throughProxies = new Access(listed, access.secret(), access.tls(), access.folder());
+    world = RealWorld.client(throughProxies, Throwable::printStackTrace);
     EventLoop loop = new QuickLoop();
     Messenger messenger = world.call(() -> new Messenger(loop, world.network(), world.allocator()));
     metastore =
