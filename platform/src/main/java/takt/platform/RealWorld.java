@@ -160,7 +160,6 @@ public final class RealWorld implements World, AutoCloseable {
   /** Ends the process at once, as a crash would: half-changed state must not be acted on. */
   public static void halt(Throwable cause) {
     try {
-      Restart.failed();
       if (cause instanceof SetupException) {
         LoggerFactory.getLogger(RealWorld.class).error("Stopping: {}", cause.getMessage());
       } else {

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,12 +17,6 @@ public final class Restart {
   /** The pipe ends with this process, and so do its ports and the lock on its folder. */
   private static final String AFTER_EXIT = "read -r _; exec \"$@\"";
 
-  /** A full heap has room again once the code that fills it has met the error too. */
-  private static final int TRIES_WITH_A_FULL_HEAP = 50;
-
-  private static final long TRY_NANOS = 100_000_000;
-
-  private static volatile boolean afterAnyFailure;
   private static boolean allowed;
   private static @Nullable Path pidFile;
 
@@ -40,23 +33,6 @@ public final class Restart {
   public static synchronized void allow(@Nullable Path file) {
     allowed = true;
     pidFile = file;
-  }
-
-  /** Says whether the node runs code that may stop it, and that the next process will leave out. */
-  public static void afterAnyFailure(boolean wanted) {
-    afterAnyFailure = wanted;
-  }
-
-  /** Hears that a failure is about to end this process. */
-  static void failed() {
-    for (int tries = 0; afterAnyFailure && tries < TRIES_WITH_A_FULL_HEAP; tries++) {
-      try {
-        afterEnd("a job's rehearsal may be the cause");
-        return;
-      } catch (OutOfMemoryError e) {
-        LockSupport.parkNanos(TRY_NANOS);
-      }
-    }
   }
 
   static synchronized void now(String why) {

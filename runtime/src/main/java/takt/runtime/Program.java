@@ -123,9 +123,6 @@ public interface Program {
    */
   boolean sharesStateWith(String olderShape, List<String> olderStages);
 
-  /** Whether the job declares resources or file parameters, through which it may reach outside. */
-  boolean hasResources();
-
   /** Closes the job's resources, once no lane runs any more. */
   void closeResources();
 

@@ -28,10 +28,6 @@ public final class MadeUpRecords {
     shape = new RecordShape(type);
   }
 
-  public int fields() {
-    return shape.size();
-  }
-
   /**
    * Only JSON is sure to decode. CSV does if all fields are scalars, and binary if all are numbers.
    */

@@ -28,8 +28,9 @@ public interface LoadedJob extends Closeable {
   }
 
   /**
-   * Begins to run the job with stand-ins for its connectors, to get all its code compiled. Empty if
-   * that does not suit the job or this node. Cancelling the result ends it. Does not block.
+   * Begins to run a job of Takt's own with connectors like this one's, to get the engine's code
+   * compiled. None of this job's code runs. Empty if that does not suit the job or this node.
+   * Cancelling the result ends it. Does not block.
    */
   default Optional<Future<?>> rehearse() {
     return Optional.empty();

@@ -256,11 +256,6 @@ final class PlannedProgram implements Program {
   }
 
   @Override
-  public boolean hasResources() {
-    return !resources.isEmpty() || !files.isEmpty();
-  }
-
-  @Override
   public void closeResources() {
     try (var unused = new ContextLoader(plan.classes())) {
       try {

@@ -12,8 +12,8 @@ import takt.runtime.Program;
 public final class LentProgram {
   private final CompiledJob code;
 
-  public LentProgram(Program program, Semantics semantics) {
-    code = new CompiledJob(program, LentProgram.class.getClassLoader(), semantics);
+  public LentProgram(Program program) {
+    code = new CompiledJob(program, LentProgram.class.getClassLoader(), Semantics.LATEST);
   }
 
   public JobLoader.Pinned pin(long jobId, Submission submission) throws IOException {

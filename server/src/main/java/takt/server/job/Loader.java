@@ -28,9 +28,9 @@ import takt.s3.S3Address;
 public final class Loader implements JobLoader {
   /** Begins a job's {@link LoadedJob#rehearse rehearsal}. */
   public interface Rehearser {
-    Rehearser NONE = (spec, job) -> Optional.empty();
+    Rehearser NONE = spec -> Optional.empty();
 
-    Optional<Future<?>> begin(JobSpec spec, LoadedJob job);
+    Optional<Future<?>> begin(JobSpec spec);
   }
 
   private final Path scratch;

@@ -67,7 +67,7 @@ public final class OpenJob implements LoadedJob {
 
   @Override
   public Optional<Future<?>> rehearse() {
-    return rehearser.begin(loadedFor, this);
+    return rehearser.begin(loadedFor);
   }
 
   /** The implementations of a service that Takt and the job's jar hold. */

@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Coordinator;
 import takt.engine.coordinator.CoordinatorConfig;
 import takt.engine.job.JobSpec;
-import takt.engine.job.LoadedJob;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
@@ -109,7 +108,7 @@ public final class Nodes {
     Loader loader =
         place.loader(
             place.rehearsing == Rehearsing.AT_ITS_START
-                ? (spec, job) -> rehearseJob(rehearsals, world, started.join(), spec, job)
+                ? spec -> rehearseJob(rehearsals, world, started.join(), spec)
                 : Loader.Rehearser.NONE);
     Publishers publishers = new Publishers(world, Detours::offer);
     Worker worker = world.call(() -> new Worker(world, config, loader, publishers));
@@ -149,14 +148,13 @@ public final class Nodes {
 
   /** It would take the cores of any job that runs here, so it ends when one does. */
   private static Optional<Future<?>> rehearseJob(
-      Rehearsals rehearsals, RealWorld world, Worker worker, JobSpec spec, LoadedJob job) {
+      Rehearsals rehearsals, RealWorld world, Worker worker, JobSpec spec) {
     if (worker.isReadyForAJob() || !Rehearsals.suit(spec)) {
       return Optional.empty();
     }
     return Optional.of(
         rehearsals.ofJob(
             spec,
-            job,
             ms -> ms > WarmUpTuning.REHEARSAL_LIMIT_MS || world.call(worker::isReadyForAJob)));
   }
 

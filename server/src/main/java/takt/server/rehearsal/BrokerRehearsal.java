@@ -9,6 +9,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.connectors.format.Format;
 import takt.kafka.Topics;
 import takt.kafka.practice.PracticeBrokers;
 import takt.kafka.practice.PracticeFeed;
@@ -44,7 +45,8 @@ public final class BrokerRehearsal {
         Topics topics = new Topics(brokers.connection());
         Consumer<byte[], byte[]> consumer = brokers.connection().consumer()) {
       topics.createIfMissing(PARTITION.topic(), 1, Map.of());
-      PracticeFeed feed = new PracticeFeed(brokers, PARTITION.topic(), 1, PracticeJob.json());
+      PracticeFeed feed =
+          new PracticeFeed(brokers, PARTITION.topic(), 1, PracticeJob.input(Format.JSON));
       consumer.assign(List.of(PARTITION));
       consumer.seek(PARTITION, 0);
       long records = 0;

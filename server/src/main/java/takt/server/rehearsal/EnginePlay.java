@@ -2,7 +2,6 @@ package takt.server.rehearsal;
 
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import takt.api.connector.Semantics;
 import takt.client.JobReader;
 import takt.client.Reading;
 import takt.engine.job.Settings;
@@ -26,7 +25,7 @@ final class EnginePlay implements Play {
   private static final long ROUND_MS = 2000;
   private static final long LONGEST_REST_MS = 3000;
 
-  private final LentProgram program = new LentProgram(PracticeJob.compile(), Semantics.LATEST);
+  private final LentProgram program = new LentProgram(PracticeJob.compile());
   private final int rounds;
 
   EnginePlay(int rounds) {

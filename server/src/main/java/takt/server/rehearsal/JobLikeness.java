@@ -39,27 +39,27 @@ record JobLikeness(Likeness source, @Nullable Likeness sink) {
     }
     List<Endpoint.Member> sinks = onKafka(spec.sink());
     Likeness sink = sinks.isEmpty() ? null : SinkLikeness.of(sinks.get(0).pinned());
-    if (sink != null && (!sink.isPlain() || spec.sink().parts().size() > 1)) {
-      // There is no registry to practise with, and all outputs go to the one sink.
-      sink = asJson(sink, "");
-    }
-    return Optional.of(new JobLikeness(source, sink));
+    return Optional.of(
+        new JobLikeness(
+            forPractice(source, source.options()),
+            sink == null ? null : forPractice(sink, sink.options().isEmpty() ? "" : "&key=id")));
   }
 
   boolean usesTls() {
     return source.usesTls() || (sink != null && sink.usesTls());
   }
 
-  JobLikeness ofPracticeJob() {
-    return new JobLikeness(
-        asJson(source, source.options()), sink == null ? null : asJson(sink, "&key=id"));
-  }
-
   private static List<Endpoint.Member> onKafka(Endpoint all) {
     return all.parts().stream().filter(part -> part.scheme().equals(KafkaAddress.SCHEME)).toList();
   }
 
-  private static Likeness asJson(Likeness like, String options) {
-    return new Likeness(Format.JSON, options, like.usesTls(), like.partitions(), true);
+  /** There is neither a registry nor the job's own decoder to practise with. */
+  private static Likeness forPractice(Likeness like, String options) {
+    return new Likeness(
+        like.isPlain() ? like.format() : Format.JSON,
+        options,
+        like.usesTls(),
+        like.partitions(),
+        true);
   }
 }

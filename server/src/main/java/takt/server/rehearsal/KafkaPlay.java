@@ -8,9 +8,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
-import takt.api.connector.Semantics;
-import takt.engine.job.LoadedJob;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 import takt.kafka.KafkaConnection;
@@ -20,8 +17,8 @@ import takt.kafka.practice.PracticeFeed;
 import takt.server.job.LentProgram;
 
 /**
- * One job from and to {@link PracticeBrokers}, as like a real one as it can be: with its code,
- * formats, keys and TLS. It goes on until the compilers have little left to do.
+ * The {@link PracticeJob} from and to {@link PracticeBrokers}, with a real job's formats, keys and
+ * TLS. It goes on until the compilers have little left to do.
  *
  * <p>A compiler leaves out each path that it has not seen, and the code is slow again once that is
  * taken. So empty batches, full ones and a lost worker all come early.
@@ -49,28 +46,10 @@ final class KafkaPlay implements Play {
   private static final double QUIET_SHARE = 0.6;
 
   private final JobLikeness job;
-  private final LentProgram program;
-  private final Supplier<byte[]> records;
+  private final LentProgram program = new LentProgram(PracticeJob.compile());
 
-  private KafkaPlay(JobLikeness job, LentProgram program, Supplier<byte[]> records) {
+  KafkaPlay(JobLikeness job) {
     this.job = job;
-    this.program = program;
-    this.records = records;
-  }
-
-  /** Takes a stand-in if no records can be made up for the job's own code. Blocks. */
-  static KafkaPlay of(JobLikeness job, LoadedJob code, Semantics semantics, Rehearsal rehearsal) {
-    return rehearsal
-        .audition(code, job.source())
-        .map(records -> new KafkaPlay(job, new LentProgram(code.program(), semantics), records))
-        .orElseGet(() -> withStandIn(job));
-  }
-
-  static KafkaPlay withStandIn(JobLikeness job) {
-    return new KafkaPlay(
-        job.ofPracticeJob(),
-        new LentProgram(PracticeJob.compile(), Semantics.LATEST),
-        PracticeJob.json());
   }
 
   @Override
@@ -92,7 +71,8 @@ final class KafkaPlay implements Play {
             .map(tls -> PracticeBrokers.tls(tls.authority(), tls.identity()))
             .orElse(Map.of());
     PracticeBrokers brokers = rehearsal.closingLast(new PracticeBrokers(settings));
-    PracticeFeed feed = new PracticeFeed(brokers, "in", INPUTS, records);
+    PracticeFeed feed =
+        new PracticeFeed(brokers, "in", INPUTS, PracticeJob.input(job.source().format()));
     rehearsal.submit(submission(brokers.connection(), rehearsal.dir.resolve("client.properties")));
     AtomicLong batches = rehearsal.batches;
     rehearsal.atEachLook(

@@ -32,11 +32,8 @@ final class Miniature implements AutoCloseable {
   private static final HostAndPort ANY_PORT = HostAndPort.loopback(0);
   private static final long KEPT_BYTES = 4 << 20;
 
-  /**
-   * Twice what a {@link takt.engine.code.StuckCodeWatchdog} takes to get a thread back. It ends
-   * with its world, and code that hangs would then keep a core for good.
-   */
-  static final long UNLOAD_MS = 10_000;
+  /** How long a node has to close its jobs, before its world is closed under them. */
+  private static final long UNLOAD_MS = 10_000;
 
   private record Member(RealWorld world, Worker worker, Loadings jobs) {}
 
@@ -151,7 +148,7 @@ final class Miniature implements AutoCloseable {
   }
 
   /** A node's world, which is closed with the cluster. */
-  RealWorld open(String id) {
+  private RealWorld open(String id) {
     RealWorld world =
         RealWorld.node(access, dir.resolve(id), ANY_PORT, ANY_PORT, failure::complete);
     worlds.add(world);

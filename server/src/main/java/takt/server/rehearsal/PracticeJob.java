@@ -15,7 +15,7 @@ import takt.connectors.format.MadeUpRecords;
 import takt.runtime.Program;
 import takt.runtime.Programs;
 
-/** The job of a rehearsal that has no real one, with two keyed stages and an output. */
+/** The job of every rehearsal, with two keyed stages and an output. */
 final class PracticeJob {
   private static final StateSpec<Tally> BY_BUYER =
       StateSpec.of("buyers", Tally.class).expiringAfter(Duration.ofDays(1));
@@ -44,8 +44,8 @@ final class PracticeJob {
   }
 
   /** Its input for a topic. The synthetic log fits it too. */
-  static Supplier<byte[]> json() {
-    MadeUpRecords records = new MadeUpRecords(Format.JSON, Sale.class);
+  static Supplier<byte[]> input(Format format) {
+    MadeUpRecords records = new MadeUpRecords(format, Sale.class);
     long[] bounds = {1L << 40, 1000, 100_000, 10_000, 50_000, 10_000, 1000, 3, 2};
     SplittableRandom random = new SplittableRandom(1);
     return () -> records.of(Arrays.stream(bounds).map(random::nextLong).toArray());

@@ -19,9 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
-import takt.engine.job.LoadedJob;
 import takt.engine.job.Submission;
-import takt.kafka.Likeness;
 import takt.platform.Access;
 import takt.platform.Tls;
 
@@ -94,14 +92,6 @@ public final class Rehearsal {
   /** Has this done about 50 times a second, during all later waits. */
   void atEachLook(Runnable next) {
     chore = next;
-  }
-
-  /** See {@link AcceptedRecords#of}. */
-  Optional<Supplier<byte[]>> audition(LoadedJob code, Likeness source) {
-    try (Audition audition = new Audition(cluster.open("audition"), code, source)) {
-      await(audition.records::isDone);
-      return audition.records.join();
-    }
   }
 
   void submit(Submission job) {

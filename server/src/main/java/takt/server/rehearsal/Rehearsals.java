@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import takt.engine.job.JobSpec;
-import takt.engine.job.LoadedJob;
 import takt.platform.Access;
 import takt.platform.Daemons;
 
@@ -53,21 +52,15 @@ public final class Rehearsals {
         isOverAfterMs.or(ms -> hasHadJob));
   }
 
-  /** Likewise for a job that they {@link #suit}. Cancelling the result ends it. */
-  public CompletableFuture<Long> ofJob(JobSpec spec, LoadedJob code, LongPredicate isOverAfterMs) {
+  /**
+   * Likewise for the connectors of a job that they {@link #suit}. The job's code has no part in it,
+   * since it could keep or act on what it saw. Cancelling the result ends it.
+   */
+  public CompletableFuture<Long> ofJob(JobSpec spec, LongPredicate isOverAfterMs) {
     hasHadJob = true;
-    return begin(rehearsal -> play(spec, code, rehearsal), isOverAfterMs);
-  }
-
-  private long play(JobSpec spec, LoadedJob code, Rehearsal rehearsal) {
-    JobLikeness like = JobLikeness.of(spec).orElseThrow();
-    try (RehearsedJob rehearsed = new RehearsedJob(dir.resolveSibling("rehearsed-job"))) {
-      return rehearsal.run(
-          () ->
-              rehearsed.note(spec.id())
-                  ? KafkaPlay.of(like, code, spec.code().semantics(), rehearsal)
-                  : KafkaPlay.withStandIn(like));
-    }
+    return begin(
+        rehearsal -> rehearsal.run(() -> new KafkaPlay(JobLikeness.of(spec).orElseThrow())),
+        isOverAfterMs);
   }
 
   private CompletableFuture<Long> begin(
