@@ -1,39 +1,30 @@
 package takt.server.rehearsal;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.contentOf;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import takt.api.Context;
 import takt.api.Job;
 import takt.api.Pipeline;
-import takt.api.RejectedException;
 import takt.api.connector.Decoder;
-import takt.api.connector.Semantics;
 import takt.connectors.format.Format;
 import takt.engine.job.Code;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
-import takt.engine.job.LoadedJob;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 import takt.kafka.KafkaConnection;
@@ -51,8 +42,6 @@ class RehearsalTest {
 
   @TempDir Path dir;
 
-  private final Set<Order> seen = ConcurrentHashMap.newKeySet();
-
   @Test
   void commitsThroughALossWithoutTheRealClusterAndLeavesNothing() {
     Rehearsals rehearsals = new Rehearsals(access(), own());
@@ -65,26 +54,23 @@ class RehearsalTest {
     assertThat(own()).doesNotExist();
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource(names = {"JSON", "CSV", "BINARY"})
   @Timeout(120)
-  void runsAJobsOwnCodeFromKafkaToKafkaAndLeavesItsTopicsAlone() throws Exception {
+  void runsFromKafkaToKafkaInAJobsFormatAndLeavesItsTopicsAlone(Format format) throws Exception {
     Access access = access();
     Tls tls = access.tls().orElseThrow();
     try (PracticeBrokers real =
         new PracticeBrokers(PracticeBrokers.tls(tls.authority(), tls.identity()))) {
       LentProgram program = lend((pipeline, options) -> define(pipeline));
-      JobSpec spec = submitted(program, real, 8);
-      try (LoadedJob job = program.load(spec, () -> {})) {
-        assertThat(Rehearsals.suit(spec)).isTrue();
+      JobSpec spec = submitted(program, real, 8, format);
+      assertThat(Rehearsals.suit(spec)).isTrue();
+      AtomicReference<Rehearsal> playing = new AtomicReference<>();
+      playing.set(new Rehearsal(access, own(), HANGS.or(ms -> playing.get().batches.get() > 20)));
 
-        long listed =
-            new Rehearsals(access, own())
-                .ofJob(spec, job, HANGS.or(ms -> seen.size() > 2000))
-                .join();
+      long listed = playing.get().run(() -> new KafkaPlay(JobLikeness.of(spec).orElseThrow()));
 
-        assertThat(listed).isPositive();
-      }
-      assertThat(seen).hasSizeGreaterThan(200);
+      assertThat(listed).isGreaterThan(20);
       for (String topic : List.of("in", "out", "out.rejects", "out._batches")) {
         assertThat(real.endOffset(topic, 0)).as(topic).isZero();
       }
@@ -95,51 +81,6 @@ class RehearsalTest {
         thread.join();
       }
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  @Timeout(60)
-  void getsItsThreadsBackFromCodeThatHangsOnAMadeUpRecord(boolean whenTriedAlone) throws Exception {
-    Set<Thread> stuck = ConcurrentHashMap.newKeySet();
-    LentProgram program =
-        lend(
-            doing(
-                (order, context) -> {
-                  boolean hangs = whenTriedAlone ? order.copies() == 0 : context.clockMs() > 0;
-                  if (hangs && stuck.add(Thread.currentThread())) {
-                    hangThroughTwoInterrupts();
-                  }
-                }));
-
-    rehearse(program, access(), ms -> !stuck.isEmpty());
-
-    assertThat(stuck).isNotEmpty();
-    for (Thread thread : stuck) {
-      thread.join();
-    }
-  }
-
-  @Test
-  @Timeout(120)
-  void showsNoMadeUpRecordAgainToAJobThatTheProcessHasEndedIn() throws Exception {
-    Path note = dir.resolve("rehearsed-job");
-    AtomicReference<String> atTheEnd = new AtomicReference<>();
-    LentProgram program = lend(doing((order, context) -> atTheEnd.set(contentOf(note.toFile()))));
-    Access access = access();
-    rehearse(program, access, HANGS.or(ms -> atTheEnd.get() != null));
-    assertThat(note).doesNotExist();
-
-    Files.writeString(note, atTheEnd.getAndSet(null));
-    rehearse(program, access, ms -> Files.exists(own().resolve("client.properties")));
-
-    assertThat(atTheEnd).hasNullValue();
-  }
-
-  @Test
-  void makesUpNoRecordsForCodeThatWouldTakeLongOverThem() throws IOException {
-    assertThat(madeUpFor(doing((order, context) -> LockSupport.parkNanos(1_000_000)), Format.JSON))
-        .isEmpty();
   }
 
   @Test
@@ -157,78 +98,20 @@ class RehearsalTest {
 
   @ParameterizedTest
   @EnumSource(names = {"JSON", "CSV", "BINARY"})
-  void makesUpVariedRecordsThatCostLittleAndAreSeldomRejected(Format format) throws IOException {
-    Supplier<byte[]> records =
-        madeUpFor((pipeline, options) -> define(pipeline), format).orElseThrow();
-    Decoder<Order> decoder = format.decoder(Order.class, Set.of());
-    List<Order> orders = new ArrayList<>();
-    while (orders.size() < 5000) {
-      byte[] record = records.get();
-      orders.add(decoder.decode(record, 0, record.length));
+  void thePracticeJobCanReadItsInput(Format format) throws IOException {
+    Supplier<byte[]> records = PracticeJob.input(format);
+    Decoder<PracticeJob.Sale> decoder = format.decoder(PracticeJob.Sale.class, Set.of());
+
+    Set<PracticeJob.Sale> sales = new HashSet<>();
+    for (byte[] one : Stream.generate(records).limit(100).toList()) {
+      sales.add(decoder.decode(one, 0, one.length));
     }
 
-    assertThat(orders).anyMatch(order -> order.id() > 1L << 50).anyMatch(order -> order.id() < 0);
-    assertThat(orders).allMatch(order -> order.copies() < 10_000);
-    assertThat(orders.stream().filter(order -> order.kind() > 2).count()).isBetween(1L, 100L);
-  }
-
-  @Test
-  void showsNoMadeUpRecordToCodeWithAResource() throws IOException {
-    Job job =
-        (pipeline, options) -> {
-          var unused = pipeline.resource("service", () -> (AutoCloseable) () -> {});
-          define(pipeline);
-        };
-
-    assertThat(madeUpFor(job, Format.JSON)).isEmpty();
-    assertThat(seen).isEmpty();
+    assertThat(sales).hasSize(100);
   }
 
   private void define(Pipeline pipeline) {
-    pipeline
-        .source(Order.class)
-        .flatMap(
-            Order.class,
-            (order, out) -> {
-              seen.add(order);
-              if (order.kind() > 2) {
-                throw new RejectedException("no such kind");
-              }
-              for (int i = 0; i < order.copies(); i++) {
-                out.emit(new Order(order.id() + i * 0x9E3779B97F4A7C15L, i, order.kind()));
-              }
-            })
-        .output("orders");
-  }
-
-  private static Job doing(BiConsumer<Order, Context> work) {
-    return (pipeline, options) ->
-        pipeline.source(Order.class).<Order>flatMap(Order.class, work::accept).output("orders");
-  }
-
-  private static void hangThroughTwoInterrupts() {
-    for (int interrupts = 0; interrupts <= 2; interrupts += Thread.interrupted() ? 1 : 0) {
-      LockSupport.park();
-    }
-  }
-
-  private void rehearse(LentProgram program, Access access, LongPredicate isOver) throws Exception {
-    try (PracticeBrokers real = new PracticeBrokers(Map.of())) {
-      JobSpec spec = submitted(program, real, 8);
-      try (LoadedJob job = program.load(spec, () -> {})) {
-        new Rehearsals(access, own()).ofJob(spec, job, isOver).get();
-      }
-    }
-  }
-
-  private Optional<Supplier<byte[]>> madeUpFor(Job job, Format format) throws IOException {
-    LentProgram program = lend(job);
-    try (PracticeBrokers real = new PracticeBrokers(Map.of())) {
-      JobSpec spec = submitted(program, real, 1, format);
-      try (LoadedJob loaded = program.load(spec, () -> {})) {
-        return AcceptedRecords.of(loaded, JobLikeness.of(spec).orElseThrow().source(), lane -> {});
-      }
-    }
+    pipeline.source(Order.class).output("orders");
   }
 
   private JobSpec submitted(LentProgram program, PracticeBrokers brokers, int partitions)
@@ -265,7 +148,7 @@ class RehearsalTest {
   }
 
   private static LentProgram lend(Job job) {
-    return new LentProgram(Programs.compile(job, Map.of()), Semantics.LATEST);
+    return new LentProgram(Programs.compile(job, Map.of()));
   }
 
   private Access access() {
