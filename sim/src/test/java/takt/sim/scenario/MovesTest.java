@@ -55,7 +55,7 @@ class MovesTest {
     calls.clear();
     worker.start();
     trial.await(() -> calls.contains("close"), 5_000, () -> "the warm-up's lane was not closed");
-    assertThat(calls).as("only a warm-up does this here").contains("abandonCheckpoint");
+    assertThat(calls).contains("warm-up");
     assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
     run.finish();
     assertThat(run.ledger().record().fence().attempt()).isGreaterThan(attempt);
@@ -118,6 +118,9 @@ class MovesTest {
         (call, args) -> {
           if (call.equals("assign") && (Boolean) args[2]) {
             replayed.or((BitSet) args[0]);
+          }
+          if (Spy.beginsAWarmUp(call, args)) {
+            calls.add("warm-up");
           }
           return calls.contains(call) || calls.add(call);
         });

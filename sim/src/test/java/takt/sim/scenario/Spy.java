@@ -7,6 +7,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
@@ -14,6 +15,7 @@ import java.util.function.UnaryOperator;
 import takt.engine.job.JobSpec;
 import takt.runtime.Lane;
 import takt.runtime.Program;
+import takt.runtime.Routing;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 
@@ -24,6 +26,12 @@ final class Spy {
   /** Shows the filter each call's name and arguments, and skips the call if it says false. */
   static void onLanes(Trial trial, BiPredicate<String, Object[]> filter) {
     trial.cluster().loader().wrapPrograms((spec, program) -> spied(program, filter, r -> r));
+  }
+
+  /** On several workers, only a warm-up gives one lane all key groups. */
+  static boolean beginsAWarmUp(String call, Object[] args) {
+    return call.equals("assign")
+        && ((BitSet) args[0]).cardinality() == ((Routing) args[1]).laneOfGroup().length;
   }
 
   /** Gives each revision of the code other digests of its work, as a real change would. */
