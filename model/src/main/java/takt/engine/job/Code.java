@@ -1,5 +1,7 @@
 package takt.engine.job;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import takt.runtime.Program;
 import takt.runtime.Programs;
 import takt.runtime.state.DropCounts;
 import takt.store.BlockRef;
+import takt.store.Checksum;
 
 /**
  * A job's program.
@@ -205,6 +208,21 @@ public record Code(
         && name.equals(before.name)
         && withoutDrops(options).equals(withoutDrops(before.options))
         && contents().equals(before.contents());
+  }
+
+  /** Whether untried code with this jar is the same program, whatever its file is called. */
+  public boolean isSameAs(Code untried, byte[] itsJar) {
+    if (!withoutDrops(options).equals(withoutDrops(untried.options))) {
+      return false;
+    }
+    ByteBuf rest = Unpooled.wrappedBuffer(itsJar);
+    for (BlockRef block : jarBlocks()) {
+      if (!rest.isReadable(block.sizeBytes())
+          || !Checksum.matches(block, rest.readSlice(block.sizeBytes()))) {
+        return false;
+      }
+    }
+    return !rest.isReadable() && (jar != null || name.equals(untried.name));
   }
 
   private List<Piece> contents() {

@@ -104,6 +104,8 @@ public final class JobUpgrade {
           term,
           job.scope(),
           old,
+          next.code(),
+          jar,
           input -> {
             UpgradeTrial onInput = new UpgradeTrial(term, old, input);
             onInput.fetchFiles(
