@@ -46,6 +46,7 @@ class UnrulyCodeTest {
           case "thread" -> new Thread(() -> reflect(System.class, null, "exit")).start();
           case "crash" -> crash();
           case "kill" -> kill();
+          case "loop" -> { while (true) Thread.onSpinWait(); }
           case "error" -> throw new AssertionError("cannot happen");
           default -> {}
         }
@@ -130,7 +131,11 @@ class UnrulyCodeTest {
           throw new IllegalStateException(e);
         }
       });
-      pipeline.source(In.class).map(In.class, in -> { act(does, "map-"); return in; }).output("out");
+      pipeline.source(In.class).map(In.class, (in, at) -> {
+        act(does, "map-");
+        if (at.offset() == 3) act(does, "fourth-");
+        return in;
+      }).output("out");
       """;
 
   @TempDir static Path folder;
@@ -199,6 +204,26 @@ class UnrulyCodeTest {
       Shared.await("the worker's end", () -> !own.pid("worker-0").equals(OptionalLong.of(worker)));
 
       assertThat(its.job("bad").failure()).contains("has called exit");
+    } finally {
+      own.down();
+    }
+  }
+
+  @Test
+  void aRecordOnWhichTheCodeLoopsCanBeSkippedWhileTheJobRuns() {
+    LocalCluster own =
+        LocalCluster.up(
+            folder.resolve("loops"), LocalCluster.Options.workers(1).withCores(1).temporary());
+    try (TaktClient its = new TaktClient(own.access())) {
+      takt(own, "submit", "--name=bad", jar, "--source=own:", "--option=does=fourth-loop").ok();
+      Shared.await("the loop", () -> its.waitingFor("bad").contains("does not return"));
+
+      its.skip("bad", "0:3");
+      Shared.await(
+          "the outcome", () -> its.job("bad").records() > 4 || !its.job("bad").failure().isEmpty());
+
+      assertThat(its.job("bad").failure()).isEmpty();
+      assertThat(its.job("bad").rejects()).isOne();
     } finally {
       own.down();
     }

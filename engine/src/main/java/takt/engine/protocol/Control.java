@@ -2,6 +2,7 @@ package takt.engine.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Message;
 import takt.engine.job.JobRecord;
@@ -48,10 +49,26 @@ public final class Control {
    *     an earlier one than the log's last.
    * @param ranBy an attempt whose batches through that one are the committed ones
    * @param stopping whether the next attempt only takes a checkpoint
+   * @param parametersHash see {@link #hashOf}; 0 if it is not known
    */
   @Message(tag = 105)
   public record Stop(
-      long job, Fence fence, long committed, long returnTo, Fence ranBy, boolean stopping) {}
+      long job,
+      Fence fence,
+      long committed,
+      long returnTo,
+      Fence ranBy,
+      boolean stopping,
+      @Added(5) int parametersHash) {
+    /** Tells whether the next attempt has other values or skips than an earlier one. Never 0. */
+    public static int hashOf(JobRecord job) {
+      return job.parameters().stream()
+              .map(one -> List.of(one.name(), one.json(), one.fromBatch()))
+              .toList()
+              .hashCode()
+          | 1;
+    }
+  }
 
   /**
    * Do no more in this attempt, which is fenced, and say how far it has come. Nothing is undone.

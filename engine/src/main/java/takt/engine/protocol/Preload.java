@@ -9,6 +9,7 @@ import takt.engine.job.JobSpec;
  * it is ready for that.
  *
  * @param number tells this order from that of a refused upgrade, which had the same revision
+ * @param parameters the latest values, which only workers before protocol 5 use
  */
 @Message(tag = 123)
 public record Preload(

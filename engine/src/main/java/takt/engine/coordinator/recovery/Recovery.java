@@ -135,7 +135,8 @@ public final class Recovery {
             head.committed(),
             resume.batch(),
             resume.ranBy(),
-            job.state() == JobState.STOPPING);
+            job.state() == JobState.STOPPING,
+            Control.Stop.hashOf(job));
     unanswered().forEach(seat -> term.send(seat, stop));
   }
 

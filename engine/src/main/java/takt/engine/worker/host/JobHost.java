@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +72,9 @@ public final class JobHost {
   private Fence layoutOf = Fence.NONE;
   private @Nullable AttemptLayout layout;
   private Heartbeat.@Nullable Trouble trouble;
+
+  /** The {@linkplain Control.Stop#hashOf hash} of the last attempt's parameters, or 0. */
+  private int startedWith;
 
   /** A batch may be tried for days, and one stack trace tells as much as all. */
   private String lastLogged = "";
@@ -227,7 +229,10 @@ public final class JobHost {
     trouble = null;
     long confirmed = confirmed();
     endAttempt();
-    requireNonNull(watch).nextAttemptStops(stop.stopping());
+    requireNonNull(watch)
+        .nextAttempt(
+            stop.stopping(),
+            stop.parametersHash() != 0 && startedWith != 0 && stop.parametersHash() != startedWith);
     puts.cancelAfter(stop.committed());
     unfollowIfLeftOut(held);
     held.returnTo(
@@ -259,6 +264,7 @@ public final class JobHost {
               ? sent
               : sent.differenceFrom(requireNonNull(layout));
       layoutOf = fence;
+      startedWith = Control.Stop.hashOf(start.job());
       Attempt started =
           new Attempt(node, scope.child(), localState, puts, start, layout, this::fail);
       attempt = started;
@@ -518,7 +524,13 @@ public final class JobHost {
     if (WarmUp.suits(load, latest)) {
       warmUp =
           new WarmUp(
-              node, scope.child(), load, Map.of(), latest, held.lanes(), this::offerToTakePart);
+              node,
+              scope.child(),
+              load,
+              spec.code().revision(),
+              latest,
+              held.lanes(),
+              this::offerToTakePart);
     } else {
       offerToTakePart();
     }

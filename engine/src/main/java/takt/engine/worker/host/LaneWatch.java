@@ -23,6 +23,7 @@ final class LaneWatch {
   private final Lanes lanes;
   private final Consumer<Exception> onFailure;
   private boolean stopping;
+  private boolean mayRestart;
   private int heldUpLooks;
   private EventLoop.Timer outageEnd = EventLoop.Timer.NONE;
 
@@ -37,12 +38,13 @@ final class LaneWatch {
   }
 
   /**
-   * Hears whether the next attempt only takes a checkpoint. Only then may stuck code be ended by
-   * restarting the worker. Any other attempt would meet the same record again, and so restart one
-   * worker after another.
+   * Hears whether the next attempt only takes a checkpoint, and whether it has another value or
+   * skip than the last. Only then may stuck code be ended by restarting the worker. Any other
+   * attempt would meet the same record again, and so restart one worker after another.
    */
-  void nextAttemptStops(boolean stops) {
+  void nextAttempt(boolean stops, boolean hasOtherParameters) {
     stopping = stops;
+    mayRestart = stops || hasOtherParameters;
   }
 
   /**
@@ -75,7 +77,7 @@ final class LaneWatch {
         heldUp = stuck;
       }
       if (abandoned) {
-        if (stopping) {
+        if (mayRestart) {
           watchdog.force();
         } else {
           watchdog.interrupt();

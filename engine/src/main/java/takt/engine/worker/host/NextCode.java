@@ -79,7 +79,7 @@ public final class NextCode {
             node,
             scope.child(),
             load,
-            order.parameters(),
+            order.spec().code().revision() - 1,
             job,
             own,
             () -> closeLanes(this::settle));

@@ -2,7 +2,6 @@ package takt.engine.worker.host;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,10 @@ import takt.base.Roster;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
+import takt.engine.job.Parameter;
 import takt.engine.log.LogReader;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.WarmUpTuning;
@@ -28,7 +30,6 @@ import takt.engine.protocol.Control;
 import takt.engine.shuffle.Parcels;
 import takt.engine.worker.WorkerContext;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
 import takt.runtime.Routing;
 import takt.runtime.Splitting;
 import takt.runtime.StageResult;
@@ -37,8 +38,12 @@ import takt.runtime.input.PartitionSet;
 
 /**
  * Gets a job's code compiled on a worker before that worker takes part, since every batch would
- * wait for its cold code. It runs some {@link WarmUpSamples} through a lane of its own, with
- * checkpoints and moves, and throws all of it away. A failure ends the warm-up, and not the job.
+ * wait for its cold code. It runs some {@link WarmUpSamples} through a lane of its own, and throws
+ * the results away. A failure ends the warm-up, and not the job.
+ *
+ * <p>The code may keep or act on what it sees, so it gets only calls that the job makes too: each
+ * batch has its own number, parameters and skips. Only stage 0 runs, since the others need state
+ * that is not here.
  *
  * <p>It takes place only where it delays no record: while others run the job, or before a new job's
  * clock is started.
@@ -49,7 +54,7 @@ final class WarmUp {
   private final WorkerContext node;
   private final Scope scope;
   private final JobSpec spec;
-  private final Map<String, String> parameters;
+  private final int oldestRevision;
   private final LoadedJob code;
   private final Lanes lanes;
   private final ReaderContext context;
@@ -58,6 +63,8 @@ final class WarmUp {
   private final int routedLanes;
   private final int cores;
   private final long manyRecordsABatch;
+  private final long originMs;
+  private List<Parameter> parameters = List.of();
   private boolean needed;
   private boolean awaitsRehearsal;
   private @Nullable Future<?> ownRehearsal;
@@ -65,17 +72,21 @@ final class WarmUp {
   // These belong to the first lane's thread.
   private @Nullable Lane lane;
   private @Nullable SourceReader reader;
+  private Map<String, String> values = Map.of();
   private long records;
 
+  /**
+   * @param oldestRevision batches that earlier code ran are left out
+   */
   WarmUp(
       WorkerContext node,
       Scope scope,
       Control.Load load,
-      Map<String, String> parameters,
+      int oldestRevision,
       LoadedJob code,
       Lanes lanes,
       Runnable done) {
-    this.parameters = parameters;
+    this.oldestRevision = oldestRevision;
     this.node = node;
     this.scope = scope;
     this.done = done;
@@ -83,7 +94,7 @@ final class WarmUp {
     this.code = code;
     this.lanes = lanes;
     allocator = scope.world().allocator();
-    long originMs = isNew(load) ? node.clock().millis() : load.originMs();
+    originMs = isNew(load) ? node.clock().millis() : load.originMs();
     context = new ReaderContext(originMs, node.clock()::millis, () -> {});
     int allLanes = members().mapToInt(Roster.Member::lanes).sum();
     routedLanes =
@@ -158,13 +169,14 @@ final class WarmUp {
                 end.head(),
                 first,
                 last,
-                manifests -> {
-                  sampling.close();
-                  begin(
-                      WarmUpSamples.committed(manifests),
-                      isDispensable(),
-                      WarmUpTuning.LATE_LIMIT_MS);
-                });
+                manifests ->
+                    withParameters(
+                        sampling,
+                        () ->
+                            begin(
+                                WarmUpSamples.committed(manifests, oldestRevision),
+                                isDispensable(),
+                                WarmUpTuning.LATE_LIMIT_MS)));
           }
         });
   }
@@ -181,11 +193,28 @@ final class WarmUp {
         sampling,
         List.of(),
         unused -> tryToReadAhead(),
-        samples -> {
-          sampling.close();
-          begin(samples, true, WarmUpTuning.FIRST_LIMIT_MS);
-        },
+        samples ->
+            withParameters(sampling, () -> begin(samples, true, WarmUpTuning.FIRST_LIMIT_MS)),
         samples -> {});
+  }
+
+  /**
+   * Ends the sampling. A record that is read after the log has the parameters of all its batches.
+   */
+  private void withParameters(Scope sampling, Runnable then) {
+    new MetastoreCalls(sampling)
+        .latest(
+            MetastorePaths.job(spec.name()),
+            found -> {
+              sampling.close();
+              JobRecord job = found == null ? null : JobRecord.FORMAT.decode(found.data());
+              if (job == null || job.id() != spec.id()) {
+                finish();
+              } else {
+                parameters = job.parameters();
+                then.run();
+              }
+            });
   }
 
   private WarmUpSamples tryToReadAhead() {
@@ -268,6 +297,9 @@ final class WarmUp {
   /** Returns whether to go on. A warm-up that is not thorough runs each batch once. */
   private boolean tryTurn(List<WarmUpSamples.Batch> batches, boolean thorough, int turn) {
     try {
+      if (turn % batches.size() == 0) {
+        closeLane(); // A lane runs no batch twice.
+      }
       runBatch(batches.get(turn % batches.size()), turn);
     } catch (IOException | RuntimeException e) {
       LOG.info("Job {} starts here without warming up: {}", spec.name(), e.toString());
@@ -281,10 +313,10 @@ final class WarmUp {
    * Runs a sample. Every other batch reads only one partition, since real lanes often get few
    * records.
    */
-  private void runBatch(WarmUpSamples.Batch sample, long batch) throws IOException {
+  private void runBatch(WarmUpSamples.Batch sample, int turn) throws IOException {
     Map<Integer, Position> from =
         sample.from().stream().collect(Collectors.toMap(Position::partition, start -> start));
-    List<Position> to = batch % 2 == 0 ? sample.to() : sample.to().stream().limit(1).toList();
+    List<Position> to = turn % 2 == 0 ? sample.to() : sample.to().stream().limit(1).toList();
     if (reader == null) {
       reader = code.source().open(sample.to(), context);
     }
@@ -292,7 +324,13 @@ final class WarmUp {
       lane = newLane();
     }
     SourceReader input = reader;
-    Step step = new Step(batch, spec.settings().intervalMs(), sample.carry(), parameters);
+    Step step =
+        new Step(
+            sample.number(),
+            spec.settings().intervalMs(),
+            sample.carry(),
+            valuesAt(sample.number()),
+            originMs);
     StageResult result =
         lane.runFirst(
             step,
@@ -306,38 +344,14 @@ final class WarmUp {
             });
     records += result.records();
     result.rows().release();
-    for (int stage = 1; stage < code.program().stages(step.carry()).size(); stage++) {
-      List<Parcel> parcels = result.parcels();
-      try {
-        result = lane.run(step, stage, parcels);
-        result.rows().release();
-      } finally {
-        Parcels.release(parcels);
-      }
-    }
-    lane.committed(batch);
-    saveOrMove(lane, batch);
+    Parcels.release(result.parcels());
   }
 
-  /**
-   * Exercises the code for state. In each cycle of 8 batches, 4 run beside a checkpoint, and in the
-   * other 4 some key groups are handed over and restored.
-   */
-  private void saveOrMove(Lane on, long batch) {
-    long place = batch % 8;
-    if (place == 0) {
-      on.beginCheckpoint(batch, -1);
-    } else if (place < 4) {
-      on.continueCheckpoint((group, chunk) -> chunk.release());
-    } else {
-      on.abandonCheckpoint();
-      for (int group = (int) batch & 63; group < spec.settings().keyGroups(); group += 64) {
-        List<Parcel> chunks = new ArrayList<>();
-        on.handOver(group, (its, chunk) -> chunks.add(new Parcel(its, chunk)));
-        chunks.forEach(chunk -> on.restore(chunk.lane(), chunk.bytes()));
-        Parcels.release(chunks);
-      }
-    }
+  /** The same instance while they are equal, so that the lane does not parse them again. */
+  private Map<String, String> valuesAt(long batch) {
+    Map<String, String> its = Parameter.valuesAt(parameters, batch);
+    values = its.equals(values) ? values : its;
+    return values;
   }
 
   private Lane newLane() {
@@ -353,11 +367,15 @@ final class WarmUp {
     return made;
   }
 
-  private void release() {
+  private void closeLane() {
     if (lane != null) {
       lane.close();
       lane = null;
     }
+  }
+
+  private void release() {
+    closeLane();
     try {
       if (reader != null) {
         reader.close();

@@ -22,10 +22,10 @@ import takt.runtime.input.PartitionSet;
 record WarmUpSamples(List<Batch> batches, long recordsABatch) {
   static final WarmUpSamples NONE = new WarmUpSamples(List.of(), 0);
 
-  record Batch(List<Position> from, List<Position> to, byte[] carry) {}
+  record Batch(long number, List<Position> from, List<Position> to, byte[] carry) {}
 
-  /** Takes consecutive manifests. */
-  static WarmUpSamples committed(List<Manifest> manifests) {
+  /** Takes consecutive manifests, and leaves out those of code before this revision. */
+  static WarmUpSamples committed(List<Manifest> manifests, int oldestRevision) {
     if (manifests.size() < 2) {
       return NONE;
     }
@@ -36,11 +36,15 @@ record WarmUpSamples(List<Batch> batches, long recordsABatch) {
     List<Batch> batches = new ArrayList<>();
     for (int i = 1; i < manifests.size(); i++) {
       Manifest before = manifests.get(i - 1);
-      batches.add(
-          new Batch(
-              firstOf(before.cuts(), partitions),
-              firstOf(manifests.get(i).cuts(), partitions),
-              before.carry()));
+      Manifest its = manifests.get(i);
+      if (its.revision() >= oldestRevision) {
+        batches.add(
+            new Batch(
+                its.batch(),
+                firstOf(before.cuts(), partitions),
+                firstOf(its.cuts(), partitions),
+                before.carry()));
+      }
     }
     return new WarmUpSamples(batches, records);
   }
@@ -90,7 +94,7 @@ record WarmUpSamples(List<Batch> batches, long recordsABatch) {
           more &= cut.nextBatch() != Cut.ENDED;
           to.add(cut.end());
         }
-        batches.add(new Batch(from, to, carry));
+        batches.add(new Batch(batch, from, to, carry));
         from = to;
       }
     }
