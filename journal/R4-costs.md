@@ -1,0 +1,1 @@
+# What the fixes after c9991584 cost
