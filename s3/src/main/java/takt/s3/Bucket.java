@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -36,6 +36,12 @@ public final class Bucket implements ArchiveStore {
   /** Lets a pack through at 140 kB/s. */
   private static final Duration LONGEST_CALL = Duration.ofSeconds(60);
 
+  /** A leader has a call or two under way for each job, and none should wait for another job's. */
+  private static final int MOST_CONNECTIONS = 2_000;
+
+  /** A conditional write that meets another gets 409, which says nothing of its condition. */
+  private static final int TRIES_IN_A_RACE = 4;
+
   private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
@@ -54,12 +60,21 @@ public final class Bucket implements ArchiveStore {
   /** A client's settings, but for the endpoint, the region and the login. */
   public static S3ClientBuilder clientBuilder() {
     return S3Client.builder()
-        .httpClientBuilder(
-            UrlConnectionHttpClient.builder().connectionTimeout(SILENCE).socketTimeout(SILENCE))
-
+        .httpClientBuilder(httpBuilder())
         // The checksum then goes in a header. Some stores misread one that follows the body.
         .serviceConfiguration(settings -> settings.chunkedEncodingEnabled(false))
         .overrideConfiguration(settings -> settings.apiCallTimeout(LONGEST_CALL));
+  }
+
+  /**
+   * The JDK's client cannot close a TLS connection while a write to it blocks, so with that a call
+   * would have no limit.
+   */
+  static Apache5HttpClient.Builder httpBuilder() {
+    return Apache5HttpClient.builder()
+        .connectionTimeout(SILENCE)
+        .socketTimeout(SILENCE)
+        .maxConnections(MOST_CONNECTIONS);
   }
 
   static synchronized ArchiveStore withUsualSettings(S3Address address) throws IOException {
@@ -112,7 +127,7 @@ public final class Bucket implements ArchiveStore {
         to -> to.bucket(address.bucket()).key(address.keyOf(name)).range(range), Bucket::whole);
   }
 
-  /** The JDK's client takes a connection's end for the body's. */
+  /** An answer that breaks off is asked for again. */
   private static Versioned whole(GetObjectResponse answer, InputStream body) throws IOException {
     byte[] bytes = body.readAllBytes();
     if (answer.contentLength() != null && answer.contentLength() != bytes.length) {
@@ -132,7 +147,16 @@ public final class Bucket implements ArchiveStore {
         version.equals(ABSENT)
             ? PutObjectRequest.builder().ifNoneMatch("*")
             : PutObjectRequest.builder().ifMatch(version);
-    return ask(() -> put(name, bytes, condition), PRECONDITION_FAILED, CONFLICT, NOT_FOUND);
+    for (int tries = 1; ; tries++) {
+      try {
+        return ask(() -> put(name, bytes, condition), PRECONDITION_FAILED, NOT_FOUND);
+      } catch (IOException e) {
+        if (tries == TRIES_IN_A_RACE
+            || !(e.getCause() instanceof S3Exception answer && answer.statusCode() == CONFLICT)) {
+          throw e;
+        }
+      }
+    }
   }
 
   private String put(String name, byte[] bytes, PutObjectRequest.Builder request) {
