@@ -50,7 +50,7 @@ public record StoredFormat<M extends Record>(
   /** Throws {@link DamagedException} for damaged bytes, and for those of a later release. */
   public M decode(byte[] bytes) {
     int end = bytes.length - Integer.BYTES;
-    if (end < 1 || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
+    if (!isIntact(bytes)) {
       throw new DamagedException("a stored " + name + " is damaged: its checksum is wrong");
     }
     if (bytes[0] < 1 || bytes[0] > newestRead) {
@@ -64,6 +64,12 @@ public record StoredFormat<M extends Record>(
               + "; run the release that wrote it, or a later one");
     }
     return wire(bytes[0]).readWhole(Unpooled.wrappedBuffer(bytes, 1, end - 1));
+  }
+
+  /** Whether bytes are as some release has written them. */
+  public static boolean isIntact(byte[] bytes) {
+    int end = bytes.length - Integer.BYTES;
+    return end >= 1 && ByteBuffer.wrap(bytes).getInt(end) == checksum(bytes, end);
   }
 
   private Wire<M> wire(int ofVersion) {

@@ -98,7 +98,7 @@ public record JobStatus(
         job.failure(),
         waitingFor,
         job.spec().code().name(),
-        (job.state().isActive() ? job.spec().code() : job.latestCode()).revision(),
+        revisionOf(job, head, archived),
         job.spec().source().label(),
         job.spec().sink().label(),
         job.traits().outputs().stream().map(OutputSchema::name).toList(),
@@ -123,6 +123,15 @@ public record JobStatus(
             .map(p -> new Parameter(p.name(), p.json(), Math.max(0, p.fromBatch() - zero)))
             .toList(),
         archived.map(its -> Archive.of(job, head, its)).orElse(null));
+  }
+
+  /** It rises only once the archive has the code, since users take that for the upgrade's end. */
+  private static int revisionOf(JobRecord job, Head head, Optional<Archived> archived) {
+    int own = (job.state().isActive() ? job.spec().code() : job.latestCode()).revision();
+    return archived
+        .filter(its -> its.nextRevision() > 0 && !its.hasCode(own, job, head))
+        .map(its -> its.nextRevision() - 1)
+        .orElse(own);
   }
 
   public String stateName() {

@@ -311,8 +311,9 @@ public final class TaktClient implements AutoCloseable {
   }
 
   /**
-   * Gives a job other code, and returns once that has replaced the old. A failed or cancelled job
-   * changes over as it is resumed.
+   * Gives a job other code, and returns once that has replaced the old, in its archive too. A
+   * failed or cancelled job changes over as it is resumed. With an archive it does so at once, and
+   * is then stopped.
    *
    * @param jar empty for a built-in job
    */
@@ -327,20 +328,22 @@ public final class TaktClient implements AutoCloseable {
     String token = UUID.randomUUID().toString();
     requests.changeOnce(
         before, "POST", "upgrade", Json.text(new Api.Upgrade(code, options, jar)), token);
-    long revision = ChangeToken.of(token).resultIn(latest(before)).orElse(0);
-    if (!before.state().isActive()) {
+    JobRecord stored = latest(before);
+    UpgradeWait wait =
+        new UpgradeWait(catalog, before, ChangeToken.of(token).resultIn(stored).orElse(0));
+    if (!before.state().isActive() && wait.stageOf(stored) == UpgradeWait.Stage.DONE) {
       return job(name);
     }
-    boolean[] runsIt = {false};
+    UpgradeWait.Stage[] stage = {UpgradeWait.Stage.UNDER_WAY};
     JobStatus job =
         await(
             before,
             now -> {
-              runsIt[0] = now.spec().code().revision() >= revision;
-              return LogFollower.hasEnded(now) || (runsIt[0] && hasOnlyItsCodeLeft(now));
+              stage[0] = wait.stageOf(now);
+              return stage[0] != UpgradeWait.Stage.UNDER_WAY;
             },
             now -> {});
-    if (!runsIt[0]) {
+    if (stage[0] != UpgradeWait.Stage.DONE) {
       throw new TaktException(
           "job '"
               + name
@@ -349,19 +352,6 @@ public final class TaktClient implements AutoCloseable {
               + ", and takes the new code when it is resumed");
     }
     return job;
-  }
-
-  /**
-   * Until then, a stop would leave batches for the code before a live upgrade, or an heir would run
-   * it.
-   */
-  private boolean hasOnlyItsCodeLeft(JobRecord job) {
-    try {
-      return catalog.head(job).committed() + 1 >= job.spec().firstBatchOfCode()
-          && catalog.archived(job).map(archived -> archived.hasDecisionsOf(job)).orElse(true);
-    } catch (UnavailableException e) {
-      return false;
-    }
   }
 
   /** What a job from this job's export must keep of its sources and sinks. */

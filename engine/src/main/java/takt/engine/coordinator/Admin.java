@@ -57,7 +57,9 @@ public interface Admin {
 
   /**
    * Has a job go on with other code from a batch boundary. A change that its state does not allow,
-   * and code that fails on its recent input, are refused, and the job runs on.
+   * and code that fails on its recent input, are refused, and the job runs on. The answer says only
+   * that the upgrade is stored; {@link takt.engine.log.Archived#hasCode} tells when an archive has
+   * it.
    *
    * @param jar empty for a built-in job
    */

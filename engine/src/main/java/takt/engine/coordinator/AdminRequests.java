@@ -7,7 +7,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,8 @@ import takt.engine.coordinator.admission.JobUpgrade;
 import takt.engine.coordinator.admission.ParameterChange;
 import takt.engine.coordinator.admission.Reconnection;
 import takt.engine.coordinator.admission.SkipRequest;
+import takt.engine.coordinator.archive.ChangeRequests;
+import takt.engine.coordinator.archive.ChangeRequests.Kind;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
@@ -36,6 +37,11 @@ public final class AdminRequests implements Admin {
 
   private interface JobRequest<T> {
     void begin(LeaderTerm term, JobSupervisor job, CompletableFuture<T> done);
+  }
+
+  /** Answers the repeat of a request from the stored {@link JobRecord.Change#result}. */
+  private interface Repeat<T> {
+    void answer(JobSupervisor job, long result, CompletableFuture<T> done);
   }
 
   private final EventLoop loop;
@@ -151,7 +157,7 @@ public final class AdminRequests implements Admin {
         record.state() == JobState.RUNNING
             || (record.state() == JobState.STOPPING && record.upgrade() != null);
     if (underWay) {
-      return record;
+      return record.stopsAfterUpgrade() ? record.withState(JobState.STOPPING, "") : record;
     }
     JobStates.requireState(
         record, JobState.STOPPING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
@@ -220,6 +226,7 @@ public final class AdminRequests implements Admin {
     return set(
         job,
         name,
+        Kind.VALUE,
         change -> {
           if (json.length() > MAX_PARAMETER_BYTES) {
             throw new IllegalArgumentException(
@@ -240,6 +247,7 @@ public final class AdminRequests implements Admin {
     return set(
         job,
         name,
+        Kind.FILE,
         change -> {
           if (file.length > ParameterFiles.MAX_BYTES) {
             throw new IllegalArgumentException(
@@ -253,7 +261,7 @@ public final class AdminRequests implements Admin {
   public CompletableFuture<Long> skip(String job, String record) {
     return change(
         job,
-        fromBatch -> fromBatch,
+        AdminRequests::confirm,
         (term, its, done) -> {
           JobStates.requireState(
               its.record(),
@@ -262,14 +270,19 @@ public final class AdminRequests implements Admin {
               JobState.FAILED,
               JobState.CANCELLED);
           Skip skip = Skip.parse(record);
-          decide(its, stored -> new SkipRequest(term, its, token, stored).apply(skip), done);
+          decideValue(
+              its,
+              Kind.VALUE,
+              stored -> new SkipRequest(term, its, token, stored).apply(skip),
+              done);
         });
   }
 
-  private CompletableFuture<Long> set(String job, String name, Consumer<ParameterChange> value) {
+  private CompletableFuture<Long> set(
+      String job, String name, Kind kind, Consumer<ParameterChange> value) {
     return change(
         job,
-        fromBatch -> fromBatch,
+        AdminRequests::confirm,
         (term, its, done) -> {
           JobStates.requireState(
               its.record(),
@@ -278,8 +291,9 @@ public final class AdminRequests implements Admin {
               JobState.FAILED,
               JobState.CANCELLED,
               JobState.IMPORTING);
-          decide(
+          decideValue(
               its,
+              kind,
               stored -> value.accept(new ParameterChange(term, its, name, token, stored)),
               done);
         });
@@ -347,14 +361,39 @@ public final class AdminRequests implements Admin {
         });
   }
 
-  /** For a request that changes the job's results; see {@code Archiver.decide}. */
-  private static <T> void decide(
-      JobSupervisor job, Consumer<CompletableFuture<T>> request, CompletableFuture<T> done) {
-    job.archiver().ifPresentOrElse(its -> its.decide(request, done), () -> request.accept(done));
+  /** For a request that changes the job's results; see {@link ChangeRequests}. */
+  private static void decide(
+      JobSupervisor job, Kind kind, Runnable begin, CompletableFuture<?> done) {
+    job.archiver().ifPresentOrElse(its -> its.decide(kind, begin, done), begin);
   }
 
+  /** For a change of the code. It is answered once it is stored, and is done only later. */
   private static <T> JobRequest<T> deciding(JobRequest<T> request) {
-    return (term, job, done) -> decide(job, stored -> request.begin(term, job, stored), done);
+    return (term, job, done) -> decide(job, Kind.CODE, () -> request.begin(term, job, done), done);
+  }
+
+  private static void decideValue(
+      JobSupervisor job,
+      Kind kind,
+      Consumer<CompletableFuture<Long>> request,
+      CompletableFuture<Long> done) {
+    CompletableFuture<Long> stored = new CompletableFuture<>();
+    var unused =
+        stored.whenComplete(
+            (fromBatch, refusal) -> {
+              if (refusal == null) {
+                confirm(job, fromBatch, done);
+              } else {
+                done.completeExceptionally(refusal);
+              }
+            });
+    decide(job, kind, () -> request.accept(stored), done);
+  }
+
+  /** Answers for a value that is in the job's record, once its archive has it too. */
+  private static void confirm(JobSupervisor job, long fromBatch, CompletableFuture<Long> done) {
+    job.archiver()
+        .ifPresentOrElse(its -> its.confirm(fromBatch, done), () -> done.complete(fromBatch));
   }
 
   private CompletableFuture<Void> edit(String job, UnaryOperator<JobRecord> edit) {
@@ -362,14 +401,10 @@ public final class AdminRequests implements Admin {
   }
 
   private CompletableFuture<Void> change(String job, JobRequest<Void> request) {
-    return change(job, result -> null, request);
+    return change(job, (its, result, done) -> done.complete(null), request);
   }
 
-  /**
-   * @param answer makes the answer to a repeat from the stored {@link JobRecord.Change#result}
-   */
-  private <T> CompletableFuture<T> change(
-      String name, LongFunction<@Nullable T> answer, JobRequest<T> request) {
+  private <T> CompletableFuture<T> change(String name, Repeat<T> repeat, JobRequest<T> request) {
     return inTerm(
         (leader, done) -> {
           JobSupervisor job = find(leader, name);
@@ -377,10 +412,7 @@ public final class AdminRequests implements Admin {
           token
               .resultIn(job.record())
               .ifPresentOrElse(
-                  result -> {
-                    Runnable repeat = () -> done.complete(answer.apply(result));
-                    job.archiver().ifPresentOrElse(its -> its.confirm(repeat), repeat);
-                  },
+                  result -> repeat.answer(job, result, done),
                   () -> request.begin(leader.term(), job, done));
         });
   }

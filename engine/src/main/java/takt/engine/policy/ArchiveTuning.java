@@ -11,6 +11,9 @@ public final class ArchiveTuning {
   /** The time between listings. A pack outlasts its last description by as long, for readers. */
   public static final long SWEEP_MS = 60_000;
 
+  /** How long a job leaves its description to an heir that knocks: two of the longest calls. */
+  public static final long KNOCK_MS = 120_000;
+
   /** A job has one pack under way for each worker, up to this many. At 50 MB/s each, 3 GB/s. */
   public static final int PACKS_A_JOB = 64;
 

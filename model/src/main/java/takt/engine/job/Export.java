@@ -192,6 +192,10 @@ public record Export(
   }
 
   public Export with(Growth next) {
+    return with(next, connectors);
+  }
+
+  public Export with(Growth next, @Nullable Connectors facts) {
     return new Export(
         job,
         jobId,
@@ -208,7 +212,7 @@ public record Export(
         carry,
         parameters,
         chunks,
-        connectors,
+        facts,
         counts,
         packs,
         landmarks,

@@ -108,6 +108,24 @@ public record Growth(
         earlier);
   }
 
+  /** The next description's, in which only the sinks have changed. */
+  public Growth withSinks(long nextSerial, List<Progress> opened, List<OutputSchema> all) {
+    return new Growth(
+        owner,
+        generation,
+        nextSerial,
+        formerOwners,
+        decisions,
+        revision,
+        repeatable,
+        semantics,
+        settings,
+        opened,
+        all,
+        movedTo,
+        earlier);
+  }
+
   Growth with(@Nullable EarlierCheckpoints next) {
     return new Growth(
         owner,

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.Semantics;
+import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Since;
 import takt.base.StoredFormat;
@@ -35,6 +36,7 @@ import takt.store.BlockRef;
  * @param archive the latest {@link CodeArchive}
  * @param endedIn the attempt in which it last stopped, finished, failed or was cancelled. Its
  *     {@code fence} is then raised once more, to one under which nothing runs.
+ * @param stopsAfterUpgrade whether it is at work only to bring an upgrade into its archive
  */
 public record JobRecord(
     JobSpec spec,
@@ -52,9 +54,10 @@ public record JobRecord(
     @Since(3) List<Change> changes,
     @Since(3) int restarts,
     @Since(3) @Nullable BlockRef archive,
-    @Since(3) @Nullable Fence endedIn) {
+    @Since(3) @Nullable Fence endedIn,
+    @Since(5) @Added(5) boolean stopsAfterUpgrade) {
   public static final StoredFormat<JobRecord> FORMAT =
-      new StoredFormat<>("job record", 4, JobRecord.class);
+      new StoredFormat<>("job record", 4, 5, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
 
   /** No request may make a record larger. The metastore takes more, which leaves room to fail. */
@@ -115,7 +118,7 @@ public record JobRecord(
   public static JobRecord of(JobSpec spec, Traits traits, Fence fence, JobState state) {
     return new JobRecord(
         spec, traits, fence, state, "", null, NO_ORIGIN, 0, List.of(), List.of(), null, List.of(),
-        List.of(), 0, null, null);
+        List.of(), 0, null, null, false);
   }
 
   public int sizeBytes() {
@@ -247,7 +250,13 @@ public record JobRecord(
           draft.endedIn = state.isActive() && !next.isActive() ? fence : endedIn;
           draft.state = next;
           draft.failure = Excerpt.of(why);
+          draft.stopsAfterUpgrade = false;
         });
+  }
+
+  /** The record of a job that takes its pending upgrade, and then stops. */
+  public JobRecord stoppingAfterUpgrade() {
+    return withState(JobState.STOPPING, "").edit(draft -> draft.stopsAfterUpgrade = true);
   }
 
   /** All revisions that the record holds, oldest first. */
@@ -363,6 +372,7 @@ public record JobRecord(
     int restarts = JobRecord.this.restarts;
     @Nullable BlockRef archive = JobRecord.this.archive;
     @Nullable Fence endedIn = JobRecord.this.endedIn;
+    boolean stopsAfterUpgrade = JobRecord.this.stopsAfterUpgrade;
 
     JobRecord finish() {
       return new JobRecord(
@@ -381,7 +391,8 @@ public record JobRecord(
           changes,
           restarts,
           archive,
-          endedIn);
+          endedIn,
+          stopsAfterUpgrade);
     }
   }
 }

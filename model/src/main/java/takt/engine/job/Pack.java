@@ -152,6 +152,16 @@ public record Pack(String name, String file, List<BlockRef> blocks, BitSet passe
     return blocks.stream().mapToInt(BlockRef::sizeBytes).sum();
   }
 
+  /** Whether this job has stored all its blocks, and so can write it again. */
+  public boolean isMadeOf(long job) {
+    return blocks.stream().allMatch(block -> block.id().job() == job);
+  }
+
+  /** Unnamed packs with only those of its blocks that are parts of its file. */
+  public List<Pack> repacked() {
+    return of(file, partsOfFile().toList());
+  }
+
   /** Whether a store's listing has it, at its full size. */
   public boolean isWholeAmong(Map<String, Long> sizes) {
     return sizes.getOrDefault(name, -1L) == sizeBytes();

@@ -1,6 +1,7 @@
 package takt.engine.log;
 
 import java.util.BitSet;
+import takt.base.Since;
 import takt.base.StoredFormat;
 import takt.engine.job.JobRecord;
 
@@ -18,6 +19,7 @@ import takt.engine.job.JobRecord;
  * @param fencedAt for an heir, the last batch whose opening its source's cuts had reached when it
  *     filed its deed. It is {@link #UNFENCED} if it has no such source, and {@link #FENCE_UNKNOWN}
  *     before that and for any other job.
+ * @param nextRevision one more than that of the archive's code; 0 if that is not known
  */
 public record Archived(
     long serial,
@@ -27,18 +29,30 @@ public record Archived(
     long asOfMs,
     long committedThen,
     String trouble,
-    long fencedAt) {
+    long fencedAt,
+    @Since(2) int nextRevision) {
   public static final StoredFormat<Archived> FORMAT =
-      new StoredFormat<>("progress of an archive", 1, Archived.class);
+      new StoredFormat<>("progress of an archive", 1, 2, Archived.class);
   public static final long UNFENCED = -1;
   public static final long FENCE_UNKNOWN = Long.MAX_VALUE;
 
   public static Archived nothingAt(long nowMs) {
-    return new Archived(0, 0, -1, new BitSet(), nowMs, -1, "", FENCE_UNKNOWN);
+    return new Archived(0, 0, -1, new BitSet(), nowMs, -1, "", FENCE_UNKNOWN, 0);
   }
 
   public boolean hasDecisionsOf(JobRecord job) {
     return serial > 0 && decisions == job.decisions();
+  }
+
+  /**
+   * Whether no heir would run older code in the place of this revision. A job without an origin has
+   * no heir, and one that has ended runs no more code.
+   */
+  public boolean hasCode(long revision, JobRecord job, Head head) {
+    return revision < nextRevision
+        || (revision <= job.spec().code().revision() && hasDecisionsOf(job))
+        || job.originMs() == JobRecord.NO_ORIGIN
+        || head.ended();
   }
 
   /** How far the archive is behind; 0 if the job has committed nothing since. */
@@ -55,11 +69,20 @@ public record Archived(
         asOfMs,
         committedThen,
         nextTrouble,
-        fencedAt);
+        fencedAt,
+        nextRevision);
   }
 
   public Archived withFenceAt(long batch) {
     return new Archived(
-        serial, decisions, checkpointBatch, openedSinks, asOfMs, committedThen, trouble, batch);
+        serial,
+        decisions,
+        checkpointBatch,
+        openedSinks,
+        asOfMs,
+        committedThen,
+        trouble,
+        batch,
+        nextRevision);
   }
 }

@@ -15,10 +15,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import takt.client.Api;
 import takt.client.JobResult;
+import takt.client.MetastoreReads;
 import takt.client.TaktClient;
+import takt.client.UpgradeWait;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.ChangeToken;
+import takt.engine.job.JobRecord;
 import takt.engine.job.Submission;
+import takt.engine.policy.ArchiveTuning;
 import takt.jobs.FraudJob;
 import takt.server.job.RefitWeights;
 
@@ -100,7 +104,15 @@ final class JobRoutes {
     String code = Api.required(body.job(), "job");
     byte[] jar = requireNonNullElse(body.jar(), new byte[0]);
     Submission.checkJarSize(jar.length);
-    act(request, name -> once(request).upgrade(name, code, jar, Api.checked(body.options())));
+    MetastoreReads catalog = client.catalog();
+    JobRecord before = catalog.jobOrThrow(request.path("name"));
+    String name = before.spec().name();
+    Answers.toChange(once(request).upgrade(name, code, jar, Api.checked(body.options())));
+    boolean isSafe =
+        before.spec().archiving() == null
+            || new UpgradeWait(catalog, before, catalog.jobOrThrow(name).latestCode().revision())
+                .isDoneWithin(Duration.ofMillis(ArchiveTuning.CHANGE_PATIENCE_MS));
+    request.reply(isSafe ? 200 : 202, Map.of());
   }
 
   private void retain(Request request) throws IOException {

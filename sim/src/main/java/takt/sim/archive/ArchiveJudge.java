@@ -23,16 +23,20 @@ public record ArchiveJudge(SimBucket bucket, CommitJudge ledger) {
   }
 
   private void requireWhole() {
-    Export description = bucket.description();
+    Export description = bucket.isCutShort(ArchiveStore.DESCRIPTION) ? null : bucket.description();
     for (Pack pack : description == null ? List.<Pack>of() : description.packs()) {
       ArchiveStore.Versioned found = bucket.objects().get(pack.name());
       Violation.unless(
-          found != null && found.bytes().length == pack.sizeBytes(),
+          bucket.isCutShort(pack.name())
+              || (found != null && found.bytes().length == pack.sizeBytes()),
           () -> bucket + " lacks " + pack.name());
     }
   }
 
   private void requireDecisions(Manifest committed) {
+    if (bucket.isCutShort(ArchiveStore.DESCRIPTION)) {
+      return;
+    }
     Export description = bucket.description();
     JobRecord job = requireNonNull(ledger.record());
     long batch = committed.lastBatch();

@@ -25,6 +25,7 @@ import takt.simworld.Simulation;
  */
 public final class SimBucket implements ArchiveStore {
   private static final long CALL_NANOS = 20_000_000;
+  private static final String CUT_SHORT = "cut short";
 
   private final Simulation sim;
   private final RandomGenerator random;
@@ -35,6 +36,8 @@ public final class SimBucket implements ArchiveStore {
   private long writtenBytes;
   private long troubleUntilMs;
   private boolean isAway;
+  private boolean refusesPacks;
+  private long takeoverMs;
 
   public SimBucket(Simulation sim, String address) {
     this.sim = sim;
@@ -49,6 +52,26 @@ public final class SimBucket implements ArchiveStore {
   /** Another simulation's cluster reaches it all the same. */
   public void setAway(boolean away) {
     isAway = away;
+  }
+
+  /** Workers then cannot write, and the leader can. */
+  public void setRefusesPacks(boolean refuses) {
+    refusesPacks = refuses;
+  }
+
+  /** Slows the write with which an heir takes the description over. */
+  public void setTakeoverTime(long millis) {
+    takeoverMs = millis;
+  }
+
+  /** Leaves half of an object. */
+  public void cutShort(String name) {
+    byte[] whole = peek(name).bytes();
+    objects.put(name, new Versioned(Arrays.copyOf(whole, whole.length / 2), CUT_SHORT));
+  }
+
+  boolean isCutShort(String name) {
+    return peek(name).version().equals(CUT_SHORT);
   }
 
   /** Hears of each change, in an event of its own. */
@@ -104,11 +127,17 @@ public final class SimBucket implements ArchiveStore {
 
   @Override
   public void write(String name, byte[] bytes) throws IOException {
+    if (refusesPacks) {
+      throw new IOException(address + " is out of reach");
+    }
     var unused = call(() -> put(name, bytes));
   }
 
   @Override
   public Optional<String> replace(String name, String version, byte[] bytes) throws IOException {
+    if (takeoverMs > 0 && requireNonNull(Export.FORMAT.decode(bytes).growth()).serial() == 0) {
+      Simulation.spend(takeoverMs * 1_000_000);
+    }
     return call(
         () ->
             peek(name).version().equals(version)

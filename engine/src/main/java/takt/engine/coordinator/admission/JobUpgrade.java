@@ -47,6 +47,8 @@ public final class JobUpgrade {
   /** If so, the job must not begin its load while the new code is tried. */
   private boolean isBeforeBatchZero;
 
+  private boolean hasEnded;
+
   private List<String> earlierFields = List.of();
   private List<String> inputFields = List.of();
   private List<String> droppedParameters = List.of();
@@ -93,6 +95,7 @@ public final class JobUpgrade {
   }
 
   private void tryOutAt(Head head, JobSpec next, byte[] jar) {
+    hasEnded = head.ended();
     isBeforeBatchZero = head.isLoading(old.mode());
     if (isBeforeBatchZero && (head.committed() >= 0 || old.state().isActive())) {
       done.completeExceptionally(
@@ -242,9 +245,15 @@ public final class JobUpgrade {
     boolean settled = now.state() == JobState.STOPPED || now.originMs() == JobRecord.NO_ORIGIN;
     next = settled ? next.withCode(code, null) : next.withCode(now.spec().code(), code);
     requireRoom(next);
-    return now.state() == JobState.RUNNING && !settled
-        ? next.withState(JobState.STOPPING, "")
-        : next;
+    if (settled) {
+      return next;
+    }
+    if (now.state() == JobState.RUNNING) {
+      return next.withState(JobState.STOPPING, "");
+    }
+    // An archive takes new code only with that checkpoint, so it cannot wait for a resume.
+    boolean archiveNeedsIt = now.spec().archiving() != null && !hasEnded;
+    return archiveNeedsIt && term.roster().hasLevel(5) ? next.stoppingAfterUpgrade() : next;
   }
 
   private boolean isAsChecked(JobRecord now) {

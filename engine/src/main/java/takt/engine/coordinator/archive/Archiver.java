@@ -48,8 +48,8 @@ import takt.engine.protocol.Heartbeat;
 public final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
 
-  /** A request that waits for the archive to take a write. */
-  private record Change(Runnable begin, CompletableFuture<?> done) {}
+  /** A value that is in the job's record, and is confirmed once the archive has it. */
+  private record Unconfirmed(long fromBatch, CompletableFuture<Long> done) {}
 
   private final LeaderTerm term;
   private final Scope scope;
@@ -58,12 +58,14 @@ public final class Archiver {
   private final String path;
   private final Errands writes;
   private final Errands reads;
+  private final Errands trials;
   private final Uploads uploads;
   private final Drafter drafter;
   private final Rescue rescue;
   private final DeedFiler deeds;
-  private final List<Change> changes = new ArrayList<>();
-  private final List<Runnable> answers = new ArrayList<>();
+  private final ChangeRequests changes;
+  private final Knock knock = new Knock();
+  private final List<Unconfirmed> unconfirmed = new ArrayList<>();
 
   /** As the metastore has it; null until it is read. */
   private @Nullable Archived noted;
@@ -85,8 +87,10 @@ public final class Archiver {
   private @Nullable JobRecord seen;
   private boolean hasNews;
 
-  /** Why an heir took no change when that was last weighed, or empty. */
-  private String heirsRefusal = "";
+  /** The decisions for which an attempt was last wanted, and since when, by the loop. */
+  private long decided;
+
+  private long decidedAtMs;
 
   public Archiver(LeaderTerm term, Scope scope, ArchiveOwner job) {
     this.term = term;
@@ -97,6 +101,8 @@ public final class Archiver {
     path = MetastorePaths.archived(spec.id());
     writes = new Errands(term, scope, spec.id(), address);
     reads = new Errands(term, scope, spec.id(), address);
+    trials = new Errands(term, scope, spec.id(), address);
+    changes = new ChangeRequests(scope, spec.id(), trials, this::storeRefusal);
     uploads = new Uploads(writes, this::hasten);
     drafter = new Drafter(scope, term.context(), uploads, job, this::hasten);
     rescue = new Rescue(term, scope, spec, reads);
@@ -105,53 +111,40 @@ public final class Archiver {
     scope.after(ArchiveTuning.SWEEP_MS, this::sweep);
   }
 
-  /** An attempt that only stops the job runs no batch. */
-  public boolean allowsAttempt() {
-    JobRecord now = job.record();
-    return noted != null
-        && lostTo == null
-        && (noted.hasDecisionsOf(now) || (now.state() == JobState.STOPPING && noted.serial() > 0));
+  public boolean allowsBatches() {
+    return noted != null && lostTo == null && noted.hasDecisionsOf(job.record());
   }
 
   /**
-   * Carries out a request that may change the job's decisions. The job stands still from that
-   * change until the archive has it. So the request begins only once the store has just taken a
-   * write, and is refused if that takes long. It is answered once the archive has the change.
+   * An attempt that runs no batch still publishes, which the archive may be waiting for. Most
+   * changes are archived within a round, and need no such attempt.
    */
-  public <T> void decide(Consumer<CompletableFuture<T>> request, CompletableFuture<T> done) {
+  public boolean allowsAttempt() {
+    long decisions = job.record().decisions();
+    if (decisions != decided) {
+      decided = decisions;
+      decidedAtMs = scope.millis();
+    }
+    boolean isDue =
+        job.record().state() == JobState.STOPPING
+            || scope.millis() - decidedAtMs >= ArchiveTuning.ROUND_MS;
+    return allowsBatches() || (isDue && noted != null && lostTo == null && noted.serial() > 0);
+  }
+
+  /** Begins a request, or refuses it through {@code done}; see {@link ChangeRequests}. */
+  public void decide(ChangeRequests.Kind kind, Runnable begin, CompletableFuture<?> done) {
     if (changesFreely(job.record())) {
-      request.accept(done);
-      return;
-    }
-    CompletableFuture<T> stored = new CompletableFuture<>();
-    var unused =
-        stored.whenComplete(
-            (result, refusal) -> {
-              if (refusal == null) {
-                scope.execute(() -> whenArchived(() -> done.complete(result)));
-              } else {
-                done.completeExceptionally(refusal);
-              }
-            });
-    Change change = new Change(() -> request.accept(stored), stored);
-    changes.add(change);
-    scope.after(ArchiveTuning.CHANGE_PATIENCE_MS, () -> refuse(change));
-    hasten();
-  }
-
-  /** Answers the repeat of a request whose change is in the record. */
-  public void confirm(Runnable answer) {
-    if (allowsAttempt() || lostTo != null) {
-      answer.run();
+      begin.run();
     } else {
-      whenArchived(answer);
+      changes.add(new ChangeRequests.Request(kind, begin, done), this::hasten);
+      hasten();
     }
   }
 
-  /** Calls back once the archive has the decisions that the job has then. */
-  private void whenArchived(Runnable answer) {
-    answers.add(answer);
-    hasten();
+  /** Answers once the archive has a value that is in the job's record. */
+  public void confirm(long fromBatch, CompletableFuture<Long> done) {
+    unconfirmed.add(new Unconfirmed(fromBatch, done));
+    scope.run(this::hasten);
   }
 
   /** Whether a job has had the archive, and no heir will need the input that it holds. */
@@ -187,20 +180,17 @@ public final class Archiver {
   }
 
   public void heard(PackCarrier.Report report) {
-    scope.run(() -> List.of(writes, reads).forEach(errands -> errands.heard(report)));
+    scope.run(() -> List.of(writes, reads, trials).forEach(errands -> errands.heard(report)));
   }
 
   /** In any other state, a job runs no batch, and its next decisions are not yet known. */
   private static boolean isDescribable(JobRecord job) {
-    return job.state() != JobState.IMPORTING
-        && job.originMs() != JobRecord.NO_ORIGIN
-        && job.upgrade() == null;
+    return job.state() != JobState.IMPORTING && job.originMs() != JobRecord.NO_ORIGIN;
   }
 
   /** An heir has no origin for a moment, and its first batches are its forebear's all the same. */
   private static boolean changesFreely(JobRecord job) {
     return job.state() == JobState.IMPORTING
-        || job.upgrade() != null
         || (job.originMs() == JobRecord.NO_ORIGIN && !isHeir(job));
   }
 
@@ -210,7 +200,7 @@ public final class Archiver {
 
   private void beginRound() {
     pause = null;
-    boolean isAtRest = !hasNews && changes.isEmpty() && job.record().equals(restsAs);
+    boolean isAtRest = !hasNews && changes.all().isEmpty() && job.record().equals(restsAs);
     hasNews = false;
     seen = job.record();
     if (isAtRest || lostTo != null) {
@@ -235,38 +225,12 @@ public final class Archiver {
   private void look(Archived before) {
     if (!isDescribable(job.record())) {
       if (changesFreely(job.record())) {
-        List.copyOf(changes).forEach(this::begin);
+        changes.all().forEach(changes::begin);
       }
-      lookIfASinkWaits(before);
+      endRound();
     } else {
       lookAtTitle(before);
     }
-  }
-
-  /** An upgrade waits for the sinks, and a sink for the archive to have its opening. */
-  private void lookIfASinkWaits(Archived before) {
-    if (!isDescribable(beforeUpgrade())) {
-      endRound();
-      return;
-    }
-    readStanding(
-        now -> {
-          if (now.openedSinks().equals(before.openedSinks())) {
-            endRound();
-          } else {
-            lookAtTitle(before);
-          }
-        });
-  }
-
-  /** The job without an upgrade that is pending, under which no batch has run. */
-  private JobRecord beforeUpgrade() {
-    JobRecord now = job.record();
-    return now.upgrade() == null ? now : now.withCode(now.spec().code(), null);
-  }
-
-  private void readStanding(Consumer<JobAtRoundStart> answer) {
-    JobAtRoundStart.read(scope, beforeUpgrade(), term.context().clock().millis(), answer);
   }
 
   private void lookAtTitle(Archived before) {
@@ -276,7 +240,11 @@ public final class Archiver {
         () ->
             known != null && store().versionOf(ExportStore.DESCRIPTION).equals(known.version())
                 ? new Title.Verdict(known, null)
-                : Title.look(term.context().loader(), spec, before.serial()),
+                : Title.look(
+                    term.context().loader(),
+                    spec,
+                    before,
+                    known == null ? null : known.description()),
         verdict -> judge(verdict, before));
   }
 
@@ -290,17 +258,23 @@ public final class Archiver {
     }
     Export described = found.description();
     if (held == null || !held.version().equals(found.version())) {
-      drafter.resetTo(described, job.record().id());
+      if (held == null || !found.isDamaged()) {
+        drafter.resetTo(described, job.record().id());
+      }
       hold(found);
     }
     long serial = described == null ? 0 : requireNonNull(described.growth()).serial();
-    if (serial > before.serial() || !isDescribable(beforeUpgrade())) {
+    if (serial > before.serial()) {
       hasNews = true;
       note(before.with(Math.max(serial, before.serial()), before.trouble()));
     } else if (isHeir(job.record()) && before.fencedAt() == Archived.FENCE_UNKNOWN) {
       fence(before);
     } else {
-      readStanding(now -> weighChanges(now, before, served -> draft(now, found, before, served)));
+      JobAtRoundStart.read(
+          scope,
+          job.record(),
+          term.context().clock().millis(),
+          now -> weighChanges(now, before, refusal -> draft(now, found, before, refusal)));
     }
   }
 
@@ -317,54 +291,78 @@ public final class Archiver {
         });
   }
 
-  /** Gives the waiting changes that may begin. */
-  private void weighChanges(JobAtRoundStart now, Archived before, Consumer<List<Change>> served) {
-    if (changes.isEmpty()) {
-      heirsRefusal = "";
-      served.accept(List.of());
+  /** Gives why an heir takes no change, or an empty text. */
+  private void weighChanges(JobAtRoundStart now, Archived before, Consumer<String> refusal) {
+    if (changes.all().isEmpty()) {
+      refusal.accept("");
       return;
     }
-    Consumer<String> weighed =
-        why -> {
-          heirsRefusal = why;
-          served.accept(why.isEmpty() ? List.copyOf(changes) : List.of());
-        };
     new SharedBatches(
-            scope, term.context(), now, before.fencedAt(), job.isStuck(), weighed, this::giveUp)
+            scope, term.context(), now, before.fencedAt(), job.isStuck(), refusal, this::giveUp)
         .look();
   }
 
-  private void draft(JobAtRoundStart now, Title.Held found, Archived before, List<Change> served) {
+  private void draft(JobAtRoundStart now, Title.Held found, Archived before, String heirsRefusal) {
     Export described = found.description();
     Drafter.Draft draft = drafter.next(now, described, before.serial() + 1);
     obstacle = draft == null ? trouble() : "";
+    List<ChangeRequests.Request> served =
+        changes.ready(now, draft != null && draft.isUpgrading(), heirsRefusal);
     if (draft == null) {
       note(before.with(before.serial(), trouble()));
-    } else if (described != null && served.isEmpty() && !isNews(draft.description(), described)) {
-      note(noteOf(draft, now, before, before.serial()));
-    } else {
-      uploads.forget(Sweep.deadBy(draft.description()));
-      Export next =
-          described != null && term.roster().hasLevel(5)
-              ? EarlierCheckpoints.carriedOver(described, draft.description())
-              : draft.description();
+    } else if (described == null
+        || found.isDamaged()
+        || !served.isEmpty()
+        || isAwaited(draft.description(), described)) {
+      write(draft, now, found, served);
+    } else if (isNews(draft.description(), described)) {
+      long nowMs = scope.millis();
       call(
-          () -> Title.write(store(), found, next),
-          written -> {
-            hold(written);
-            served.forEach(this::begin);
-            note(noteOf(draft, now, before, before.serial() + 1));
+          () -> knock.isHeard(store(), nowMs),
+          isHeard -> {
+            if (isHeard) {
+              giveUp("another job is about to take it over");
+            } else {
+              write(draft, now, found, served);
+            }
           });
+    } else {
+      note(noteOf(draft, now, before, before.serial()));
     }
+  }
+
+  private void write(
+      Drafter.Draft draft,
+      JobAtRoundStart now,
+      Title.Held found,
+      List<ChangeRequests.Request> served) {
+    Archived before = requireNonNull(noted);
+    Export described = found.description();
+    uploads.forget(Sweep.deadBy(draft.description()));
+    Export next =
+        described != null && term.roster().hasLevel(5)
+            ? EarlierCheckpoints.carriedOver(described, draft.description())
+            : draft.description();
+    call(
+        () -> Title.write(store(), found, next),
+        written -> {
+          hold(written);
+          served.forEach(changes::begin);
+          note(noteOf(draft, now, before, before.serial() + 1));
+        });
+  }
+
+  /** Whether the job's batches or a sink's first rows wait for it. */
+  private static boolean isAwaited(Export draft, Export described) {
+    return draft.jobId() != described.jobId()
+        || requireNonNull(draft.growth()).terms() != requireNonNull(described.growth()).terms();
   }
 
   /** A sink's progress alone is no news, since an heir can count on from any. */
   private static boolean isNews(Export draft, Export described) {
     Growth next = requireNonNull(draft.growth());
     Growth last = requireNonNull(described.growth());
-    return draft.jobId() != described.jobId()
-        || next.terms() != last.terms()
-        || draft.settled() != described.settled()
+    return draft.settled() != described.settled()
         || !draft.packs().equals(described.packs())
         || !next.settings().equals(last.settings())
         || !Objects.equals(draft.connectors(), described.connectors());
@@ -375,15 +373,21 @@ public final class Archiver {
     if (asOf != null && asOf.atMs() == now.atMs() && !now.job().state().isActive()) {
       restsAs = now.job();
     }
+    Growth growth = requireNonNull(draft.description().growth());
+    boolean awaitsResume =
+        draft.isUpgrading() && now.job().upgrade() != null && !now.job().state().isActive();
     return new Archived(
         serial,
-        now.job().decisions(),
+        now.head().ended() ? now.job().decisions() : growth.decisions(),
         draft.description().descent().checkpointBatch(),
         now.openedSinks(),
         asOf == null ? before.asOfMs() : asOf.atMs(),
         asOf == null ? before.committedThen() : asOf.head().committed(),
-        trouble(),
-        before.fencedAt());
+        awaitsResume
+            ? "it lacks the job's upgrade, and all changes since, until the job is resumed"
+            : trouble(),
+        before.fencedAt(),
+        term.roster().hasLevel(5) ? growth.revision() + 1 : 0);
   }
 
   private String trouble() {
@@ -425,43 +429,24 @@ public final class Archiver {
   private void endRound() {
     JobRecord now = job.record();
     if (lostTo != null) {
-      List.copyOf(changes).forEach(this::refuse);
+      changes.all().forEach(each -> changes.refuse(each, "the job takes no change, as " + lostTo));
       if (now.state().isActive()) {
         job.fail(lostTo);
       }
     } else if (held != null && held.description() != null) {
       deeds.archiveHas(now, requireNonNull(held.description().growth()));
     }
-    if (!isDescribable(now) || (noted != null && noted.hasDecisionsOf(now))) {
-      answers.forEach(Runnable::run);
-      answers.clear();
+    if (changesFreely(now) || (noted != null && noted.hasDecisionsOf(now))) {
+      unconfirmed.forEach(each -> each.done().complete(each.fromBatch()));
+    } else if (lostTo != null) {
+      var lost = new IllegalArgumentException("the change is not confirmed, as " + lostTo);
+      unconfirmed.forEach(each -> each.done().completeExceptionally(lost));
     }
+    unconfirmed.removeIf(each -> each.done().isDone());
     pause = scope.after(hasNews ? 0 : ArchiveTuning.ROUND_MS, this::beginRound);
   }
 
-  private void begin(Change change) {
-    try {
-      if (changes.remove(change)) {
-        change.begin().run();
-      }
-    } catch (IllegalArgumentException refusal) {
-      change.done().completeExceptionally(refusal);
-    }
-  }
-
-  private void refuse(Change change) {
-    if (changes.remove(change)) {
-      change.done().completeExceptionally(new IllegalArgumentException(refusal()));
-    }
-  }
-
-  private String refusal() {
-    if (lostTo != null) {
-      return "the job takes no change, as " + lostTo;
-    }
-    if (!heirsRefusal.isEmpty()) {
-      return heirsRefusal;
-    }
+  private String storeRefusal() {
     String why = obstacle.isEmpty() ? "" : " (" + obstacle + ")";
     return "a change takes effect only once it is in the archive %s, which has taken no write for %d s%s; the job goes on unchanged, so try again later"
         .formatted(address, ArchiveTuning.CHANGE_PATIENCE_MS / 1000, why);
@@ -481,7 +466,7 @@ public final class Archiver {
         lacking -> {
           sweptWith = latest;
           lacking.forEach(uploads::lacks);
-          hasNews |= !lacking.isEmpty();
+          hasNews = true; // A job at rest looks at its description no more often.
           again.run();
         },
         why -> {

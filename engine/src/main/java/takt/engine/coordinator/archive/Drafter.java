@@ -41,8 +41,9 @@ final class Drafter {
    *
    * @param asOf the last round in which its checkpoint was the job's latest; null if none is known,
    *     or one of its packs has been lost
+   * @param isUpgrading whether it lacks code that is to run later batches
    */
-  record Draft(Export description, @Nullable JobAtRoundStart asOf) {}
+  record Draft(Export description, @Nullable JobAtRoundStart asOf, boolean isUpgrading) {}
 
   /** A checkpoint's packs. The given code runs all later batches. */
   private record State(
@@ -119,6 +120,8 @@ final class Drafter {
     JobRecord job = now.job();
     Pack.Origin origin = new Pack.Origin(job.id(), now.head().checkpoint().batch() + 1);
     advance(now, described, origin);
+    List<Pack> wanted = new ArrayList<>();
+    kept = kept == null ? null : kept.with(mended(kept.packs(), origin, wanted), now);
     State state = kept;
     long batch = state != null ? state.batch() : now.checkpoint().batch();
 
@@ -130,17 +133,20 @@ final class Drafter {
     List<Pack> pages = uploads.name(pagesFrom(now.head(), batch), origin);
     Export.Connectors connectors = factsOf(now, batch);
 
-    List<Pack> wanted = new ArrayList<>(files);
+    wanted.addAll(files);
     wanted.addAll(pages);
     Stream.of(state, coming).filter(Objects::nonNull).forEach(its -> wanted.addAll(its.packs()));
+    wanted.removeIf(pack -> !uploads.isStored(pack) && !pack.isMadeOf(job.id()));
     uploads.want(wanted, described == null ? List.of() : described.packs());
     Stream.of(indexes, points, sums, facts).forEach(Lookups::endRound);
+    Export outdated = described != null && hasOlderCode(described, job) ? described : null;
     if (state == null
         || jar == null
         || parameters == null
         || connectors == null
-        || !files.stream().allMatch(uploads::isStored)) {
-      return null;
+        || !files.stream().allMatch(uploads::isStored)
+        || (outdated != null && (job.upgrade() != null || batch != now.head().committed()))) {
+      return outdated == null ? null : withSinks(outdated, now, connectors, serial);
     }
     List<Pack> packs = new ArrayList<>(files);
     packs.addAll(state.packs());
@@ -150,7 +156,49 @@ final class Drafter {
         Export.of(job, now.head(), state.point(), contents, now.hasStoppedAt(batch), now.atMs())
             .with(growth(now, described, serial));
     return new Draft(
-        description, state.packs().stream().allMatch(uploads::isStored) ? state.asOf() : null);
+        description,
+        state.packs().stream().allMatch(uploads::isStored) ? state.asOf() : null,
+        job.upgrade() != null);
+  }
+
+  private static boolean hasOlderCode(Export described, JobRecord job) {
+    return described.jobId() == job.id()
+        && requireNonNull(described.growth()).revision() != job.latestCode().revision();
+  }
+
+  /**
+   * New code is described only with the checkpoint just before its first batch. Until then the
+   * description stays the old code's, and takes only the openings that sinks wait for. After the
+   * job's last batch, that lasts for good.
+   */
+  private static @Nullable Draft withSinks(
+      Export outdated, JobAtRoundStart now, Export.@Nullable Connectors connectors, long serial) {
+    Growth growth = requireNonNull(outdated.growth());
+    boolean isOpening = growth.sinks().size() != now.sinks().size();
+    if (isOpening && connectors == null) {
+      return null;
+    }
+    Export next =
+        isOpening
+            ? outdated.with(
+                growth.withSinks(serial, now.progress(), now.job().traits().outputs()), connectors)
+            : outdated.with(growth.withSinks(serial, growth.sinks(), growth.outputs()));
+    return new Draft(next, now.head().ended() ? now : null, !now.head().ended());
+  }
+
+  /**
+   * An heir cannot write a lost pack again that has blocks which only its forebear had. A pack
+   * without those is added to the wanted ones, and takes its place once it is stored.
+   */
+  private List<Pack> mended(List<Pack> packs, Pack.Origin origin, List<Pack> wanted) {
+    List<Pack> all = new ArrayList<>();
+    for (Pack pack : packs) {
+      boolean isLost = !uploads.isStored(pack) && !pack.isMadeOf(origin.job());
+      List<Pack> own = isLost ? uploads.name(pack.repacked(), origin) : List.of();
+      wanted.addAll(own);
+      all.addAll(isLost && own.stream().allMatch(uploads::isStored) ? own : List.of(pack));
+    }
+    return all;
   }
 
   /** Keeps to one checkpoint until it is whole and published, however many come meanwhile. */

@@ -100,9 +100,20 @@ record JobAtRoundStart(
    * submit, or may yet write its rows.
    */
   boolean sharesLaterBatches() {
-    return job.isBehind(head.committed(), job.traits().submittedAtMs())
-        || sinks.values().stream()
-            .map(AppendProgress.FORMAT::decode)
-            .anyMatch(one -> one.aloneFrom() > nextBatch());
+    return job.isBehind(head.committed(), job.traits().submittedAtMs()) || sharesASink();
+  }
+
+  /** Whether a sink may have, or yet get, a forebear's rows of the next batch. */
+  boolean sharesASink() {
+    return appended().anyMatch(one -> one.aloneFrom() > nextBatch());
+  }
+
+  /** Whether each opened sink of logs has all batches before this one, as users count. */
+  boolean logsHave(long batch) {
+    return appended().allMatch(one -> one.mark().nextBatch() >= batch);
+  }
+
+  private Stream<AppendProgress> appended() {
+    return sinks.values().stream().map(AppendProgress.FORMAT::decode);
   }
 }

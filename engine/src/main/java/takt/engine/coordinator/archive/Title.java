@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import takt.base.DamagedException;
+import takt.base.StoredFormat;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Archiving;
 import takt.engine.job.Export;
@@ -14,6 +15,8 @@ import takt.engine.job.ExportStore;
 import takt.engine.job.Growth;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
+import takt.engine.log.Archived;
+import takt.engine.policy.ArchiveTuning;
 
 /**
  * Decides which job may write an archive. Every write of the description is conditional on the one
@@ -26,8 +29,9 @@ public final class Title {
    * A description as it was read or written.
    *
    * @param description null if there is none
+   * @param isDamaged whether the store has lost it, or has other bytes than any job wrote
    */
-  record Held(@Nullable Export description, String version) {}
+  record Held(@Nullable Export description, String version, boolean isDamaged) {}
 
   /** What a look at the archive has shown. Exactly one part is null. */
   record Verdict(@Nullable Held held, @Nullable String lostTo) {}
@@ -85,9 +89,11 @@ public final class Title {
   /**
    * Reads the description, and first has an heir take over.
    *
-   * @param serial of the last description that the metastore knows of
+   * @param known the description as this leader last saw it, if it has
    */
-  static Verdict look(JobLoader loader, JobSpec job, long serial) throws IOException {
+  static Verdict look(JobLoader loader, JobSpec job, Archived noted, @Nullable Export known)
+      throws IOException {
+    long serial = noted.serial();
     Archiving archiving = requireNonNull(job.archiving());
     Archiving.Forebear forebear = archiving.forebear();
     if (forebear != null && serial == 0) {
@@ -99,7 +105,10 @@ public final class Title {
     Held held = read(loader.archive(archiving.address()));
     Export found = held.description();
     Growth growth = found == null ? null : found.growth();
-    if (found != null && (growth == null || growth.owner() != job.id())) {
+    boolean isLost = found == null && (serial > 0 || held.isDamaged());
+    if (isLost
+        ? hasHeir(loader, job, noted)
+        : found != null && (growth == null || growth.owner() != job.id())) {
       return new Verdict(
           null,
           "another job has taken over its archive %s, and goes on in its place; delete this one"
@@ -112,7 +121,15 @@ public final class Title {
           "its archive is ahead of it, as after a restore of the cluster; go on from there with 'takt submit --from %s'"
               .formatted(archiving.address()));
     }
-    return new Verdict(held, null);
+    return new Verdict(isLost ? new Held(known, held.version(), true) : held, null);
+  }
+
+  /** Without the description, only an heir's deed tells of it. That came after the last look. */
+  private static boolean hasHeir(JobLoader loader, JobSpec job, Archived noted) throws IOException {
+    JobLoader.InputCuts input = loader.cutsOf(job.source());
+    return input != null
+        && input.cuts().readFrom(noted.asOfMs() - ArchiveTuning.RECENT_DEEDS_MS).deeds().stream()
+            .anyMatch(deed -> deed.forebears().contains(job.id()));
   }
 
   /** Says why not, or null once the archive is the heir's. */
@@ -125,7 +142,11 @@ public final class Title {
     Export found = held.description();
     Growth growth = found == null ? null : found.growth();
     if (growth != null && growth.owner() == heir) {
+      Knock.withdraw(store);
       return null;
+    }
+    if (held.isDamaged()) {
+      throw new IOException(store + "/" + ExportStore.DESCRIPTION + " is damaged");
     }
     if (growth == null || growth.owner() != forebear.job() || growth.terms() != forebear.terms()) {
       return "since %s was read, its job has been changed or another has taken over; delete this job, which has written nothing, and submit it again"
@@ -137,8 +158,10 @@ public final class Title {
     String elsewhere = archiving.address().equals(forebear.address()) ? "" : archiving.address();
     byte[] taken = Export.FORMAT.encode(found.with(growth.takenOverBy(heir, elsewhere)));
     if (store.replace(ExportStore.DESCRIPTION, held.version(), taken).isEmpty()) {
+      Knock.make(store);
       throw new IOException(store + " was written just as this job took it over");
     }
+    Knock.withdraw(store);
     return null;
   }
 
@@ -154,16 +177,14 @@ public final class Title {
 
   private static Held read(ArchiveStore store) throws IOException {
     ArchiveStore.Versioned found = store.readVersioned(ExportStore.DESCRIPTION);
-    if (found.version().equals(ArchiveStore.ABSENT)) {
-      return new Held(null, found.version());
+    if (!StoredFormat.isIntact(found.bytes())) {
+      return new Held(null, found.version(), !found.version().equals(ArchiveStore.ABSENT));
     }
     try {
-      return new Held(Export.FORMAT.decode(found.bytes()), found.version());
+      return new Held(Export.FORMAT.decode(found.bytes()), found.version(), false);
     } catch (DamagedException e) {
       throw new IOException(
-          "%s/%s cannot be read (%s); if no other job has gone on from it, delete it, and it is written anew"
-              .formatted(store, ExportStore.DESCRIPTION, e.getMessage()),
-          e);
+          "%s/%s cannot be read: %s".formatted(store, ExportStore.DESCRIPTION, e.getMessage()), e);
     }
   }
 
@@ -171,7 +192,7 @@ public final class Title {
   static Held write(ArchiveStore store, Held held, Export next) throws IOException {
     return store
         .replace(ExportStore.DESCRIPTION, held.version(), Export.FORMAT.encode(next))
-        .map(version -> new Held(next, version))
+        .map(version -> new Held(next, version, false))
         .orElseThrow(() -> new IOException("a write of " + store + " has met another"));
   }
 }

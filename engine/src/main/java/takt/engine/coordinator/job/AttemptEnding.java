@@ -2,6 +2,8 @@ package takt.engine.coordinator.job;
 
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import takt.engine.coordinator.CoordinatorContext;
+import takt.engine.coordinator.archive.SinkAhead;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Published;
@@ -16,7 +18,11 @@ import takt.engine.protocol.Heartbeat;
  *
  * @param change stores a change of the job's record
  */
-record AttemptEnding(Scope scope, JobRecord job, Consumer<UnaryOperator<JobRecord>> change) {
+record AttemptEnding(
+    Scope scope,
+    CoordinatorContext node,
+    JobRecord job,
+    Consumer<UnaryOperator<JobRecord>> change) {
   /**
    * Ends at once the stop of a job whose source has given no origin yet. No attempt could start to
    * take a checkpoint, and none has run that would need one.
@@ -29,20 +35,22 @@ record AttemptEnding(Scope scope, JobRecord job, Consumer<UnaryOperator<JobRecor
   }
 
   void begin(Heartbeat.Commits last) {
-    if (job.upgrade() != null && job.spec().archiving() != null && !last.ended()) {
-      // The archive takes the new code with this checkpoint, and no publisher runs until it has.
-      whenPublished(last.committed(), () -> endAs(AttemptEnding::upgraded));
-    } else if (job.upgrade() != null) {
+    if (job.upgrade() != null) {
       // Also after the last batch, since the new code may bring the sink that can take the rest.
       endAs(AttemptEnding::upgraded);
     } else {
       JobState state = last.ended() ? JobState.FINISHED : JobState.STOPPED;
-      whenPublished(last.committed(), () -> endAs(now -> now.withState(state, "")));
+      Runnable end = () -> endAs(now -> now.withState(state, ""));
+      whenPublished(last.committed(), end);
+      if (!last.ended()) {
+        new SinkAhead(scope, node, job, end).watch();
+      }
     }
   }
 
   private static JobRecord upgraded(JobRecord job) {
-    return job.withCode(job.latestCode(), null).withState(JobState.RUNNING, "");
+    return job.withCode(job.latestCode(), null)
+        .withState(job.stopsAfterUpgrade() ? JobState.STOPPING : JobState.RUNNING, "");
   }
 
   /** Applies the change, unless this attempt has been fenced meanwhile. */

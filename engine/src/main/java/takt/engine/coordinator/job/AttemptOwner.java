@@ -23,6 +23,9 @@ public interface AttemptOwner {
    */
   boolean hasTwin();
 
+  /** Whether the attempts are to run no batch, since the job's archive lacks a change. */
+  boolean onlyPublishes();
+
   HeldBatch held();
 
   void change(UnaryOperator<JobRecord> change);

@@ -369,7 +369,7 @@ public final class AttemptSupervisor {
         job,
         committed,
         term.context().clock(),
-        term.room().pausesJobs(),
+        term.room().pausesJobs() || owner.onlyPublishes(),
         second ? Long.MAX_VALUE : owner.held().runsThrough(committed),
         term.room()::tailBytes);
   }
@@ -471,7 +471,7 @@ public final class AttemptSupervisor {
   private void end(Heartbeat.Commits last) {
     if (phase instanceof Running running) {
       phase = new Ending(running.started(), last);
-      new AttemptEnding(scope, job, owner::change).begin(last);
+      new AttemptEnding(scope, term.context(), job, owner::change).begin(last);
     }
   }
 

@@ -70,6 +70,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private boolean writing;
   private boolean checking;
   private boolean deleting;
+  private boolean onlyPublishes;
 
   /** Why a new attempt is wanted; null if none is. */
   private @Nullable RestartRequest request;
@@ -375,6 +376,11 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   @Override
+  public boolean onlyPublishes() {
+    return onlyPublishes;
+  }
+
+  @Override
   public HeldBatch held() {
     return held;
   }
@@ -398,7 +404,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private WaitCause cause() {
     AttemptSupervisor attempt = attempts.first();
     WaitCause own =
-        attempt != null
+        attempt != null && !onlyPublishes
             ? attempt.cause()
             : writing && entry.storingMs() >= FailureTuning.METASTORE_SLOW_MS
                 ? WaitCause.METASTORE
@@ -409,11 +415,11 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   private boolean awaitsArchive() {
-    return archiver != null && !archiver.allowsAttempt();
+    return archiver != null && !archiver.allowsBatches();
   }
 
   private boolean mayStartAttempt() {
-    return loading.mayStartAttempt() && !awaitsArchive();
+    return loading.mayStartAttempt() && (archiver == null || archiver.allowsAttempt());
   }
 
   private void takeOn() {
@@ -526,6 +532,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
           RestartRequest why = request;
           if (edits.isEmpty() && parameters.isEmpty() && why != null && mayStartAttempt()) {
             request = null;
+            onlyPublishes = record().state() == JobState.RUNNING && awaitsArchive();
             attempts.start(
                 new FencedJob(
                     record(),
@@ -564,6 +571,10 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
     @Override
     public void archived() {
+      if (onlyPublishes && !awaitsArchive()) {
+        onlyPublishes = false;
+        restart(new RestartRequest("its archive has its code and parameters"));
+      }
       proceed();
     }
 

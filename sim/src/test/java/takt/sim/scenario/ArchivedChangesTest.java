@@ -1,0 +1,162 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static takt.sim.scenario.ArchivedRun.NAME;
+
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import takt.engine.job.ChangeToken;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.sim.input.SimCuts;
+
+/** A change counts only once it is in the archive, and waits for nothing that waits for it. */
+class ArchivedChangesTest {
+  private final ArchivedRun run = new ArchivedRun(1, new SimCuts());
+  private final Trial trial = run.trial;
+
+  @BeforeEach
+  void runPastACheckpoint() {
+    run.until(trial, 100);
+  }
+
+  @Test
+  void aCancelledJobBringsItsUpgradeAndALaterValueIntoTheArchiveAndRunsNoBatch() {
+    run.ask(trial, admin -> admin.cancel(NAME));
+    long committed = committed();
+    upgrade();
+    run.await("the stop", () -> job().state() == JobState.STOPPED);
+    long from = run.setWeights(trial, 1);
+    assertThat(from).isEqualTo(committed + 1);
+    assertThat(run.bucket.description().growth().revision()).isOne();
+    trial.cluster().nodes().forEach(node -> node.machine().kill());
+
+    Trial heir = run.heir();
+    assertThat(heir.cluster().job(NAME).parameters()).isEqualTo(job().parameters());
+    assertThat(run.awaitEnd(heir)).isEmpty();
+    run.assertSinkIsExact(heir);
+  }
+
+  @Test
+  void aResumeInTheMiddleOfThatHasTheJobRunOn() {
+    run.ask(trial, admin -> admin.cancel(NAME));
+    upgrade();
+    run.ask(trial, admin -> admin.resume(NAME));
+
+    assertFinishesExactly();
+  }
+
+  @Test
+  void untilTheArchiveHasAnUpgradeItIsNotDoneAndNoValueIsTaken() {
+    run.sink.holdBackListing(true);
+    run.until(trial, 115);
+    upgrade();
+    run.await("the new code", () -> job().spec().code().revision() == 1);
+    run.runFor(100);
+    long committed = committed();
+
+    assertThatThrownBy(() -> run.setWeights(trial, 1)).hasMessageContaining("before its upgrade");
+    assertThat(archiveHasTheUpgrade()).isFalse();
+    assertThat(committed()).isEqualTo(committed);
+
+    run.sink.holdBackListing(false); // Only the new code's publishers are left to go on.
+    run.await("the archive", this::archiveHasTheUpgrade);
+    assertFinishesExactly();
+  }
+
+  @Test
+  void theRepeatOfARequestIsNotConfirmedSoonerThanTheRequest() {
+    boolean[] confirmed = {false};
+    Runnable set =
+        () ->
+            trial
+                .cluster()
+                .ask(
+                    admin ->
+                        admin
+                            .once(ChangeToken.of("a"))
+                            .setParameter(NAME, "weights", "[1,2,3,4,5,6,7,8,9]"),
+                    (from, failure) -> confirmed[0] |= from != null);
+    set.run();
+    run.await("the value", () -> !job().parameters().isEmpty());
+    run.bucket.setAway(true);
+    run.ask(trial, admin -> admin.stop(NAME));
+    set.run();
+    run.runFor(5_000);
+    assertThat(confirmed[0]).isFalse();
+
+    run.bucket.setAway(false);
+    set.run();
+    run.await("the answer", () -> confirmed[0]);
+    assertThat(run.bucket.description().parameters()).isEqualTo(job().parameters());
+  }
+
+  @Test
+  void anUpgradeIsRefusedWhileOnlyTheLeaderReachesTheStore() {
+    run.bucket.setRefusesPacks(true);
+    assertThatThrownBy(this::upgrade).hasMessageContaining("no worker has written");
+
+    assertFinishesExactly();
+  }
+
+  @Test
+  void andWhileASinkIsFarBehind() {
+    run.sink.holdBackListing(true);
+    run.until(trial, 200);
+    assertThatThrownBy(this::upgrade).hasMessageContaining("one is far behind");
+    assertThat(committed()).isGreaterThan(300);
+  }
+
+  @Test
+  void anUpgradeAfterTheLastBatchPublishesTheRestAndLeavesTheArchiveItsOldCode() {
+    run.until(trial, 300);
+    run.sink.holdBackListing(true);
+    run.await("the last batch", () -> trial.cluster().head(NAME).ended());
+    upgrade();
+    run.await("the new code", () -> job().spec().code().revision() == 1);
+    run.sink.holdBackListing(false);
+
+    assertFinishesExactly();
+    run.runFor(5_000);
+    assertThat(run.bucket.description().growth().revision()).isZero();
+  }
+
+  @Test
+  void anHeirStopsBeforeItHasMadeAllThatItsSinkLists() {
+    run.bucket.setAway(true);
+    run.until(trial, 300);
+    trial.cluster().nodes().forEach(node -> node.machine().kill());
+    Trial heir = run.heirFrom(run.bucket.description(), log -> log.setCost(3_000_000));
+    run.until(heir, 110);
+    run.ask(heir, admin -> admin.stop(NAME));
+
+    assertThat(run.awaitEnd(heir)).isEmpty();
+    assertThat(heir.cluster().head(NAME).committed()).isLessThan(290);
+    run.ask(heir, admin -> admin.resume(NAME));
+    assertThat(run.awaitEnd(heir)).isEmpty();
+    run.assertSinkIsExact(heir);
+  }
+
+  private void upgrade() {
+    run.ask(trial, admin -> admin.upgrade(NAME, NAME, run.jobOn(trial).jar(), Map.of()));
+  }
+
+  private boolean archiveHasTheUpgrade() {
+    return run.archived().hasCode(1, job(), trial.cluster().head(NAME));
+  }
+
+  private void assertFinishesExactly() {
+    assertThat(run.awaitEnd(trial)).isEmpty();
+    run.assertSinkIsExact(trial);
+  }
+
+  private JobRecord job() {
+    return trial.cluster().job(NAME);
+  }
+
+  private long committed() {
+    return trial.cluster().head(NAME).committed();
+  }
+}
