@@ -128,12 +128,12 @@ public final class Bucket implements ArchiveStore {
   }
 
   /** An answer that breaks off is asked for again. */
-  private static Versioned whole(GetObjectResponse answer, InputStream body) throws IOException {
-    byte[] bytes = body.readAllBytes();
-    if (answer.contentLength() != null && answer.contentLength() != bytes.length) {
-      throw RetryableException.create("an answer was cut short");
+  private static Versioned whole(GetObjectResponse answer, InputStream body) {
+    try {
+      return new Versioned(body.readAllBytes(), answer.eTag());
+    } catch (IOException e) {
+      throw RetryableException.create("an answer was cut short", e);
     }
-    return new Versioned(bytes, answer.eTag());
   }
 
   @Override
