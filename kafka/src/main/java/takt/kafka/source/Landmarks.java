@@ -1,6 +1,7 @@
 package takt.kafka.source;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,21 +26,35 @@ record Landmarks(
     List<Landmark> partitions,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasTransactions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Aborted aborted) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
-  /** How many offsets on each side of a position are searched for records that are all alike. */
+  /** How many offsets on each side of a position are read to choose its landmark. */
   private static final int NEAR = 64;
 
   private static final int WIDENING = 16;
 
   /**
+   * How far a landmark's copies are counted on each side. One timestamp from the future can put a
+   * millisecond's start anywhere in the log, and an archive looks at each checkpoint.
+   */
+  private static final long COUNTED_BYTES = 4 << 20;
+
+  /**
    * The last record before a position, or if the partition has none, the first after it.
    *
    * @param timeMs its timestamp, or when the partition was found empty
-   * @param alike how many records nearby have that timestamp and checksum; 0 in an empty partition
+   * @param alike how many of the partition's records have that timestamp and checksum; 0 in an
+   *     empty partition
    * @param before how many of those lie before the position
+   * @param isAmbiguous whether it has several, and may have more than were counted
    */
-  record Landmark(long timeMs, long checksum, int alike, int before) {
+  record Landmark(
+      long timeMs,
+      long checksum,
+      int alike,
+      int before,
+      @JsonProperty("is_ambiguous") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+          boolean isAmbiguous) {
     boolean isOf(TopicRecord record) {
       return record.timeMs() == timeMs && checksumOf(record) == checksum;
     }
@@ -66,21 +81,49 @@ record Landmarks(
         aborted = aborted != null ? aborted : unlikeAny(near, at.partition(), signs.aborted());
         List<TopicRecord> before = near.stream().filter(one -> one.offset() < at.offset()).toList();
         if (near.isEmpty()) {
-          all.add(new Landmark(nowMs, 0, 0, 0));
+          all.add(new Landmark(nowMs, 0, 0, 0, false));
           continue;
         }
         TopicRecord chosen = near.get(Math.max(0, before.size() - 1));
-        Landmark its = new Landmark(chosen.timeMs(), checksumOf(chosen), 0, 0);
-        all.add(
-            new Landmark(
-                its.timeMs,
-                its.checksum,
-                (int) near.stream().filter(its::isOf).count(),
-                (int) before.stream().filter(its::isOf).count()));
+        all.add(counted(scan, at, chosen));
       }
       hasTransactions = hasTransactions || TransactionSigns.areOnBrokers(topic, scan.partitions);
     }
     return new Landmarks(topic.pinned.topicId(), all, hasTransactions, aborted);
+  }
+
+  /** Counts from the first record of the millisecond, as the search of a mirror does. */
+  private static Landmark counted(TopicScan scan, Position at, TopicRecord chosen)
+      throws IOException {
+    int partition = at.partition();
+    Landmark its = new Landmark(chosen.timeMs(), checksumOf(chosen), 0, 0, false);
+    long first = Math.min(chosen.offset(), scan.firstFrom(partition, its.timeMs));
+    long from =
+        Math.max(
+            first,
+            chosen.offset() - first <= NEAR
+                ? scan.start(partition)
+                : scan.bytesBefore(partition, chosen.offset(), COUNTED_BYTES));
+    int[] alikeAndBefore = {0, 0};
+    long[] bytesAfter = {0};
+    scan.read(
+        partition,
+        from,
+        Long.MAX_VALUE,
+        at.offset() - from <= NEAR ? TopicScan.GLANCE_BYTES : Fetches.limitBytes(1),
+        record -> {
+          boolean isBefore = record.offset() < at.offset();
+          if (its.isOf(record)) {
+            alikeAndBefore[0]++;
+            alikeAndBefore[1] += isBefore ? 1 : 0;
+          }
+          bytesAfter[0] += isBefore ? 0 : CutRules.weight(record);
+          return record.offset() < at.offset() + NEAR
+              || (record.timeMs() == its.timeMs && bytesAfter[0] < COUNTED_BYTES);
+        });
+    boolean isAmbiguous = from > Math.max(first, scan.start(partition)) && alikeAndBefore[1] > 1;
+    return new Landmark(
+        its.timeMs, its.checksum, alikeAndBefore[0], alikeAndBefore[1], isAmbiguous);
   }
 
   /** A producer may send an aborted record again, with its timestamp, and commit it. */
@@ -135,6 +178,6 @@ record Landmarks(
   }
 
   String write() throws IOException {
-    return Pins.write(VERSION, this);
+    return Pins.write(partitions.stream().anyMatch(Landmark::isAmbiguous) ? VERSION : 1, this);
   }
 }

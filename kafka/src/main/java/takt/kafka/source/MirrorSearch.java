@@ -4,11 +4,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.TopicPartition;
 import takt.api.connector.Position;
 
 /** Finds a job's positions in a mirror of its topic, by their {@link Landmarks}. Blocks. */
@@ -22,8 +19,9 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
   static final String RISK = "inexact_mirror";
 
   /**
-   * How much of the whole mirror is searched for repeats, beyond the places. A mirror that restarts
-   * repeats what came since it last stored its progress, which MirrorMaker does once a minute.
+   * How much of the whole mirror is searched for repeats, on each side of the places. A mirror that
+   * restarts repeats what came since it last stored its progress, which MirrorMaker does once a
+   * minute.
    */
   private static final long REPEATS_WITHIN_BYTES = 512 << 20;
 
@@ -51,9 +49,9 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
     if (at.offset() == 0 && scan.start(partition) == 0 && landmark.alike() == 0) {
       return unrepeated(partition, 0, scan);
     }
-    long from = firstFrom(partition, landmark.timeMs(), scan);
+    long from = scan.firstFrom(partition, landmark.timeMs());
     if (landmark.alike() == 0) {
-      return at.offset() > 0 && from == scan.start(partition)
+      return from == at.offset()
           ? unrepeated(partition, from, scan)
           : inexact(at, "has no record by which to tell", from);
     }
@@ -61,35 +59,67 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
         matches(partition, from, landmark.timeMs(), landmark::isOf, landmark.alike(), scan);
     String record = "the record of " + Instant.ofEpochMilli(landmark.timeMs()) + " that marks";
     if (matches.isEmpty()) {
-      long next = firstFrom(partition, landmark.timeMs() + Math.min(1, landmark.before()), scan);
+      long next = scan.firstFrom(partition, landmark.timeMs() + Math.min(1, landmark.before()));
       return inexact(at, "lacks " + record, next);
     }
     int before = Math.min(landmark.before(), matches.size());
     long offset = before == 0 ? matches.get(0) : matches.get(before - 1) + 1;
-    return matches.size() == landmark.alike()
-        ? unrepeated(partition, offset, scan)
-        : inexact(
-            at,
-            (matches.size() > landmark.alike() ? "repeats " : "lacks a copy of ") + record,
-            offset);
+    // A mirror that has kept the topic's offsets leaves no doubt about the place.
+    boolean keepsOffset = matches.contains(at.offset() - Math.min(1, before));
+    if (matches.size() < landmark.alike()) {
+      return inexact(at, "lacks a copy of " + record, offset);
+    } else if (landmark.isAmbiguous()) {
+      return inexact(at, "has too many records like " + record, keepsOffset ? at.offset() : offset);
+    } else if (matches.size() > landmark.alike()) {
+      return inexact(at, "repeats " + record, keepsOffset ? at.offset() : offset);
+    } else if (offset != at.offset() && endsWithin(partition, offset, landmark.timeMs(), scan)) {
+      // c9991584 counted only 64 offsets back, so the true place may be yet to come.
+      return inexact(at, "ends in the very millisecond of " + record, offset);
+    }
+    return unrepeated(partition, offset, scan);
   }
 
-  /** Gives an exact place back, once the records after it have been searched for a repeat. */
-  private long unrepeated(int partition, long place, TopicScan scan) throws IOException {
-    RepeatSearch search = new RepeatSearch();
+  /** Whether records follow the place, and none of them is stamped later than this. */
+  private static boolean endsWithin(int partition, long place, long timeMs, TopicScan scan)
+      throws IOException {
+    long[] latestMs = {Long.MIN_VALUE};
     long[] leftBytes = {REPEATS_WITHIN_BYTES / scan.partitions};
-    long[] last = {place};
     scan.read(
         partition,
         place,
         Long.MAX_VALUE,
+        TopicScan.GLANCE_BYTES,
+        record -> {
+          latestMs[0] = Math.max(latestMs[0], record.timeMs());
+          leftBytes[0] -= CutRules.weight(record);
+          return latestMs[0] <= timeMs && leftBytes[0] > 0;
+        });
+    return latestMs[0] == timeMs;
+  }
+
+  /**
+   * Gives an exact place back, once the records after it have been searched for a repeat. The first
+   * copies may lie before it, but a repeat that ends there does no harm.
+   */
+  private long unrepeated(int partition, long place, TopicScan scan) throws IOException {
+    RepeatSearch search = new RepeatSearch();
+    long[] leftBytes = {REPEATS_WITHIN_BYTES / scan.partitions};
+    long[] last = {-1};
+    scan.read(
+        partition,
+        place < scan.end(partition) ? scan.bytesBefore(partition, place, leftBytes[0]) : place,
+        Long.MAX_VALUE,
         Fetches.limitBytes(1),
         record -> {
+          boolean isRepeat = search.add(record.timeMs(), Landmarks.checksumOf(record));
+          if (record.offset() < place) {
+            return true;
+          }
           last[0] = record.offset();
           leftBytes[0] -= CutRules.weight(record);
-          return !search.add(record.timeMs(), Landmarks.checksumOf(record)) && leftBytes[0] > 0;
+          return !isRepeat && leftBytes[0] > 0;
         });
-    if (search.isInRepeat()) {
+    if (last[0] >= place && search.isInRepeat()) {
       refuseUnlessAccepted(
           nameOf(partition) + " has the records up to its offset " + last[0] + " twice",
           "to score them twice");
@@ -105,7 +135,7 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
     boolean leavesThemOut = false;
     if (aborted != null) {
       int partition = aborted.partition();
-      long from = firstFrom(partition, aborted.timeMs(), scan);
+      long from = scan.firstFrom(partition, aborted.timeMs());
       List<Long> copies = matches(partition, from, aborted.timeMs(), aborted::isOf, 0, scan);
       if (!copies.isEmpty()) {
         refuseUnlessAccepted(
@@ -164,31 +194,6 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
 
   private String nameOf(int partition) {
     return "partition %d of topic '%s'".formatted(partition, mirror.pinned.topic());
-  }
-
-  /** The offset of the first record with this timestamp or a later one, or else the end. */
-  private long firstFrom(int partition, long timeMs, TopicScan scan) throws IOException {
-    if (timeMs < 0 || scan.start(partition) == scan.end(partition)) {
-      return scan.start(partition);
-    }
-    TopicPartition one = new TopicPartition(mirror.pinned.topic(), partition);
-    long found =
-        mirror
-            .topics()
-            .askAnyBroker(
-                "search " + one,
-                any ->
-                    any.listOffsets(Map.of(one, OffsetSpec.forTimestamp(timeMs)))
-                        .partitionResult(one))
-            .offset();
-    if (found < 0) {
-      found =
-          TimeSearch.firstFrom(
-                  mirror.topics(), one.topic(), scan.partitions, mirror.hasGaps(), timeMs)
-              .get(partition)
-              .offset();
-    }
-    return found < 0 ? scan.end(partition) : found;
   }
 
   private long inexact(Position at, String how, long offset) {

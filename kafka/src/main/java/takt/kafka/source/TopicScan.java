@@ -2,14 +2,18 @@ package takt.kafka.source;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import takt.kafka.BrokerRequests;
 import takt.kafka.Topics;
 
 /** Reads stretches of what a topic had when this was made. Blocks, and is for one thread. */
 final class TopicScan implements AutoCloseable {
   static final int GLANCE_BYTES = 32 << 10;
+  private static final int SAMPLED_OFFSETS = 64;
 
   final int partitions;
   private final InputTopic topic;
@@ -33,6 +37,48 @@ final class TopicScan implements AutoCloseable {
 
   long end(int partition) {
     return ends.get(partition).offset();
+  }
+
+  /** The offset of the first record with this timestamp or a later one, or else the end. */
+  long firstFrom(int partition, long timeMs) throws IOException {
+    if (timeMs < 0 || start(partition) == end(partition)) {
+      return start(partition);
+    }
+    TopicPartition one = new TopicPartition(topic.pinned.topic(), partition);
+    long found =
+        topic
+            .topics()
+            .askAnyBroker(
+                "search " + one,
+                any ->
+                    any.listOffsets(Map.of(one, OffsetSpec.forTimestamp(timeMs)))
+                        .partitionResult(one))
+            .offset();
+    if (found < 0) {
+      found =
+          TimeSearch.firstFrom(topic.topics(), one.topic(), partitions, topic.hasGaps(), timeMs)
+              .get(partition)
+              .offset();
+    }
+    return found < 0 ? end(partition) : found;
+  }
+
+  /**
+   * An offset that lies about so many bytes before another, judging by the records next to that.
+   */
+  long bytesBefore(int partition, long offset, long bytes) throws IOException {
+    LongSummaryStatistics weights = new LongSummaryStatistics();
+    read(
+        partition,
+        Math.max(start(partition), offset - SAMPLED_OFFSETS),
+        offset,
+        GLANCE_BYTES,
+        record -> {
+          weights.accept(CutRules.weight(record));
+          return true;
+        });
+    double each = Math.max(CutRules.RECORD_OVERHEAD_BYTES, weights.getAverage());
+    return Math.max(start(partition), offset - Math.max(SAMPLED_OFFSETS, (long) (bytes / each)));
   }
 
   /** Shows the committed records between two offsets, for as long as the reader wants more. */

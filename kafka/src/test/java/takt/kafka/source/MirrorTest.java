@@ -145,6 +145,94 @@ class MirrorTest {
     }
   }
 
+  /** The job has read 200 records of one millisecond, and the mirror has one more before them. */
+  @ParameterizedTest
+  @CsvSource({
+    "189, 200, ''",
+    "189, 150, lacks a copy",
+    "189, 11, lacks a copy",
+    "1, 200, ''",
+    "1, 64, lacks a copy",
+    "2, 64, lacks a copy"
+  })
+  void equalRecordsAreCountedFromTheStartOfTheirMillisecond(int period, int mirrored, String flaw)
+      throws Exception {
+    String mirror = fill(newTopic(1), "z0 " + ofOneMillisecond(period, mirrored));
+    try (ReaderRun old =
+        new ReaderRun(fill(newTopic(1), ofOneMillisecond(period, 200)), "").until(200)) {
+      assertFlaw(old, mirror, flaw);
+      if (flaw.isEmpty()) {
+        try (ReaderRun heir = old.inMirror(mirror, "", old.landmarks(), notices::add)) {
+          assertThat(heir.positions()).extracting(Position::offset).containsExactly(201L);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLandmarkOfTheLastReleaseIsNotTakenForAnEqualRecordBeforeIt() throws Exception {
+    String mirror = fill(newTopic(1), ofOneMillisecond(189, 150));
+    try (ReaderRun old =
+        new ReaderRun(fill(newTopic(1), ofOneMillisecond(189, 200)), "").until(200)) {
+      assertThat(old.landmarks()).contains("\"alike\":2,\"before\":2");
+      String released =
+          old.landmarks().replace("\"alike\":2,\"before\":2", "\"alike\":1,\"before\":1");
+
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> old.inMirror(mirror, "", released, notices::add))
+          .withMessageContaining("ends in the very millisecond");
+    }
+  }
+
+  @Test
+  void moreEqualRecordsThanAreCountedGiveNoPlace() throws Exception {
+    String topic = newTopic(1);
+    String mirror = newTopic(1);
+    for (int i = 0; i < 70; i++) {
+      send(topic, 0, pastMs, "x".repeat(100_000));
+      if (i < 65) {
+        send(mirror, 0, pastMs, "x".repeat(100_000));
+      }
+    }
+    try (ReaderRun old = new ReaderRun(topic, "").until(70)) {
+      assertThat(old.landmarks())
+          .startsWith("{\"version\":2,")
+          .endsWith("\"alike\":65,\"before\":65,\"is_ambiguous\":true}]}");
+      assertFlaw(old, mirror, "has too many records like");
+    }
+  }
+
+  /** The job has read "a0 b1 c2 d3 e4". */
+  @ParameterizedTest
+  @CsvSource({"a0 b1 c2 d3 e4 b1 c2, up to its offset 6 twice", "a0 b1 c2 b1 c2 d3 e4 f5, ''"})
+  void aRepeatOfEarlierRecordsCountsOnlyAfterThePlace(String mirrored, String flaw)
+      throws Exception {
+    try (ReaderRun old = new ReaderRun(fill(newTopic(1), "a0 b1 c2 d3 e4"), "").until(5)) {
+      assertFlaw(old, fill(newTopic(1), mirrored), flaw);
+    }
+  }
+
+  /** Nothing shows that the mirror's first record is the first that the job has not read. */
+  @Test
+  void aPartitionThatHadExpiredGivesNoPlace() throws Exception {
+    String topic = fill(newTopic(1), "a0 b1");
+    try (ReaderRun old = new ReaderRun(topic, "").until(2)) {
+      old.pause();
+      ADMIN
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+          .all()
+          .get();
+
+      assertFlaw(old, newTopic(1), "has no record by which to tell");
+    }
+  }
+
+  private static String ofOneMillisecond(int period, int records) {
+    return IntStream.range(0, records)
+        .mapToObj(i -> (char) (0x100 + i % period) + "1")
+        .collect(Collectors.joining(" "));
+  }
+
   /** An empty flaw stands for a sound mirror. */
   private void assertFlaw(ReaderRun old, String mirror, String flaw) throws Exception {
     String landmarks = old.landmarks();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.MirroredLogs;
 import takt.api.connector.Position;
 import takt.api.connector.SourceProvider;
+import takt.engine.coordinator.job.SkipChange;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.JobLoader;
@@ -79,6 +80,17 @@ final class Mirrors {
                 from.job()));
     List<Parameter> parameters =
         from.parameters().stream().filter(one -> !skipsIn(moved, one)).toList();
+    from.parameters().stream()
+        .filter(one -> skipsIn(moved, one))
+        .flatMap(one -> Skip.ofParameter(one.name()).stream())
+        .filter(skip -> !SkipChange.isBefore(skip, from.cuts()))
+        .distinct()
+        .forEach(
+            skip ->
+                notices.add(
+                    "the skip of "
+                        + skip.text()
+                        + " names an offset of the former input, so that record is run again; skip it anew if it holds the job"));
     return new JobLoader.Moved(List.copyOf(cuts.values()), identity, parameters, notices);
   }
 
