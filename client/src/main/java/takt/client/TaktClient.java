@@ -376,16 +376,25 @@ public final class TaktClient implements AutoCloseable {
     act(name, "reconnect", Json.text(new Api.Reconnect(sources, sinks)));
   }
 
-  /** Removes a job that is not at work, with all its output. */
+  /** Removes a job that is not at work, with all its output. Input that its archive needs stays. */
   public void delete(String name) {
     delete(catalog.jobOrThrow(name));
   }
 
+  /** Likewise, but lets Takt's brokers trim that input, so that the archive may give no heir. */
+  public void deleteAndFreeInput(String name) {
+    delete(catalog.jobOrThrow(name), "?free_input=true");
+  }
+
   void delete(JobRecord job) {
+    delete(job, "");
+  }
+
+  private void delete(JobRecord job, String query) {
     String name = job.spec().name();
     requests.change(
         "DELETE",
-        jobPath(name),
+        jobPath(name) + query,
         about(job, ""),
         () -> catalog.latestJob(name).filter(now -> now.id() == job.id()).isEmpty());
   }

@@ -20,6 +20,14 @@ public interface MirroredLogs extends SourceProvider {
   String landmarks(String pinned, List<Position> positions) throws IOException;
 
   /**
+   * Throws {@link IllegalArgumentException} if the source is this copy, and no longer has the
+   * records from these positions on. Without any, the job needs them from its start.
+   *
+   * @param copy the exported job's value under {@link #nameOfCopy}
+   */
+  void requireInput(String pinned, String copy, List<Position> positions) throws IOException;
+
+  /**
    * Finds the positions again in the source that an address was just pinned as.
    *
    * @return empty if that is the input itself

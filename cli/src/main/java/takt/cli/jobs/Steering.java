@@ -7,6 +7,7 @@ import picocli.CommandLine.Option;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
 import takt.client.TaktException;
+import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 
 /** The commands that start and end a job's work. */
@@ -102,10 +103,26 @@ public final class Steering {
       name = "delete",
       description = "Removes a job that has ended, with all its output and state.")
   public static final class Delete extends JobCommand {
+    @Option(
+        names = "--free-input",
+        description = "Lets Takt's brokers trim the input that its archive needs.")
+    boolean freesInput;
+
     @Override
     void run(TaktClient client) {
-      client.delete(name);
+      JobRecord job = client.catalog().jobOrThrow(name);
+      boolean holdsInput = !freesInput && client.catalog().archived(job).isPresent();
+      if (freesInput) {
+        client.deleteAndFreeInput(name);
+      } else {
+        client.delete(name);
+      }
       tell(name + ": deleted");
+      if (holdsInput) {
+        notice(
+            "Takt's brokers keep the input that its archive needs, until an heir has passed that, or you delete the consumer group takt-hold-%s-%d"
+                .formatted(name, job.id()));
+      }
     }
   }
 }

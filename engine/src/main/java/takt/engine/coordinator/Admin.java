@@ -79,7 +79,12 @@ public interface Admin {
   CompletableFuture<Export.Connectors> connectorFacts(String job);
 
   /** Removes a job that is not active, with all its output. */
-  CompletableFuture<Void> delete(String job);
+  default CompletableFuture<Void> delete(String job) {
+    return delete(job, false);
+  }
+
+  /** Likewise, and may let the input be trimmed that the job's archive needs. */
+  CompletableFuture<Void> delete(String job, boolean freesInput);
 
   /** Sets a job's parameter, and gives the first batch that has the value. */
   CompletableFuture<Long> setParameter(String job, String name, String json);
@@ -104,8 +109,8 @@ public interface Admin {
   CompletableFuture<Void> retireByForce(String worker);
 
   /**
-   * Those of these ids that have a tombstone, so that no job has them or ever will, and those of
-   * other clusters' jobs whose heirs run here.
+   * Those of these ids whose input is free: deleted jobs that have left no archive, and jobs of any
+   * cluster whose heirs here have archived a later checkpoint.
    */
   CompletableFuture<Set<Long>> deletedAmong(Set<Long> jobs);
 

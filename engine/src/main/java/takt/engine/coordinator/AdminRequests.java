@@ -3,7 +3,6 @@ package takt.engine.coordinator;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -217,8 +216,8 @@ public final class AdminRequests implements Admin {
   }
 
   @Override
-  public CompletableFuture<Void> delete(String job) {
-    return inTerm((leader, done) -> find(leader, job).delete(done));
+  public CompletableFuture<Void> delete(String job, boolean freesInput) {
+    return inTerm((leader, done) -> find(leader, job).delete(freesInput, done));
   }
 
   @Override
@@ -312,19 +311,22 @@ public final class AdminRequests implements Admin {
   @Override
   public CompletableFuture<Set<Long>> deletedAmong(Set<Long> jobs) {
     return inTerm(
-        (leader, done) -> {
-          Set<Long> deleted = new TreeSet<>(jobs);
-          // A submission has a tombstone too, until its record is stored.
-          deleted.removeIf(
-              id ->
-                  !leader.term().tombstones().has(id) || leader.term().reserved().containsKey(id));
-          for (JobSupervisor job : leader.jobs().all()) {
-            job.archiver()
-                .ifPresent(its -> jobs.stream().filter(its::hasOutlived).forEach(deleted::add));
-          }
-          leader.jobs().all().forEach(job -> deleted.remove(job.record().id()));
-          done.complete(deleted);
-        });
+        (leader, done) ->
+            leader
+                .term()
+                .tombstones()
+                .findFreed(
+                    jobs,
+                    deleted -> {
+                      for (JobSupervisor job : leader.jobs().all()) {
+                        job.archiver()
+                            .ifPresent(
+                                its ->
+                                    jobs.stream().filter(its::hasOutlived).forEach(deleted::add));
+                      }
+                      leader.jobs().all().forEach(job -> deleted.remove(job.record().id()));
+                      done.complete(deleted);
+                    }));
   }
 
   @Override

@@ -8,7 +8,11 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.engine.meta.MetastoreCalls;
@@ -38,7 +42,7 @@ public final class Tombstones {
   /** Of the tombstones' parent. Each addition raises it, so that none is applied twice. */
   private int version;
 
-  private record Addition(long job, List<Change> also, Runnable done) {}
+  private record Addition(long job, boolean holdsInput, List<Change> also, Runnable done) {}
 
   Tombstones(Reign reign, Set<Long> reserved) {
     this.reign = reign;
@@ -67,11 +71,31 @@ public final class Tombstones {
     return stored.containsKey(job);
   }
 
+  /** Finds those of these jobs that were deleted, and hold no input. */
+  void findFreed(Set<Long> jobs, Consumer<Set<Long>> found) {
+    // A submission has a tombstone too, until its record is stored.
+    Map<String, Long> byPath =
+        jobs.stream()
+            .filter(job -> !reserved.contains(job))
+            .map(stored::get)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toMap(Tombstone::path, Tombstone::job));
+    new MetastoreCalls(reign.scope())
+        .recentOf(
+            byPath.keySet().stream().sorted().toList(),
+            entries ->
+                found.accept(
+                    entries.entrySet().stream()
+                        .filter(entry -> !Tombstone.holdsInput(entry.getValue().data()))
+                        .map(entry -> byPath.get(entry.getKey()))
+                        .collect(Collectors.toCollection(TreeSet::new))));
+  }
+
   /**
    * Stores a job's tombstone, in one write with other changes, and drops the oldest of too many.
    */
-  public void add(long job, List<Change> also, Runnable done) {
-    additions.add(new Addition(job, also, done));
+  public void add(long job, boolean holdsInput, List<Change> also, Runnable done) {
+    additions.add(new Addition(job, holdsInput, also, done));
     if (additions.size() == 1) {
       write(additions.element());
     }
@@ -81,7 +105,8 @@ public final class Tombstones {
     Tombstone next = new Tombstone(++lastNumber, addition.job());
     List<Change> changes = new ArrayList<>(addition.also());
     changes.add(new Metastore.Update(MetastorePaths.DELETED, version, EMPTY));
-    changes.add(new Metastore.Create(next.path(), EMPTY));
+    byte[] content = Tombstone.content(addition.holdsInput());
+    changes.add(new Metastore.Create(next.path(), content));
     if (stored.size() >= SpaceTuning.TOMBSTONES_KEPT) {
       stored.values().stream()
           .filter(one -> !reserved.contains(one.job()))
@@ -91,7 +116,7 @@ public final class Tombstones {
     reign.write(
         changes,
         next.path(),
-        EMPTY,
+        content,
         () -> {
           version = Metastore.versionAfter(version);
           stored.put(next.job(), next);
@@ -106,7 +131,7 @@ public final class Tombstones {
   /** Runs a task that stores blocks of a job, once they are sure to be deleted with it. */
   public void beforeBlocksOf(long job, Runnable task) {
     if (reserved.contains(job)) {
-      add(job, List.of(), task);
+      add(job, false, List.of(), task);
     } else {
       task.run();
     }

@@ -27,7 +27,11 @@ final class DeletedJobs {
     return group.startsWith(TRACE_PREFIX);
   }
 
-  static void forget(Topics topics, TopicIngest.Deletions deletions) throws IOException {
+  /**
+   * @param keepsHolds whether their {@link InputHold}s stay
+   */
+  static void forget(Topics topics, TopicIngest.Deletions deletions, boolean keepsHolds)
+      throws IOException {
     var groups = Groups.all(topics);
     // Earlier releases wrote to users' groups too. Their applications go on from those offsets.
     groups.keySet().removeIf(group -> !Groups.hasOurPrefix(group));
@@ -39,6 +43,9 @@ final class DeletedJobs {
     }
     Set<Long> deleted = deletions.among(jobs);
     for (var group : groups.entrySet()) {
+      if (keepsHolds && InputHold.jobOf(group.getKey()).stream().anyMatch(deleted::contains)) {
+        continue;
+      }
       Map<TopicPartition, OffsetAndMetadata> left = new HashMap<>();
       for (var each : group.getValue().entrySet()) {
         if (jobOf(group.getKey(), each.getValue(), groups.keySet()).stream()

@@ -2,7 +2,9 @@ package takt.kafka.source;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -122,6 +124,30 @@ final class InputTopic implements Closeable, Fetches.Subject {
     return new InputLostException(
         "%s To pass over all gaps, give 'takt reconnect' the source's address with accept=%s, and resume the job."
             .formatted(OffsetGaps.explain(gap, partition, pinned.topic()), OffsetGaps.RISK));
+  }
+
+  /**
+   * Refuses a job from an export. Without a position, a partition is needed from the job's start.
+   */
+  void requireRecordsFrom(List<Position> positions) throws IOException {
+    Map<Integer, Long> needed = new TreeMap<>();
+    pinned.firstOffsets().forEach(first -> needed.put(needed.size(), first));
+    positions.forEach(at -> needed.put(at.partition(), at.offset()));
+    TopicRange range = pinned.range();
+    var starts = topics().offsets(pinned.topic(), verify(), OffsetSpec.earliest());
+    for (int partition = 0; partition < starts.size(); partition++) {
+      long start = starts.get(partition).offset();
+      long from = needed.getOrDefault(partition, 0L);
+      boolean hasEnded =
+          range != null
+              && (partition >= range.endOffsets().size()
+                  || from >= range.endOffsets().get(partition));
+      if (from < start && !hasEnded) {
+        throw new IllegalArgumentException(
+            "the job needs offsets %d to %d of partition %d of %s, which have been trimmed; give it a mirror that has them, or submit it anew with a later start"
+                .formatted(from, start - 1, partition, pinned));
+      }
+    }
   }
 
   private long firstOffset(int partition) throws IOException {

@@ -176,6 +176,16 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
   }
 
   @Override
+  public void requireInput(String text, String copy, List<Position> positions) throws IOException {
+    PinnedTopic pinned = PinnedTopic.read(text);
+    if (pinned.topicId().equals(copy)) {
+      try (InputTopic topic = new InputTopic(pinned)) {
+        topic.requireRecordsFrom(positions);
+      }
+    }
+  }
+
+  @Override
   public Optional<List<Position>> find(
       String address,
       String text,

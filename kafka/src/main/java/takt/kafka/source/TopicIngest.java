@@ -214,7 +214,12 @@ public final class TopicIngest implements Closeable {
 
   /** The same for all deleted jobs that have left something on this job's brokers. */
   public void forgetJobs(Deletions deletions) throws IOException {
-    DeletedJobs.forget(topic.topics(), deletions);
+    DeletedJobs.forget(topic.topics(), deletions, false);
+  }
+
+  /** Removes all that a deleted job has left, but for the hold that its archive needs. */
+  public void forgetAllButTheHold() throws IOException {
+    DeletedJobs.forget(topic.topics(), jobs -> Set.of(jobId), true);
   }
 
   @Override

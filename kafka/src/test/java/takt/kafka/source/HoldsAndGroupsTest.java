@@ -1,6 +1,7 @@
 package takt.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static takt.kafka.SharedBroker.ADMIN;
 import static takt.kafka.SharedBroker.TOPICS;
 import static takt.kafka.SharedBroker.newTopic;
@@ -241,6 +242,40 @@ class HoldsAndGroupsTest {
       leader.forgetJobs(jobs -> Set.of(other.job.jobId()));
       run.source.released(at(8));
       assertThat(firstOffset()).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void aDeletedJobsArchiveKeepsItsHoldAndNothingElse() throws Exception {
+    try (ReaderRun gone = new ReaderRun(topic, "cap_bytes=1").until(2).report();
+        ReaderRun run = new ReaderRun(topic, "keep_hours=0");
+        TopicIngest leader = new TopicIngest(gone.pinned, gone.job.jobName(), gone.job.jobId())) {
+      leader.keepJob();
+      leader.forgetAllButTheHold();
+      run.source.released(at(8));
+      assertThat(firstOffset()).isZero();
+      assertThat(Groups.offsets(TOPICS, JobProgress.usualGroup(gone.job.jobName()))).isEmpty();
+
+      leader.forgetJob();
+      run.source.released(at(8));
+      assertThat(firstOffset()).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void aJobFromAnExportIsRefusedOnceItsInputIsTrimmed() throws Exception {
+    try (ReaderRun run = new ReaderRun(topic, "keep_hours=0")) {
+      run.source.released(at(8));
+      var provider = new KafkaSourceProvider();
+      String id = PinnedTopic.read(run.pinned).topicId();
+
+      provider.requireInput(run.pinned, id, at(8));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> provider.requireInput(run.pinned, id, at(5)))
+          .withMessageContaining("needs offsets 5 to 7 of partition 0");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> provider.requireInput(run.pinned, id, List.of()))
+          .withMessageContaining("needs offsets 0 to 7 of partition 0");
     }
   }
 

@@ -4,7 +4,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The stored word that a job's blocks may be deleted. It is an empty entry, whose name says all.
+ * The stored word that a job's blocks may be deleted. Its entry is empty, unless it {@linkplain
+ * #holdsInput holds input}.
  *
  * @param number rises from one tombstone to the next
  */
@@ -16,6 +17,16 @@ public record Tombstone(long number, long job) {
         .map(parts -> new Tombstone(Long.parseLong(parts[0]), Long.parseLong(parts[1])))
         .sorted(Comparator.comparingLong(Tombstone::number))
         .toList();
+  }
+
+  /** What the entry holds. */
+  public static byte[] content(boolean holdsInput) {
+    return holdsInput ? new byte[] {1} : new byte[0];
+  }
+
+  /** Whether the job has left an archive, for whose sake its input must not be trimmed. */
+  public static boolean holdsInput(byte[] content) {
+    return content.length > 0;
   }
 
   public String path() {

@@ -64,7 +64,7 @@ final class JobRoutes {
         "/v1/jobs/{name}/checkpoint",
         request -> act(request, once(request)::hastenCheckpoint));
     routes.add("POST", "/v1/jobs/{name}/connector-facts", this::connectorFacts);
-    routes.add("DELETE", "/v1/jobs/{name}", request -> act(request, once(request)::delete));
+    routes.add("DELETE", "/v1/jobs/{name}", this::delete, "free_input");
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}/file", withJar(this::setFile));
     routes.add("POST", "/v1/jobs/{name}/parameters/{parameter}/result", this::setResult);
@@ -190,6 +190,14 @@ final class JobRoutes {
   private void act(Request request, Function<String, CompletableFuture<Void>> action)
       throws IOException {
     done(request, action.apply(existing(request)));
+  }
+
+  private void delete(Request request) throws IOException {
+    String freesInput = request.query("free_input").orElse("false");
+    if (!freesInput.matches("true|false")) {
+      throw new HttpError(400, "free_input must be true or false");
+    }
+    act(request, job -> once(request).delete(job, Boolean.parseBoolean(freesInput)));
   }
 
   private Admin once(Request request) {

@@ -250,12 +250,16 @@ final class Backpressure implements AutoCloseable {
 
   /** A leader may have ended between a job's deletion and the removal of its hold. */
   private void sweep(SourceBacklog through) throws IOException {
+    through.topicIngest.forgetJobs(this::freedAmong);
+    sweptAtMs.put(through.topicIngest.ownCluster(), steadyMs());
+  }
+
+  private Set<Long> freedAmong(Set<Long> jobs) throws IOException {
     try {
-      through.topicIngest.forgetJobs(jobs -> Answers.toQuestion(admin.deletedAmong(jobs)));
+      return Answers.toQuestion(admin.deletedAmong(jobs));
     } catch (NotLeaderException | HttpError e) {
       throw new IOException(e.getMessage(), e);
     }
-    sweptAtMs.put(through.topicIngest.ownCluster(), steadyMs());
   }
 
   /** Nothing fences a quota, so a former leader's change may arrive at any time. */
@@ -304,7 +308,11 @@ final class Backpressure implements AutoCloseable {
             if (quotas.getOrDefault(deleted.topicIngest.ownCluster(), NO_QUOTA) < NO_QUOTA) {
               slow(deleted, NO_QUOTA);
             }
-            deleted.topicIngest.forgetJob();
+            if (freedAmong(Set.of(deleted.job().id())).isEmpty()) {
+              deleted.topicIngest.forgetAllButTheHold();
+            } else {
+              deleted.topicIngest.forgetJob();
+            }
             leaving.remove(deleted);
             deleted.topicIngest.close();
           }

@@ -49,16 +49,22 @@ final class Mirrors {
     Map<String, String> identity = new TreeMap<>(from.source().identity());
     Set<Integer> moved = new HashSet<>();
     List<String> notices = new ArrayList<>();
-    for (int index = 0; index < Math.min(from.landmarks().size(), addresses.size()); index++) {
+    for (int index = 0; index < addresses.size(); index++) {
       Endpoint.Member part = source.parts().get(index);
       MirroredLogs provider = providerOf(part);
-      String landmarks = from.landmarks().get(index);
-      List<Position> before = CombinedSource.byMember(from.cuts()).get(index);
-      if (provider == null || landmarks.isEmpty() || before == null) {
+      String landmarks = index < from.landmarks().size() ? from.landmarks().get(index) : "";
+      List<Position> before = CombinedSource.byMember(from.cuts()).getOrDefault(index, List.of());
+      if (provider == null) {
         continue;
       }
       Optional<List<Position>> found =
-          provider.find(addresses.get(index), part.pinned(), before, landmarks, notices::add);
+          landmarks.isEmpty() || before.isEmpty()
+              ? Optional.empty()
+              : provider.find(addresses.get(index), part.pinned(), before, landmarks, notices::add);
+      String copy = identity.get(CombinedSource.nameInIdentity(index, provider.nameOfCopy()));
+      if (found.isEmpty() && copy != null) {
+        provider.requireInput(part.pinned(), copy, before);
+      }
       for (Position at : found.orElse(List.of())) {
         int partition = PartitionSet.number(index, at.partition());
         cuts.put(partition, new Position(partition, at.offset(), at.mark()));

@@ -62,7 +62,7 @@ final class InactiveJobCleaner {
   }
 
   /** Replaces the job by its tombstone. Workers drop its blocks when they next list them. */
-  void delete(JobRecord record, Runnable done) {
+  void delete(JobRecord record, boolean freesInput, Runnable done) {
     meta.list(
         MetastorePaths.head(job),
         tail ->
@@ -82,6 +82,7 @@ final class InactiveJobCleaner {
                   term.tombstones()
                       .add(
                           job,
+                          !freesInput && paths.contains(MetastorePaths.archived(job)),
                           paths.stream().<Metastore.Change>map(Metastore.Delete::new).toList(),
                           () -> {
                             term.context()

@@ -228,7 +228,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     }
   }
 
-  public void delete(CompletableFuture<Void> done) {
+  public void delete(boolean freesInput, CompletableFuture<Void> done) {
     if (!scope.isOpen()
         && term.jobs().stream().noneMatch(job -> job.record().id() == record().id())) {
       done.complete(null);
@@ -236,7 +236,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
       done.completeExceptionally(new NotLeaderException());
     } else if (writing) {
       // In the term's scope, since another request may delete the job meanwhile.
-      term.scope().after(Intervals.QUICK_LOOK_MS, () -> delete(done));
+      term.scope().after(Intervals.QUICK_LOOK_MS, () -> delete(freesInput, done));
     } else if (record().state().isActive()) {
       done.completeExceptionally(
           new IllegalArgumentException(
@@ -246,6 +246,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
       deleting = true;
       cleaner.delete(
           record(),
+          freesInput,
           () -> {
             jobs.remove(record().id());
             done.complete(null);

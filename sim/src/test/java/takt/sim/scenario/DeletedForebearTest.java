@@ -1,0 +1,30 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static takt.sim.scenario.ArchivedRun.NAME;
+
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.sim.cluster.SimNode;
+
+/** An archive outlives its job, and so must the input that it needs. */
+class DeletedForebearTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsInputIsFreeOnlyIfTheOperatorSaidSo(boolean freesInput) {
+    ArchivedRun run = new ArchivedRun(1);
+    run.until(run.trial, 70);
+    Set<Long> job = Set.of(run.trial.cluster().job(NAME).id());
+    run.ask(run.trial, admin -> admin.cancel(NAME).thenApply(none -> true));
+    run.await("the end", () -> !run.trial.cluster().job(NAME).state().isActive());
+    run.ask(run.trial, admin -> admin.delete(NAME, freesInput).thenApply(none -> true));
+    run.trial.cluster().coordinators().forEach(node -> node.machine().kill());
+    run.trial.cluster().coordinators().forEach(SimNode::start);
+    run.runFor(5_000);
+
+    Set<Long> freed = run.ask(run.trial, admin -> admin.deletedAmong(job));
+
+    assertThat(freed).isEqualTo(freesInput ? job : Set.of());
+  }
+}
