@@ -28,6 +28,7 @@ final class CheckpointPolicy {
   private final JobRecord job;
   private final int firstRevision;
   private final LayerPlanner planner;
+  private final LineageMeter lineage;
   private final long longestGapMs;
   private final long workMicros;
   private final long lostBaseBatch;
@@ -52,6 +53,7 @@ final class CheckpointPolicy {
       JobRecord job,
       int firstRevision,
       LayerPlanner planner,
+      LineageMeter lineage,
       AttemptStart.Root root,
       @Nullable CheckpointOrder underWay) {
     this.scope = scope;
@@ -59,25 +61,27 @@ final class CheckpointPolicy {
     this.job = job;
     this.firstRevision = firstRevision;
     this.planner = planner;
+    this.lineage = lineage;
     Checkpoint last = root.head().checkpoint();
     lastIsDamaged = root.checkpointDamaged();
     lostBaseBatch = lastIsDamaged ? last.baseBatch() : Long.MIN_VALUE;
-    long fixedMs = job.spec().settings().checkpointMs();
-    longestGapMs =
-        fixedMs == Settings.AUTOMATIC ? ModeTuning.of(job.mode()).checkpointGapMs() : fixedMs;
+    longestGapMs = longestGapMs(job);
     workMicros =
-        fixedMs == Settings.AUTOMATIC
+        job.spec().settings().checkpointMs() == Settings.AUTOMATIC
             ? CheckpointTuning.WORK_MICROS
             : CheckpointTuning.MOST_WORK_MICROS;
-    // The first gap counts from the job's start and not the attempt's, or many short attempts would
-    // put the first checkpoint off.
-    long beganMs = Math.min(clock.millis(), Math.max(job.traits().submittedAtMs(), job.originMs()));
-    lastAtMs =
-        scope.millis()
-            - ageMs(
-                underWay != null
-                    ? underWay.atMs()
-                    : last.batch() < 0 ? beganMs : last.startedAtMs());
+    lastAtMs = scope.millis() - ageMs(underWay != null ? underWay.atMs() : orderedAtMs(last));
+  }
+
+  private static long longestGapMs(JobRecord job) {
+    long fixedMs = job.spec().settings().checkpointMs();
+    return fixedMs == Settings.AUTOMATIC ? ModeTuning.of(job.mode()).checkpointGapMs() : fixedMs;
+  }
+
+  /** How long an order may wait for its batch. The rest of the gap is for writing. */
+  static long leadMs(JobRecord job) {
+    return Math.min(longestGapMs(job), CheckpointTuning.LONGEST_PLANNED_MS)
+        / CheckpointTuning.LEADS_A_GAP;
   }
 
   /** Says that this attempt has just lost its twin, which may have taken the last checkpoint. */
@@ -102,6 +106,26 @@ final class CheckpointPolicy {
     keptHalfFull = stretch.progress().keptHalfFull();
   }
 
+  /**
+   * Whether a checkpoint cannot wait for the next commit, since the last would then be too old, or
+   * the lineage too long.
+   */
+  boolean cannotWait(Head head) {
+    long untilNextMs = untilNextCloseMs(head);
+    // After a backlog a young checkpoint needs old input, which the source may be about to drop.
+    long inputAgeMs =
+        untilNextMs > 0 ? clock.millis() - job.closesAtMs(head.checkpoint().batch()) : 0;
+    return Math.max(scope.millis() - lastAtMs, inputAgeMs) + untilNextMs > longestGapMs
+        || lineage.needsCheckpoint();
+  }
+
+  /** How long the log's next batch still waits for the clock. */
+  long untilNextCloseMs(Head head) {
+    return CommitWindow.waitsForClock(job, head)
+        ? Math.max(0, job.closesAtMs(head.committed() + 1) - clock.millis())
+        : 0;
+  }
+
   /** Whether to order a checkpoint, now that this batch is committed. */
   boolean isDue(long committed, Head head, PossibleLoss doubt) {
     long nowMs = scope.millis();
@@ -112,7 +136,7 @@ final class CheckpointPolicy {
         keptHalfFull || !job.isBehind(committed, clock.millis() - CheckpointTuning.BACKLOG_MS);
     long gapMs = nowMs - lastAtMs;
     boolean isOld =
-        gapMs >= longestGapMs
+        cannotWait(head)
             || gapMs - (mayHurry ? 0 : CheckpointTuning.POSTPONED_MS)
                 >= lifeMs(last) - writingMs(last, plan(head, doubt));
     boolean replacesDoubted =
@@ -128,8 +152,8 @@ final class CheckpointPolicy {
   }
 
   /**
-   * Orders a checkpoint after a batch. One that the job waits for, or that replaces a lost one, is
-   * written flat out.
+   * Orders a checkpoint after a batch. One that the job waits for, that replaces a lost one, or
+   * that {@linkplain #isUrgent is urgent} is written flat out.
    */
   CheckpointOrder order(
       long batch, Head head, PossibleLoss doubt, long rosterVersion, boolean awaited) {
@@ -137,21 +161,36 @@ final class CheckpointPolicy {
     lastIsDamaged |= doubt.concerns(last);
     LayerPlanner.Plan plan = plan(head, doubt);
     long spreadMs =
-        Math.min(
-            writingMs(last, plan),
-            Math.min(longestGapMs, CheckpointTuning.LONGEST_PLANNED_MS) * 3 / 4);
+        awaited || isLost(last) || isUrgent(head)
+            ? 0
+            : Math.min(writingMs(last, plan), (CheckpointTuning.LEADS_A_GAP - 1) * leadMs(job));
+    if (lineage.needsCheckpoint()) {
+      // The other half of the room for lineage lasts as long as the first did.
+      spreadMs = Math.min(spreadMs, (scope.millis() - lastAtMs) / 2);
+    }
     lastAtMs = scope.millis();
     // A new base goes to the other side than the checkpoint that will be its fallback, so
     // that one loss seldom takes both.
     int side = lastIsDamaged ? last.side() : 1 - last.side();
     return new CheckpointOrder(
-        batch,
-        plan.sinceBatch(),
-        plan.rewritten(),
-        clock.millis(),
-        rosterVersion,
-        awaited || isLost(last) ? 0 : spreadMs,
-        side);
+        batch, plan.sinceBatch(), plan.rewritten(), clock.millis(), rosterVersion, spreadMs, side);
+  }
+
+  /**
+   * Whether lineage piles up faster than by the clock, or a whole checkpoint has been missed. A
+   * twin that ends takes its checkpoint with it, and might do so with each paced one.
+   */
+  private boolean isUrgent(Head head) {
+    Checkpoint last = head.checkpoint();
+    double missedMs = 2.0 * longestGapMs + CheckpointTuning.GRACE_MS;
+    double unsavedMs =
+        (double) (head.committed() - last.batch() - 1) * job.spec().settings().intervalMs();
+    boolean isOnTime =
+        job.mode().onSchedule()
+            && !job.isBehind(head.committed(), clock.millis() - CheckpointTuning.BACKLOG_MS);
+    return isOnTime
+        ? Math.min(unsavedMs, (double) ageMs(orderedAtMs(last))) > missedMs
+        : lineage.needsCheckpoint();
   }
 
   /** The checkpoint that an order has made. */
@@ -231,6 +270,16 @@ final class CheckpointPolicy {
    */
   private long writingMs(Checkpoint last, LayerPlanner.Plan plan) {
     return lifeMs(last) / 7 * (last.layers().isEmpty() || plan.rewritten().isEmpty() ? 3 : 5);
+  }
+
+  /**
+   * The first gap counts from the job's start and not the attempt's, or many short attempts would
+   * put the first checkpoint off.
+   */
+  private long orderedAtMs(Checkpoint last) {
+    return last.batch() >= 0
+        ? last.startedAtMs()
+        : Math.min(clock.millis(), Math.max(job.traits().submittedAtMs(), job.originMs()));
   }
 
   /**

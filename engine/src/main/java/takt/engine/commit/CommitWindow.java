@@ -3,15 +3,18 @@ package takt.engine.commit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.ModeTuning;
+import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.ClusterClock;
 
 /**
  * Decides how far workers may run beyond the last commit: about {@link CommitTuning#WINDOW_WORK_MS}
  * of the busiest lanes' work, however many batches that is. A checkpoint can be taken only where no
  * worker has been. So the limit falls again when sparse input turns dense, and this class keeps
- * track of the limits that workers may still go by.
+ * track of the limits that workers may still go by. For the same reason the window has few batches
+ * if they are long or heavy.
  */
 final class CommitWindow {
   /** A limit that was in force until the news of this sequence, inclusive. */
@@ -29,21 +32,30 @@ final class CommitWindow {
   /** How many batches the allowed work spans, empty ones included. */
   private double light = CommitTuning.MIN_WINDOW;
 
-  CommitWindow(JobRecord job, ClusterClock clock, long committed) {
-    this.job = job;
+  /** How many batches an order for a checkpoint may wait for, by their work. */
+  private double lead = Double.POSITIVE_INFINITY;
+
+  CommitWindow(AttemptStart start, ClusterClock clock, Head head) {
+    job = start.job();
     this.clock = clock;
-    limit = committed + CommitTuning.MIN_WINDOW;
-    reached = committed;
-    told.add(new Told(0, limit));
+    reached = start.committed().batch();
+    told.add(new Told(0, start.firstLimit()));
+    open(reached, CommitTuning.MIN_WINDOW, head);
+  }
+
+  /** Whether the log's next batch waits for the end of its interval. */
+  static boolean waitsForClock(JobRecord job, Head head) {
+    return job.mode().paced() && head.firstIteration() < 0;
   }
 
   /** The last batch that workers may run by the news of this sequence. */
-  long tell(long sequence) {
-    while (!told.isEmpty() && told.getLast().limit() <= limit) {
+  long tell(long sequence, long atMost) {
+    long last = Math.min(limit, atMost);
+    while (!told.isEmpty() && told.getLast().limit() <= last) {
       told.removeLast();
     }
-    told.add(new Told(sequence, limit));
-    return limit;
+    told.add(new Told(sequence, last));
+    return last;
   }
 
   /** No worker runs a batch beyond this before it has heard further news. */
@@ -51,21 +63,30 @@ final class CommitWindow {
     return Math.max(reached, told.getFirst().limit());
   }
 
-  /** Takes the whole cluster's receipt for the batches from this one on. */
-  void finished(long firstBatch, StretchReceipt stretch) {
+  /**
+   * Takes the whole cluster's receipt for the batches from this one on.
+   *
+   * @param lineageBytes about what each of them will {@linkplain LineageMeter weigh}
+   */
+  void finished(long firstBatch, StretchReceipt stretch, long lineageBytes) {
     Progress progress = stretch.progress();
     reached = progress.reached();
     while (told.getFirst().sequence() < progress.newsHeard()) {
       told.removeFirst();
     }
+    long leastMicros =
+        Math.max(
+            CommitTuning.LEAST_BATCH_MICROS, lineageBytes / CommitTuning.LINEAGE_BYTES_A_MICRO);
     long workMicros = 0;
     for (Receipt batch : stretch.batches()) {
-      workMicros += Math.max(batch.busyMicros(), CommitTuning.LEAST_BATCH_MICROS);
+      workMicros += Math.max(batch.busyMicros(), leastMicros);
     }
     double fitting =
         (progress.through() + 1.0 - firstBatch)
             * (1000 * CommitTuning.WINDOW_WORK_MS)
             / Math.max(1, workMicros);
+    lead =
+        fitting * Math.max(1, (double) CheckpointPolicy.leadMs(job) / CommitTuning.WINDOW_WORK_MS);
     // A short stretch says little, so it moves the window by no more than a few times its length.
     double most =
         light + CommitTuning.WINDOW_GROWTH * Math.min(light, progress.through() + 1.0 - firstBatch);
@@ -78,15 +99,19 @@ final class CommitWindow {
    * Hears that one write has committed this many entries, through a batch. An unpaced job gets at
    * least twice the usual window, since most of those batches are queued on its lanes.
    */
-  void committed(long done, int entries) {
+  void committed(long done, int entries, Head head) {
     long least = (job.mode().paced() ? 1L : 2L) * CommitTuning.MIN_WINDOW;
     long forSlowWrites =
         Math.min(CommitTuning.MAX_WINDOW, ModeTuning.of(job.mode()).writesAhead() * entries);
-    long window = Math.max(forSlowWrites, (long) light);
-    if (job.mode().onSchedule()) {
-      long soonMs = clock.millis() + CommitTuning.WINDOW_AHEAD_MS;
-      window = Math.min(window, job.batchesClosedBy(soonMs) - 1 - done);
+    open(done, Math.max(least, Math.max(forSlowWrites, (long) light)), head);
+  }
+
+  private void open(long done, long wanted, Head head) {
+    long batches = Math.min(wanted, (long) Math.ceil(1 + lead));
+    if (waitsForClock(job, head)) {
+      long aheadMs = Math.min(CommitTuning.WINDOW_AHEAD_MS, CheckpointPolicy.leadMs(job));
+      batches = Math.min(batches, job.batchesClosedBy(clock.millis() + aheadMs) - 1 - done);
     }
-    limit = done + Math.max(least, window);
+    limit = done + Math.max(1, batches);
   }
 }

@@ -60,6 +60,9 @@ public final class Committer {
 
     long rosterVersion();
 
+    /** Whether all nodes have this version of the protocol. */
+    boolean hasLevel(int level);
+
     /** Whether only one of several hosts has workers up, or lately had. */
     boolean mayBeOnOneHost();
 
@@ -98,6 +101,7 @@ public final class Committer {
   private final Punctuality punctuality;
   private final Deque<StretchReceipt> finished = new ArrayDeque<>();
   private final CommitWindow window;
+  private final LineageMeter lineage;
 
   /** Null in a second twin, which neither seals the log nor takes checkpoints. */
   private @Nullable LogSealer sealer;
@@ -110,7 +114,6 @@ public final class Committer {
   private long reportAt = Long.MAX_VALUE;
 
   private long checkpointed;
-  private long manifestsSinceOrder;
   private long sequence;
   private long reportedThrough = Long.MIN_VALUE;
 
@@ -120,6 +123,13 @@ public final class Committer {
    */
   private boolean owesFirstReport;
 
+  /**
+   * Whether the window stays shut until a checkpoint of the committed batch is ordered. That order
+   * outlasts the attempt, so attempts cannot follow each other too quickly for checkpoints.
+   */
+  private boolean beginsWithCheckpoint;
+
+  private boolean holdsWindow;
   private @Nullable CheckpointOrder order;
 
   public Committer(
@@ -142,8 +152,8 @@ public final class Committer {
     maker = new ManifestMaker(clock, start, program, host::revisionAt, this::append);
     owners =
         new OwnerNotes(
+            start,
             layout,
-            start.committed().batch(),
             job.mode().paced()
                 ? job.batchesClosedBy(clock.millis() + CommitTuning.WINDOW_AHEAD_MS)
                 : -1);
@@ -172,6 +182,7 @@ public final class Committer {
           }
         });
     order = start.checkpoint();
+    lineage = new LineageMeter(start, layout.seats().length);
     policy =
         new CheckpointPolicy(
             scope,
@@ -179,10 +190,16 @@ public final class Committer {
             job,
             host.firstRevision(),
             new LayerPlanner(host.pieceBytes(), host::leastStateBytes),
+            lineage,
             root,
             order);
+    beginsWithCheckpoint =
+        start.waitsForWindow()
+            && sealer != null
+            && mayOrderAtCommitted()
+            && policy.cannotWait(root.head());
     punctuality = new Punctuality(clock, job);
-    window = new CommitWindow(job, clock, start.committed().batch());
+    window = new CommitWindow(start, clock, root.head());
     scope.execute(this::announce);
     scope.every(
         CommitTuning.STALL_REPORT_MS,
@@ -193,6 +210,9 @@ public final class Committer {
                   && punctuality.takeNeedToReport(log.confirmed());
           if (lagIsNews || log.stalledMs() >= CommitTuning.STALL_REPORT_MS) {
             host.report();
+          }
+          if (holdsWindow && heldAfter() == Long.MAX_VALUE) {
+            announce();
           }
         });
   }
@@ -271,7 +291,7 @@ public final class Committer {
   private void commitWhatIsReady() {
     while (check.isComplete() && !finished.isEmpty()) {
       StretchReceipt stretch = finished.remove();
-      window.finished(maker.next(), stretch);
+      window.finished(maker.next(), stretch, lineage.latestBytes());
       policy.ran(stretch);
       maker.take(stretch);
     }
@@ -281,7 +301,6 @@ public final class Committer {
   private void append(LogWriter.Entry entry) {
     Manifest manifest = entry.manifest();
     long counted = log.head().checkpoint().batch();
-    manifestsSinceOrder++;
     log.append(
         manifest.isSkipped() ? entry : entry.with(owners.maybeNote(manifest, log.role(), counted)));
   }
@@ -294,6 +313,7 @@ public final class Committer {
   }
 
   private void written(List<Manifest> logged, List<LogWriter.Entry> confirmed) {
+    lineage.logged(logged, log.head());
     if (sealer == null) {
       maybeStartSealing();
     } else {
@@ -317,7 +337,9 @@ public final class Committer {
     if (!confirmed.isEmpty()) {
       confirmed.forEach(entry -> punctuality.committed(entry.manifest()));
       maybeOrderCheckpoint();
-      window.committed(done, confirmed.size());
+      window.committed(done, confirmed.size(), log.head());
+    } else if (holdsWindow && order == null && check.isComplete()) {
+      maybeOrderCheckpoint();
     }
     announce();
     boolean first = owesFirstReport && !confirmed.isEmpty();
@@ -347,12 +369,11 @@ public final class Committer {
     }
     // Empty batches get their manifests even beyond the window.
     long earliest = Math.max(window.frontier(), Math.max(head.committed(), maker.next() - 1));
-    long batch = OwnerNotes.checkpointBatch(earliest, log.role());
+    long batch = owners.checkpointBatch(earliest, log.role(), host.hasLevel(5));
     boolean isDue =
         order != null
-            ? order.batch() - batch > CommitTuning.MAX_WINDOW + 8 * (batch - done)
-            : manifestsSinceOrder >= CommitTuning.MANIFESTS_A_CHECKPOINT
-                || policy.isDue(done, head, host.copiesDoubt());
+            ? order.batch() - batch > 8 * (batch - done)
+            : policy.isDue(done, head, host.copiesDoubt());
     if (isDue) {
       orderCheckpoint(batch, false);
     }
@@ -361,27 +382,45 @@ public final class Committer {
   private void orderCheckpoint(long batch, boolean awaited) {
     order = policy.order(batch, log.head(), host.copiesDoubt(), host.rosterVersion(), awaited);
     owners.checkpointOrdered(batch);
-    manifestsSinceOrder = 0;
+  }
+
+  private boolean mayOrderAtCommitted() {
+    Head head = log.head();
+    return order == null && !head.ended() && head.checkpoint().batch() < head.committed();
+  }
+
+  /** The batch after which workers wait for a checkpoint to be ordered, or to count. */
+  private long heldAfter() {
+    if (beginsWithCheckpoint) {
+      return log.confirmed();
+    }
+    // A long batch is let in only shortly before its close, so that another checkpoint may fit in.
+    boolean waits =
+        lineage.isFull() || policy.untilNextCloseMs(log.head()) > CommitTuning.WINDOW_AHEAD_MS;
+    return order != null && waits && start.waitsForWindow()
+        ? Math.max(order.batch(), window.frontier())
+        : Long.MAX_VALUE;
   }
 
   private void announce() {
     Head head = log.head();
-    if (start.runsNoBatch()
+    if ((start.runsNoBatch() || beginsWithCheckpoint)
         && check.isComplete()
-        && order == null
-        && !head.ended()
-        && head.checkpoint().batch() < head.committed()) {
-      orderCheckpoint(head.committed(), true);
+        && mayOrderAtCommitted()) {
+      beginsWithCheckpoint = false;
+      orderCheckpoint(head.committed(), start.runsNoBatch());
     }
     long done = check.isComplete() ? log.confirmed() : check.confirmed();
     if (check.isComplete() && head.checkpoint().batch() <= done) {
       checkpointed = head.checkpoint().batch();
     }
+    long heldAfter = heldAfter();
+    holdsWindow = heldAfter < Long.MAX_VALUE;
     host.announce(
         new CommitNews(
             ++sequence,
             done,
-            window.tell(sequence),
+            window.tell(sequence, heldAfter),
             hasEnded(),
             order,
             checkpointed,

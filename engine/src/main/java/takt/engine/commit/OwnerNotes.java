@@ -9,6 +9,7 @@ import takt.engine.log.Owners;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.CommitTuning;
 import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
 import takt.runtime.Splitting;
 
 /**
@@ -17,8 +18,9 @@ import takt.runtime.Splitting;
  * checkpoint it starts from.
  *
  * <p>A second twin does not hear of the first one's checkpoints before they count. So with twins,
- * checkpoints end only at every {@link CheckpointTuning#TWIN_ALIGNMENT}th batch, and the second
- * twin names the owners after each of those. Once promoted, it has seen the last that counted.
+ * checkpoints end only at {@linkplain CheckpointTuning#TWIN_ALIGNMENT aligned} batches, and the
+ * second twin names the owners after each of those. Once promoted, it has seen the last that
+ * counted.
  */
 final class OwnerNotes {
   private final byte[] packed;
@@ -27,12 +29,13 @@ final class OwnerNotes {
   /** A checkpoint that was ordered before there was a twin may end at any batch up to this one. */
   private final long unalignedThrough;
 
+  private final long alignment;
   private long last;
 
   /**
    * @param furthest no window that is widened for a backlog reaches beyond this batch by now
    */
-  OwnerNotes(AttemptLayout layout, long committed, long furthest) {
+  OwnerNotes(AttemptStart start, AttemptLayout layout, long furthest) {
     packed =
         Wire.pack(
             new Owners(
@@ -40,13 +43,22 @@ final class OwnerNotes {
                 IntStream.of(Splitting.helpersIn(layout.routing()))
                     .map(layout::seatOfLane)
                     .toArray()));
-    last = committed;
-    unalignedThrough = Math.max(committed, furthest) + CommitTuning.MAX_WINDOW;
+    long fitting =
+        CheckpointPolicy.leadMs(start.job()) / start.job().spec().settings().intervalMs();
+    alignment =
+        Math.min(CheckpointTuning.TWIN_ALIGNMENT, Long.highestOneBit(Math.max(1, fitting / 2)));
+    last = start.committed().batch();
+    unalignedThrough = Math.max(last, furthest) + CommitTuning.MAX_WINDOW;
   }
 
-  /** The batch for a checkpoint: the earliest possible, or with twins the next aligned one. */
-  static long checkpointBatch(long earliest, TwinRole role) {
-    return role == TwinRole.ALONE ? earliest : earliest | (CheckpointTuning.TWIN_ALIGNMENT - 1);
+  /**
+   * The batch for a checkpoint: the earliest possible, or with twins the next aligned one.
+   *
+   * @param twinFits false if the second twin may have protocol 4, which aligns all jobs alike
+   */
+  long checkpointBatch(long earliest, TwinRole role, boolean twinFits) {
+    long agreed = twinFits ? alignment : CheckpointTuning.TWIN_ALIGNMENT;
+    return role == TwinRole.ALONE ? earliest : earliest | (agreed - 1);
   }
 
   void checkpointOrdered(long batch) {
@@ -65,8 +77,7 @@ final class OwnerNotes {
             || (last <= counted && counted < batch)
             || (role == TwinRole.SECOND_TWIN
                 && (last <= unalignedThrough
-                    || Math.floorDiv(last, CheckpointTuning.TWIN_ALIGNMENT)
-                        < batch / CheckpointTuning.TWIN_ALIGNMENT));
+                    || Math.floorDiv(last, alignment) < batch / alignment));
     dueAfter.headSet(batch).clear();
     last = batch;
     return due ? note(manifest) : manifest;

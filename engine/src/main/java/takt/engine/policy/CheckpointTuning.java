@@ -26,6 +26,18 @@ public final class CheckpointTuning {
    */
   public static final long MOST_WORK_MICROS = 4_000_000;
 
+  /** An order runs ahead of its batch by this part of the time between checkpoints at most. */
+  public static final int LEADS_A_GAP = 4;
+
+  /** A checkpoint is due once a recovery would hold this much lineage, however light the work. */
+  public static final long DUE_LINEAGE_BYTES = 64 << 20;
+
+  /** At this much, batches wait until it counts. A coordinator has a heap of 2 GiB. */
+  public static final long MOST_LINEAGE_BYTES = 2 * DUE_LINEAGE_BYTES;
+
+  /** It is also due after so many manifests, since the leader's loop goes through them all. */
+  public static final int DUE_MANIFESTS = 50_000;
+
   /** A job that is this far behind needs its cores more than an early checkpoint. */
   public static final long BACKLOG_MS = 500;
 
@@ -46,7 +58,7 @@ public final class CheckpointTuning {
 
   /**
    * With twins, checkpoints end at multiples of this power of two, so that the second twin knows
-   * where they may end.
+   * where they may end. It is less where so many batches would make a checkpoint late.
    */
   public static final int TWIN_ALIGNMENT = 16;
 

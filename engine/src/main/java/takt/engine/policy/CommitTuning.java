@@ -3,8 +3,8 @@ package takt.engine.policy;
 /** How far batches run ahead of their commit, and how the log is written. */
 public final class CommitTuning {
   /**
-   * The smallest window: how many batches workers may run beyond the last commit. At 100 ms a
-   * batch, a commit that is a second late then stops no worker.
+   * How many batches workers may run beyond the last commit, unless they are so long or so heavy
+   * that a checkpoint at their end would be late.
    */
   public static final int MIN_WINDOW = 12;
 
@@ -17,8 +17,14 @@ public final class CommitTuning {
    */
   public static final long WINDOW_WORK_MS = 1000;
 
-  /** No widened window reaches batches that close later than this from now. */
-  public static final long WINDOW_AHEAD_MS = 1000;
+  /**
+   * Only the first batch of a window may close later than this from now. A commit that is a second
+   * late then stops no worker.
+   */
+  public static final long WINDOW_AHEAD_MS = 1200;
+
+  /** This much lineage counts as a microsecond of work, since it takes longer to commit. */
+  public static final long LINEAGE_BYTES_A_MICRO = 16;
 
   /**
    * A batch that is run counts as at least this much work, which is about what its commit costs.
@@ -66,12 +72,6 @@ public final class CommitTuning {
    * records out of the cache.
    */
   public static final int TASKS_AHEAD = 8;
-
-  /**
-   * A checkpoint is due after so many manifests, however light, since a recovery holds all of them
-   * in memory.
-   */
-  public static final int MANIFESTS_A_CHECKPOINT = 50_000;
 
   /**
    * The time that a group of batches spans unless the user sets its size. Each costs the

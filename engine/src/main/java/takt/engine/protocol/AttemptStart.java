@@ -3,12 +3,14 @@ package takt.engine.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
+import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Message;
 import takt.base.MessageCodec;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Digests;
 import takt.engine.log.Head;
+import takt.engine.policy.CommitTuning;
 import takt.store.BlockRef;
 import takt.store.TrimMarks;
 
@@ -27,6 +29,8 @@ import takt.store.TrimMarks;
  * @param checkpoint one that an earlier attempt began, and this one finishes
  * @param suspects records on which workers have ended
  * @param root present for the committer
+ * @param waitsForWindow whether all workers run no batch that the committer's news has not allowed.
+ *     Only then can it hold them at a committed batch.
  */
 @Message(tag = 121)
 public record AttemptStart(
@@ -44,7 +48,8 @@ public record AttemptStart(
     @Nullable CheckpointOrder checkpoint,
     List<TrimMarks.Spent> spent,
     List<Trail.Place> suspects,
-    @Nullable Root root) {
+    @Nullable Root root,
+    @Added(5) boolean waitsForWindow) {
   /**
    * The lineage after a batch, as far as this worker needs it.
    *
@@ -111,6 +116,11 @@ public record AttemptStart(
    */
   public long firstDone() {
     return rebuild == null ? committed.batch() : rebuild.checkpoint().batch();
+  }
+
+  /** The last batch that may be run before the committer's first news. */
+  public long firstLimit() {
+    return committed.batch() + (waitsForWindow ? 0 : CommitTuning.MIN_WINDOW);
   }
 
   /** Whether the attempt is only to take a checkpoint, because the job stops or pauses. */

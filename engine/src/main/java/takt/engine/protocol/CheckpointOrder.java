@@ -3,9 +3,9 @@ package takt.engine.protocol;
 import takt.engine.log.Cohorts;
 
 /**
- * Orders the checkpoint after a batch. That batch is at the far end of the window, so no worker has
- * started a later one when it hears this. Once that batch is committed, the order may outlast its
- * attempt.
+ * Orders the checkpoint after a batch. That batch is at the far end of the window, or the window is
+ * still shut, so no worker has started a later one when it hears this. Once that batch is
+ * committed, the order may outlast its attempt.
  *
  * @param sinceBatch the layer to build on, or -1
  * @param rewritten the cohorts that are saved whole

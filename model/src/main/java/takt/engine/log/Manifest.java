@@ -101,6 +101,11 @@ public record Manifest(
         });
   }
 
+  /** About the heap that a {@link #lineage} with so many cuts and such a carry takes. */
+  public static long lineageBytes(int cuts, int carryBytes) {
+    return 600 + 100L * cuts + carryBytes;
+  }
+
   /** The run of empty batches from the one after this to {@code last}. */
   public Manifest emptyUntil(long last) {
     return empty(lastBatch + 1, last);

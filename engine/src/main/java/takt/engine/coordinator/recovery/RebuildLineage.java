@@ -107,7 +107,7 @@ final class RebuildLineage {
     if (base.batch() == head.checkpoint().batch() || manifest.lastBatch() <= base.batch()) {
       return;
     }
-    weightBytes += 600 + 100L * manifest.cuts().size() + manifest.carry().length;
+    weightBytes += Manifest.lineageBytes(manifest.cuts().size(), manifest.carry().length);
     points += READING_POINTS + workers;
     if (!loaded.continues(manifest.revision())) {
       refuse("the job has been upgraded since");

@@ -159,7 +159,7 @@ public final class Recovery {
     StartWriter starts =
         new StartWriter(
             fenced,
-            term.roster().version(),
+            term.roster(),
             head.shownCommitted(job.mode()),
             placement.layout(),
             placement.moves(),

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.base.Fence;
 import takt.base.MessageCodec;
+import takt.base.Roster;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
@@ -47,7 +48,7 @@ final class StartWriter {
       RebuildPlanner rebuildPlanner) {}
 
   private final FencedJob fenced;
-  private final long rosterVersion;
+  private final Roster roster;
   private final long inheritedThrough;
   private final AttemptLayout layout;
   private final List<AttemptStart.Move> moves;
@@ -70,7 +71,7 @@ final class StartWriter {
 
   StartWriter(
       FencedJob fenced,
-      long rosterVersion,
+      Roster roster,
       long inheritedThrough,
       AttemptLayout layout,
       List<AttemptStart.Move> moves,
@@ -78,7 +79,7 @@ final class StartWriter {
       @Nullable EarlierAttempt earlier,
       @Nullable Manifest last) {
     this.fenced = fenced;
-    this.rosterVersion = rosterVersion;
+    this.roster = roster;
     this.inheritedThrough = inheritedThrough;
     this.layout = layout;
     this.moves = moves;
@@ -168,7 +169,7 @@ final class StartWriter {
     return new AttemptStart(
         fenced.job(),
         worker.session(),
-        rosterVersion,
+        roster.version(),
         relativeTo,
         packed,
         committed.point(seat, true),
@@ -187,7 +188,8 @@ final class StartWriter {
                 fenced.recordVersion(),
                 expected,
                 fenced.fallback().isDamaged(fenced.head().checkpoint()))
-            : null);
+            : null,
+        roster.hasLevel(5));
   }
 
   private boolean hasWatermark() {

@@ -259,6 +259,11 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
   }
 
   @Override
+  public boolean hasLevel(int level) {
+    return context.node.coordinators().roster().hasLevel(level);
+  }
+
+  @Override
   public long tailBytes() {
     return tailBytes;
   }

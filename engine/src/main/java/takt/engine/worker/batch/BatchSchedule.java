@@ -63,7 +63,7 @@ final class BatchSchedule implements StationChain.Listener {
       context.delays.rebuildBegins();
     }
     handedOn = committed;
-    limit = committed + CommitTuning.MIN_WINDOW;
+    limit = context.start.firstLimit();
     plannedThrough = context.start.plan().throughBatch();
     closed = committed;
   }
@@ -120,7 +120,7 @@ final class BatchSchedule implements StationChain.Listener {
 
   /** Whether this worker has anything that waits on the committer. */
   boolean awaitsNews() {
-    return !ended && receipts.ownThrough() > committed;
+    return !ended && (receipts.ownThrough() > committed || limit <= committed);
   }
 
   void close() {
