@@ -44,8 +44,12 @@ public final class TopicRisks {
         "a replica that lacks records may become the leader; set it to false");
   }
 
-  /** Adds the ways in which records could go before a job has read them for the last time. */
-  public TopicRisks asInput() {
+  /**
+   * Adds the ways in which records could go before a job has read them for the last time.
+   *
+   * @param rereadMs see {@link takt.api.connector.SourceContext#rereadMs}
+   */
+  public TopicRisks asInput(long rereadMs) {
     check("cleanup.policy", isCompacted(), "compaction changes a replay; set it to delete");
     check(
         "retention.bytes",
@@ -54,8 +58,11 @@ public final class TopicRisks {
     long retentionMs = number("retention.ms");
     check(
         "retention.ms",
-        retentionMs >= 0 && retentionMs < LEAST_RETENTION.toMillis(),
-        "records may expire unread; keep them for a day or more");
+        retentionMs >= 0 && retentionMs < Math.max(rereadMs, LEAST_RETENTION.toMillis()),
+        rereadMs > LEAST_RETENTION.toMillis()
+            ? "a recovery may need records for three times the longer of --batch and --checkpoint; shorten that, or set it to at least "
+                + rereadMs
+            : "records may expire unread; keep them for a day or more");
     return this;
   }
 

@@ -11,6 +11,8 @@ import java.util.Set;
  *     null
  * @param readsMessages what {@link RecordSink#wantsMetadata} will say until an upgrade, for a
  *     reader that fetches ahead
+ * @param rereadMs for how long after a record's arrival a job that is on time may read it again. A
+ *     log that expires must keep it for longer.
  */
 public record SourceContext(
     String jobName,
@@ -19,7 +21,19 @@ public record SourceContext(
     Class<?> recordType,
     Set<String> optionalFields,
     Semantics semantics,
-    boolean readsMessages) {
+    boolean readsMessages,
+    long rereadMs) {
+  public SourceContext(
+      String jobName,
+      long jobId,
+      long intervalMs,
+      Class<?> recordType,
+      Set<String> optionalFields,
+      Semantics semantics,
+      boolean readsMessages) {
+    this(jobName, jobId, intervalMs, recordType, optionalFields, semantics, readsMessages, 0);
+  }
+
   public SourceContext(
       String jobName,
       long jobId,

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import takt.cli.jobs.Jars;
 import takt.client.ExportFolder;
 import takt.console.cluster.LocalNode;
@@ -37,6 +39,8 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
+import takt.kafka.KafkaAddress;
+import takt.kafka.Topics;
 import takt.kafka.source.TopicIngest;
 import takt.server.node.Role;
 import takt.tools.bench.BenchCluster;
@@ -90,6 +94,37 @@ class KafkaJobsTest {
 
     assertThat(cluster.consume("notes", 3)).containsExactlyInAnyOrder("", "\"\"", "\"\"");
     cluster.client.cancel("notes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"72, 24, 0, true", "71, 24, 0, false", "24, 1, 8, true", "24, 1, 9, false"})
+  void theInputMustOutlastThreeCheckpoints(
+      long keptHours, long batchHours, long checkpointHours, boolean fits) throws IOException {
+    long hourMs = 3_600_000;
+    String name = "kept-" + keptHours + "-" + checkpointHours;
+    String source = cluster.address(name + "?format=csv");
+    try (Topics topics =
+        new Topics(KafkaAddress.parse(source, List.of("format", "config")).connection())) {
+      topics.createIfMissing(name, 1, Map.of("retention.ms", Long.toString(keptHours * hourMs)));
+    }
+    Settings settings =
+        new Settings(
+            batchHours * hourMs,
+            0,
+            0,
+            checkpointHours * hourMs,
+            Settings.DAY_MS,
+            Settings.Shuffling.AUTOMATIC,
+            true);
+    Submission submission =
+        new Submission(name, "fraud", new byte[0], Map.of(), source, "store", settings);
+    if (fits) {
+      cluster.client.submit(submission);
+      assertThat(cluster.client.job(name).state()).isEqualTo(JobState.RUNNING);
+    } else {
+      assertThatThrownBy(() -> cluster.client.submit(submission))
+          .hasMessageContainingAll("retention.ms=" + keptHours * hourMs, "--checkpoint");
+    }
   }
 
   /** Partition 1 pauses and then has a late record, and partition 2 never has one. */

@@ -30,7 +30,11 @@ final class CutTopicSetup {
 
   /** Empty if the address says that the job keeps its cuts to itself. */
   static Optional<CutTopic.Pin> pin(
-      KafkaAddress address, Topics inputTopics, TopicDescription input, OriginChoice origins)
+      KafkaAddress address,
+      Topics inputTopics,
+      TopicDescription input,
+      OriginChoice origins,
+      long rereadMs)
       throws IOException {
     KafkaConnection connection = brokers(address);
     if (connection == null) {
@@ -44,7 +48,7 @@ final class CutTopicSetup {
       int logs =
           (int) address.number("cut_logs", 1, partitions, CutTopic.usualLogs(topics, partitions));
       TopicDescription cuts = topics.createIfMissing(name, logs, settings);
-      new TopicRisks(topics, cuts).asInput().refuseUnless(address.accepted());
+      new TopicRisks(topics, cuts).asInput(rereadMs).refuseUnless(address.accepted());
       refuseIfUnfit(name, topics.settings(name));
       TopicOrigin offered = origins.choose(firstEntries(topics, wire));
       int home = topics.clusterId().hashCode();

@@ -100,7 +100,7 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
       TopicDescription topic = find(address, topics, asked.orElse(Timestamps.BROKERS));
       Timestamps timestamps = Timestamps.of(topics, topic.name());
       asked.ifPresent(wanted -> wanted.require(timestamps, topic.name()));
-      new TopicRisks(topics, topic).asInput().refuseUnless(address.accepted());
+      new TopicRisks(topics, topic).asInput(job.rereadMs()).refuseUnless(address.accepted());
       String usualGroup = JobProgress.usualGroup(job.jobName());
       String group = address.option("group").orElse(usualGroup);
       boolean gaps = OffsetGaps.areAcceptedBy(address);
@@ -115,7 +115,7 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
       TopicRange range = endMs.isPresent() ? beginning.rangeUntil(endMs.get()) : null;
       CutTopic.Pin cuts = null;
       if (range == null) {
-        cuts = CutTopicSetup.pin(address, topics, topic, origins).orElse(null);
+        cuts = CutTopicSetup.pin(address, topics, topic, origins, job.rereadMs()).orElse(null);
       } else if (exported == null || TopicFacts.followsCuts(exported)) {
         CutTopicSetup.Found found = CutTopicSetup.find(address, topic, origins);
         cuts = found == null ? null : found.pin();

@@ -101,6 +101,15 @@ public record Settings(
     return spread == AUTOMATIC ? "auto" : spread == ALL_WORKERS ? "all" : Integer.toString(spread);
   }
 
+  /**
+   * For how long after its arrival a recovery may need a record. The older checkpoint lies up to
+   * two gaps back, and a third leaves time for the recovery. Automatic gaps are too short to
+   * matter.
+   */
+  public long rereadMs() {
+    return (long) (3.0 * Math.max(intervalMs, checkpointMs));
+  }
+
   public Settings withSpread(int workers) {
     return edit(draft -> draft.spread = workers);
   }

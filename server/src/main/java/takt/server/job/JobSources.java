@@ -16,6 +16,7 @@ import takt.connectors.Providers;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.JobSpec;
+import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 import takt.runtime.input.CombinedSource;
 import takt.runtime.input.EachPart;
@@ -40,8 +41,7 @@ final class JobSources {
     for (int index = 0; index < inputs.size(); index++) {
       String name = storedNames().get(index);
       String address = addresses.get(index);
-      SourceContext context =
-          context(index, submission.name(), jobId, submission.settings().intervalMs());
+      SourceContext context = context(index, submission.name(), jobId, submission.settings());
       try {
         parts.add(Addresses.member(name, address, pin(index, address, context, submission.from())));
       } catch (IllegalArgumentException e) {
@@ -72,8 +72,7 @@ final class JobSources {
   Endpoint repin(JobSpec spec, Map<String, String> addresses) throws IOException {
     Repinning each =
         (index, part, address) -> {
-          SourceContext context =
-              context(index, spec.name(), spec.id(), spec.settings().intervalMs());
+          SourceContext context = context(index, spec.name(), spec.id(), spec.settings());
           SourceProvider provider = provider(address);
           String pinned = provider.repin(part.pinned(), address, context);
           try (Source before = provider.open(part.pinned(), context);
@@ -112,8 +111,7 @@ final class JobSources {
     List<CombinedSource.Member> members = new ArrayList<>();
     try {
       for (Endpoint.Member part : parts) {
-        SourceContext context =
-            context(members.size(), spec.name(), spec.id(), spec.settings().intervalMs());
+        SourceContext context = context(members.size(), spec.name(), spec.id(), spec.settings());
         members.add(
             new CombinedSource.Member(
                 part.name(), provider(part.scheme()).open(part.pinned(), context)));
@@ -127,7 +125,7 @@ final class JobSources {
 
   List<SourceContext> contexts(JobSpec spec) {
     return IntStream.range(0, inputs.size())
-        .mapToObj(index -> context(index, spec.name(), spec.id(), spec.settings().intervalMs()))
+        .mapToObj(index -> context(index, spec.name(), spec.id(), spec.settings()))
         .toList();
   }
 
@@ -160,16 +158,17 @@ final class JobSources {
     return inputs.size() == 1 ? List.of("") : inputs.stream().map(InputSchema::name).toList();
   }
 
-  private SourceContext context(int index, String jobName, long jobId, long intervalMs) {
+  private SourceContext context(int index, String jobName, long jobId, Settings settings) {
     InputSchema input = inputs.get(index);
     return new SourceContext(
         Endpoint.partName(jobName, storedNames().get(index)),
         jobId,
-        intervalMs,
+        settings.intervalMs(),
         input.type(),
         input.optionalFields(),
         code.semantics(),
-        input.needsMetadata());
+        input.needsMetadata(),
+        settings.rereadMs());
   }
 
   private SourceProvider provider(String address) {
