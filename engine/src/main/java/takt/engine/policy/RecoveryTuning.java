@@ -26,6 +26,12 @@ public final class RecoveryTuning {
   /** A new leader has this long to take over a running attempt. Then it starts another. */
   public static final long ADOPT_MS = 1000;
 
+  /**
+   * A new parameter waits this long for a rebuild, which should end within the promised 10 s.
+   * Values that came more often than a rebuild takes would otherwise keep it from ever ending.
+   */
+  public static final long REBUILD_SPARED_MS = 10_000;
+
   /** The pause before an attempt that could not read its source is tried again. */
   public static final long RETRY_SOURCE_MS = 1000;
 

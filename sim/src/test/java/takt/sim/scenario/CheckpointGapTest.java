@@ -69,6 +69,20 @@ class CheckpointGapTest {
     requireRightAfterAColdStart(run);
   }
 
+  @Test
+  void newParametersLetARebuildFinish() {
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, TRAFFIC, 100, 7);
+    log.setCost(15_000_000);
+    Run run = Runs.submit(trial, new Tallies(9), log, settings(100, 20_000)).until(130);
+    trial.cluster().workers().forEach(worker -> worker.machine().kill());
+    trial.cluster().workers().forEach(SimNode::start);
+    for (int second = 0; second < 10; second++) {
+      run.owner().setParameter("factor", Integer.toString(100 + second));
+      trial.sim().runFor(1000);
+    }
+    assertThat(run.ledger().head().committed()).isGreaterThan(220);
+  }
+
   @ParameterizedTest
   @CsvSource({"100, 8, OFF", "2000, 50, OFF", "2000, 50, ON"})
   void norDoesAWorkerThatKeepsCrashing(long intervalMs, int everySteps, Twin twin) {

@@ -25,6 +25,11 @@ sealed interface AttemptPhase {
     return false;
   }
 
+  /** Whether it is known to rebuild key groups, which the next attempt would begin anew. */
+  default boolean rebuilds() {
+    return false;
+  }
+
   /** An earlier leader started it, and its committer has not told the layout yet. */
   record Adopting() implements AttemptPhase {
     @Override
@@ -54,6 +59,11 @@ sealed interface AttemptPhase {
     @Override
     public long committed() {
       return started.afterBatch();
+    }
+
+    @Override
+    public boolean rebuilds() {
+      return committed() >= 0 && !started.layout().rebuilt().isEmpty();
     }
 
     @Override
@@ -100,6 +110,11 @@ sealed interface AttemptPhase {
     @Override
     public boolean hasOwnBatches() {
       return committed() > started.afterBatch();
+    }
+
+    @Override
+    public boolean rebuilds() {
+      return commits.rebuilding();
     }
 
     boolean endsRebuildWith(Heartbeat.Commits latest) {

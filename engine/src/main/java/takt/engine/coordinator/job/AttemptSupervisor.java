@@ -2,6 +2,7 @@ package takt.engine.coordinator.job;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -58,6 +59,10 @@ public final class AttemptSupervisor {
 
   private final Balancer balancer;
   private final PlacementReview placement;
+
+  /** One for each open request of a client. */
+  private final List<Runnable> waitingForRebuild = new ArrayList<>();
+
   private AttemptPhase phase = new Adopting();
 
   /** Null in an attempt that was adopted. */
@@ -315,6 +320,22 @@ public final class AttemptSupervisor {
 
   void close() {
     scope.close();
+    endWaits();
+  }
+
+  /** Lets a rebuild that is under way finish first, unless that takes too long. */
+  void afterRebuild(Runnable action) {
+    if (!phase.rebuilds() || isHeld) {
+      action.run();
+    } else {
+      waitingForRebuild.add(action);
+      scope.after(RecoveryTuning.REBUILD_SPARED_MS, this::endWaits);
+    }
+  }
+
+  private void endWaits() {
+    waitingForRebuild.forEach(term.scope()::execute);
+    waitingForRebuild.clear();
   }
 
   void stopped(Control.Stopped answer) {
@@ -423,6 +444,9 @@ public final class AttemptSupervisor {
       event(ClusterView.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
     }
     phase = before.after(latest, scope.millis());
+    if (!phase.rebuilds()) {
+      endWaits();
+    }
     if (fallback != null) {
       fallback.committerSays(latest);
     }

@@ -162,8 +162,17 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   /** Stores a value that has been checked. */
   public void setParameter(ParameterChanges.Change change) {
-    parameters.add(change);
-    restartFor("parameter " + change.name() + " is set");
+    Runnable set =
+        () -> {
+          parameters.add(change);
+          restartFor("parameter " + change.name() + " is set");
+        };
+    AttemptSupervisor attempt = attempts.first();
+    if (attempt == null) {
+      set.run();
+    } else {
+      attempt.afterRebuild(set);
+    }
   }
 
   /** Stores a skip, as a parameter. */
