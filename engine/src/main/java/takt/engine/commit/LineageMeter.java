@@ -10,10 +10,7 @@ import takt.engine.log.Manifest;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.protocol.AttemptStart;
 
-/**
- * Weighs the lineage since the checkpoint as a recovery would hold it on the leader: each manifest
- * once, and its carry again in each worker's start.
- */
+/** Weighs the lineage since the checkpoint as a recovery would hold it on the leader. */
 final class LineageMeter {
   private record Weight(long lastBatch, long bytes) {}
 
@@ -66,7 +63,7 @@ final class LineageMeter {
   private long weigh(int cuts, int carryBytes) {
     return Math.max(
         CheckpointTuning.DUE_LINEAGE_BYTES / CheckpointTuning.DUE_MANIFESTS,
-        Manifest.lineageBytes(cuts, carryBytes) + (long) workers * carryBytes);
+        Manifest.lineageBytes(cuts, carryBytes, workers));
   }
 
   private void add(long lastBatch, long itsBytes) {

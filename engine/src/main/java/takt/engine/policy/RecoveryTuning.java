@@ -63,10 +63,10 @@ public final class RecoveryTuning {
   public static final long FALLBACK_RETRY_MS = 30_000;
 
   /**
-   * The most heap that the lineage of a fallback may take on the coordinator while the starts are
+   * The most memory that the lineage of a rebuild may take on the coordinator while the starts are
    * written.
    */
-  public static final long MAX_FALLBACK_BYTES = 400 << 20;
+  public static final long MAX_LINEAGE_BYTES = 400 << 20;
 
   /**
    * The limit on batches × workers in a fallback. Writing the starts takes about 4 microseconds for

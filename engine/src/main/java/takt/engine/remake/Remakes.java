@@ -334,15 +334,13 @@ public final class Remakes {
 
   private void begin(JobRecord job, Head head) {
     starting = false;
-    // A job that does not run has its last state nowhere, unless it has stopped at a checkpoint.
-    long last = job.state().isActive() ? head.checkpoint().batch() : head.committed();
     wantedStates
         .keySet()
         .removeIf(
             ask ->
                 ask.job() == job.id()
                     && ask.batch() != head.checkpoint().batch()
-                    && ask.batch() != last);
+                    && ask.batch() != head.committed());
     Optional<StateAsked> state =
         wantedStates.keySet().stream().filter(ask -> ask.job() == job.id()).findFirst();
     if (makesState && state.isPresent()) {

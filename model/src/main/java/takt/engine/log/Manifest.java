@@ -101,9 +101,12 @@ public record Manifest(
         });
   }
 
-  /** About the heap that a {@link #lineage} with so many cuts and such a carry takes. */
-  public static long lineageBytes(int cuts, int carryBytes) {
-    return 600 + 100L * cuts + carryBytes;
+  /**
+   * About the memory that a recovery takes for a {@link #lineage}. Each worker's start has the
+   * carry again.
+   */
+  public static long lineageBytes(int cuts, int carryBytes, int workers) {
+    return 600 + 100L * cuts + (1L + workers) * carryBytes;
   }
 
   /** The run of empty batches from the one after this to {@code last}. */

@@ -3,6 +3,7 @@ package takt.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.Settings;
 import takt.engine.log.Head;
@@ -48,6 +49,31 @@ class LineageBoundTest {
     isHeldUp.set(false);
     run.until(350);
     assertThat(run.ledger().record().fence().attempt()).isEqualTo(1);
+  }
+
+  /** An earlier release may leave such a lineage too. */
+  @Test
+  void aLineageThatHasOutgrownTheLeaderIsReplayedByTheWorkers() {
+    Trial growing = Runs.cluster(1, 1);
+    Run run =
+        Runs.submit(
+                growing,
+                new Heavy(400),
+                SimLog.Kind.UNPACED,
+                Traffic.steady(4, 1, 5),
+                SELDOM.withKeyGroups(32))
+            .until(300);
+    SimNode first = growing.cluster().workers().get(0);
+    first.machine().kill();
+    growing.cluster().coordinators().forEach(node -> node.machine().kill());
+    IntStream.range(0, 15).forEach(unused -> growing.addWorker());
+    first.start();
+    growing.cluster().coordinators().forEach(SimNode::start);
+    run.finish();
+    assertThat(run.ledger().head().checkpoint().batch()).isGreaterThanOrEqualTo(300);
+    assertThat(Runs.clusterView(growing).events())
+        .anyMatch(event -> event.text().contains("has been made again"))
+        .noneMatch(event -> event.text().matches(".* on 16 workers.* from batch 0 .*"));
   }
 
   private Run submit() {

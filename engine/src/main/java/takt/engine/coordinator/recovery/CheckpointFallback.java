@@ -37,9 +37,12 @@ import takt.store.placement.Shelves;
  *
  * <p>An attempt replays with one revision of the code, and is sent all its lineage at its start. A
  * fallback that fails for either reason is replaced by a remake of the lost checkpoint, which has
- * neither limit.
+ * neither limit. If even the lineage since the last checkpoint is too long, the remake goes on to
+ * the committed batch.
  */
 public final class CheckpointFallback {
+  static final String TOO_LONG = "the lineage is too long to hand out at once";
+
   /** The choice for one attempt, until it commits. */
   private static final class Choice {
     final Head head;
@@ -91,6 +94,7 @@ public final class CheckpointFallback {
   private @Nullable Checkpoint remade;
 
   private int remakerSeat = -1;
+  private boolean remakesCommitted;
 
   /** Why the workers cannot remake the checkpoint; empty unless they have said so. */
   private String refusal = "";
@@ -123,8 +127,7 @@ public final class CheckpointFallback {
             .findFirst()
             .or(
                 () ->
-                    Optional.ofNullable(remade)
-                        .filter(made -> made.batch() == head.checkpoint().batch()));
+                    Optional.ofNullable(remade).filter(made -> made.batch() == remadeBatch(head)));
     Choice next = new Choice(head, bases, usable, scope.millis());
     choice = next;
     return next.base;
@@ -191,6 +194,22 @@ public final class CheckpointFallback {
     }
   }
 
+  /** Hears that no attempt can replay even from the head's checkpoint. */
+  void lineageIsTooLong() {
+    Choice now = choice;
+    if (now != null) {
+      remakesCommitted = true;
+      noteDamage(now.head.checkpoint().batch());
+      if (!now.isHopeless) {
+        isTooFarBack(TOO_LONG);
+      }
+    }
+  }
+
+  private long remadeBatch(Head head) {
+    return remakesCommitted ? head.committed() : head.checkpoint().batch();
+  }
+
   /**
    * Follows the rebuild. It counts as over only at a new commit, since with no batch to replay
    * nothing else shows that the workers have their state.
@@ -214,6 +233,7 @@ public final class CheckpointFallback {
       lost.clear();
       failures.clear();
       remade = null;
+      remakesCommitted = false;
       refusal = "";
     }
   }
@@ -221,7 +241,7 @@ public final class CheckpointFallback {
   /** What the job waits for, if it cannot use its checkpoint. */
   public Optional<WaitCause> cause() {
     Choice now = choice;
-    if (now == null || lost.isEmpty()) {
+    if (now == null || (lost.isEmpty() && !remakesCommitted)) {
       return Optional.empty();
     }
     if (!now.isHopeless || (!failures.isEmpty() && refusal.isEmpty())) {
@@ -329,7 +349,7 @@ public final class CheckpointFallback {
       refusal = "";
       again("the input may be back");
     } else if (now.isHopeless && !failures.isEmpty()) {
-      askForState(now.base);
+      askForState(remadeBatch(now.head));
     } else if (!now.isHopeless && flaw.isPresent()) {
       noteDamage(now.head.checkpoint().batch());
       again(flaw.get());
@@ -344,13 +364,13 @@ public final class CheckpointFallback {
    * Asks a worker to remake a checkpoint. It keeps to the same one while that is up, since another
    * would begin anew.
    */
-  private void askForState(Checkpoint wanted) {
+  private void askForState(long batch) {
     RemakeMessages.StateIs answer = term.takeStateAnswer(job);
-    if (answer != null && answer.batch() == wanted.batch()) {
+    if (answer != null && answer.batch() == batch) {
       refusal = answer.refusal().isEmpty() ? refusal : answer.refusal();
       remade = answer.made();
       if (remade != null) {
-        again(nameOf(wanted) + " has been made again");
+        again("the checkpoint after batch " + batch + " has been made again");
         return;
       }
     }
@@ -360,7 +380,7 @@ public final class CheckpointFallback {
           Arrays.binarySearch(up, remakerSeat) >= 0
               ? remakerSeat
               : up[Math.floorMod(job, up.length)];
-      term.send(remakerSeat, new RemakeMessages.StateAsked(job, wanted.batch()));
+      term.send(remakerSeat, new RemakeMessages.StateAsked(job, batch));
     }
   }
 

@@ -104,16 +104,22 @@ final class RebuildLineage {
       return;
     }
     into.add(manifest.lineage());
-    if (base.batch() == head.checkpoint().batch() || manifest.lastBatch() <= base.batch()) {
+    if (manifest.lastBatch() <= base.batch()) {
       return;
     }
-    weightBytes += Manifest.lineageBytes(manifest.cuts().size(), manifest.carry().length);
+    weightBytes += Manifest.lineageBytes(manifest.cuts().size(), manifest.carry().length, workers);
     points += READING_POINTS + workers;
-    if (!loaded.continues(manifest.revision())) {
+    if (base.batch() == head.checkpoint().batch()) {
+      if (weightBytes > RecoveryTuning.MAX_LINEAGE_BYTES) {
+        isRefused = true;
+        parts.clear();
+        fallback.lineageIsTooLong();
+      }
+    } else if (!loaded.continues(manifest.revision())) {
       refuse("the job has been upgraded since");
-    } else if (weightBytes > RecoveryTuning.MAX_FALLBACK_BYTES
+    } else if (weightBytes > RecoveryTuning.MAX_LINEAGE_BYTES
         || points > RecoveryTuning.MAX_FALLBACK_POINTS) {
-      refuse("the lineage is too long to hand out at once");
+      refuse(CheckpointFallback.TOO_LONG);
     }
   }
 
