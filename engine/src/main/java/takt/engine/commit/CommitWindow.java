@@ -109,7 +109,11 @@ final class CommitWindow {
   private void open(long done, long wanted, Head head) {
     long batches = Math.min(wanted, (long) Math.ceil(1 + lead));
     if (waitsForClock(job, head)) {
-      long aheadMs = Math.min(CommitTuning.WINDOW_AHEAD_MS, CheckpointPolicy.leadMs(job));
+      // Late commits need batches to overlap, however short the gap between checkpoints is.
+      long lateMs =
+          ModeTuning.of(job.mode()).writesAhead() * (clock.millis() - job.closesAtMs(done));
+      long aheadMs =
+          Math.min(CommitTuning.WINDOW_AHEAD_MS, Math.max(lateMs, CheckpointPolicy.leadMs(job)));
       batches = Math.min(batches, job.batchesClosedBy(clock.millis() + aheadMs) - 1 - done);
     }
     limit = done + Math.max(1, batches);
