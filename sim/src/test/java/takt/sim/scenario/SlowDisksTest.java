@@ -19,7 +19,8 @@ class SlowDisksTest {
   /** After a move, a lane loads key groups for seconds before it opens the source. */
   @Test
   void aLaneThatIsBusyWithItsDiskIsNotTakenToLackTheSource() {
-    overloaded().finish();
+    overloaded(1, 600).finish();
+    overloadSeveral();
     assertThat(log).anyMatch(line -> line.contains("moving"));
     assertThat(log).noneMatch(line -> line.contains("the source to open"));
   }
@@ -27,14 +28,21 @@ class SlowDisksTest {
   @Test
   @KnownBug(id = "N691", failsWith = "[workers that are left out]")
   void noWorkerIsLeftOut() {
-    var unused = overloaded().until(41);
+    overloadSeveral();
     assertThat(log.stream().filter(line -> line.contains("is lost")))
         .as("workers that are left out")
         .isEmpty();
   }
 
-  private Runs.Run overloaded() {
-    Simulation sim = new Simulation(1);
+  /** Whether one run has a move or leaves a worker out is a matter of its timing. */
+  private void overloadSeveral() {
+    for (int seed = 1; seed <= 6; seed++) {
+      overloaded(seed, 800).sim().runFor(2 * Trial.PATIENCE_MS);
+    }
+  }
+
+  private Runs.Run overloaded(long seed, int slowdown) {
+    Simulation sim = new Simulation(seed);
     sim.logTo(log::add);
     Trial trial = new Trial(sim, Shape.of(4).on(new Machine(new BitSet(), 10_000)));
     Settings settings =
@@ -42,7 +50,7 @@ class SlowDisksTest {
     Runs.Run run =
         Runs.paced(trial, new Histories(2_000, 3_000), Traffic.steady(4, 60, 40), settings)
             .until(28);
-    trial.cluster().workers().forEach(worker -> worker.machine().disk().slowDown(600));
+    trial.cluster().workers().forEach(worker -> worker.machine().disk().slowDown(slowdown));
     return run;
   }
 }
