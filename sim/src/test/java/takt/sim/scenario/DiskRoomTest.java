@@ -81,7 +81,14 @@ class DiskRoomTest {
     long usedBytes = disks.get(0).usedBytes();
 
     ask(admin -> admin.retain("job0", 1_000));
-    trial.await(() -> run.ledger().head().anchors().isEmpty(), 10_000, () -> "anchors are kept");
+    // What is freed is taken away, since a job that goes on has anchors again.
+    trial.await(
+        () -> {
+          disks.forEach(disk -> disk.setCapacity(disk.usedBytes() * 5 / 4));
+          return run.ledger().head().anchors().isEmpty();
+        },
+        10_000,
+        () -> "anchors are kept");
     run.sim().runFor(2_000);
     assertThat(disks.get(0).usedBytes()).isLessThan(usedBytes * 3 / 4);
   }
