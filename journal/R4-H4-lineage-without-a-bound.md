@@ -23,4 +23,4 @@ and would leave recoveries of minutes. Lineage in instalments would be a second 
 **Cost.** A wide model takes more checkpoints: with 120 KB, one in 280 iterations on one worker, 62 on eight and 6 on a hundred. Iterations change no state, so most are empty deltas.
 A backfill that makes over 100,000 manifests within one checkpoint's life waits for it. Below level 5, step 2 is off.
 
-**Tests.** `LineageBoundTest`.
+**Tests.** `LineageBoundTest`, all four of which fail without the fix.

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import takt.base.Messenger;
+import takt.base.Messenger.Route;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
 import takt.engine.publish.GatherPlan.Sections;
@@ -44,15 +45,15 @@ final class Gatherers {
   }
 
   /** Returns whether the sections are kept for a pass that has yet to begin. */
-  boolean heard(String from, Sections sections) {
+  boolean heard(Route from, Sections sections) {
     long batch = sections.of().batch();
     if (sections.terms() != stage().terms() || sections.share() != stage().slot().share()) {
       return false;
     }
-    silentUntilMs.remove(from);
+    silentUntilMs.remove(from.address());
     Consumer<Sections> pass = passes.get(batch);
     if (pass != null) {
-      answers.merge(from, 1L, Long::sum);
+      answers.merge(from.address(), from.via() == null ? 1L : 0L, Long::sum);
       pass.accept(sections);
       return false;
     }
@@ -106,7 +107,10 @@ final class Gatherers {
     }
   }
 
-  /** How often a gatherer has sent sections that a pass was waiting for. */
+  /**
+   * How often a gatherer has sent sections that a pass was waiting for. Those that took a detour do
+   * not count, since a direct request may be lost all the same.
+   */
   long answersFrom(String gatherer) {
     return answers.getOrDefault(gatherer, 0L);
   }

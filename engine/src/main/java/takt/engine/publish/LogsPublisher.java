@@ -174,7 +174,7 @@ final class LogsPublisher {
   }
 
   void heard(Route route, GatherPlan.Sections sections) {
-    steps.heard(route.address(), sections);
+    steps.heard(route, sections);
   }
 
   WriterNotice notice() {

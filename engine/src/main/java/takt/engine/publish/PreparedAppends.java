@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Messenger.Route;
 import takt.engine.policy.PublishTuning;
 import takt.engine.protocol.SinkMilestone;
 import takt.engine.publish.PreparedAppend.Rest;
@@ -65,7 +66,7 @@ final class PreparedAppends {
     advance();
   }
 
-  void heard(String from, GatherPlan.Sections sections) {
+  void heard(Route from, GatherPlan.Sections sections) {
     // In a backlog, the threads and the memory are for the batches that are due.
     if (gatherers.heard(from, sections)
         && !sections.isRefusal()

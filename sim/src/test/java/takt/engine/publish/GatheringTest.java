@@ -253,8 +253,7 @@ class GatheringTest {
     if (position == OWNER) {
       owner = new BatchPass.Context(scope, blocks, open, failures::add);
       gatherers = new Gatherers(scope, messenger, () -> stage, 0);
-      messenger.on(
-          GatherPlan.Sections.class, (from, sections) -> gatherers.heard(from.address(), sections));
+      messenger.on(GatherPlan.Sections.class, (from, sections) -> gatherers.heard(from, sections));
     }
   }
 

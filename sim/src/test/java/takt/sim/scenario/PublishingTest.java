@@ -343,6 +343,14 @@ class PublishingTest {
   }
 
   @Test
+  void aRequestOnADeadLinkIsRepeatedThoughOthersAreAnswered() {
+    submit(6, 300, SETTINGS.withSpread(2));
+    run.until(10).sim().network().cut(workers.get(0).machine(), workers.get(1).machine());
+    run.until(30);
+    assertThat(longestStallMs(20_000)).isLessThan(300);
+  }
+
+  @Test
   void aJobThatIsCancelledAndResumedAtOnceIsPublishedToItsEnd() {
     submit(3, 40);
     for (int batch = 5; batch < 30; batch += 5) {
