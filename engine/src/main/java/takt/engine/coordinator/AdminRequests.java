@@ -411,11 +411,14 @@ public final class AdminRequests implements Admin {
         (leader, done) -> {
           JobSupervisor job = find(leader, name);
           job.track(done);
-          token
-              .resultIn(job.record())
-              .ifPresentOrElse(
-                  result -> repeat.answer(job, result, done),
-                  () -> request.begin(leader.term(), job, done));
+          Runnable begin =
+              () ->
+                  token
+                      .resultIn(job.record())
+                      .ifPresentOrElse(
+                          result -> repeat.answer(job, result, done),
+                          () -> request.begin(leader.term(), job, done));
+          job.onceStopIsKnown(() -> runOrRefuse(begin, done));
         });
   }
 
@@ -446,12 +449,16 @@ public final class AdminRequests implements Admin {
             return;
           }
           leader.track(done);
-          try {
-            action.accept(leader, done);
-          } catch (IllegalArgumentException e) {
-            done.completeExceptionally(e);
-          }
+          runOrRefuse(() -> action.accept(leader, done), done);
         });
     return done;
+  }
+
+  private static void runOrRefuse(Runnable step, CompletableFuture<?> done) {
+    try {
+      step.run();
+    } catch (IllegalArgumentException e) {
+      done.completeExceptionally(e);
+    }
   }
 }

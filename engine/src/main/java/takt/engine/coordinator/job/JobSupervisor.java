@@ -175,6 +175,15 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     }
   }
 
+  /** A client may read that the job has stopped before the write's answer is here. */
+  public void onceStopIsKnown(Runnable task) {
+    if (record().state() == JobState.STOPPING) {
+      entry.afterWrite(() -> term.scope().execute(task));
+    } else {
+      task.run();
+    }
+  }
+
   /** Stores a skip, as a parameter. */
   public void skip(SkipChange change) {
     parameters.add(change);
