@@ -9,7 +9,9 @@ import java.nio.file.PathMatcher;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -32,13 +34,20 @@ final class Listing extends SimpleFileVisitor<Path> {
 
   private static final Pattern NOTE =
       Pattern.compile(
-          "(?is)(readme|licen[cs]e|notice|notes?|(md5|sha\\d+)sums)(\\.txt)?"
-              + "|.*\\.(md|rst|crc|md5|sha\\d+)");
+          "(?is)(readme|licen[cs]e|notice|notes?|(md5|sha\\d+)sums)(\\.(txt|md|rst))?"
+              + "|.*\\.(crc|md5|sha\\d+)");
+
+  /** Mostly notes too, but not where a pattern asks for the name, as for Maryland's payments.MD. */
+  private static final Pattern MARKUP = Pattern.compile("(?is).*\\.(md|rst)");
+
+  /** Any number of folders, outside braces. To the JDK that is at least one, unlike to a shell. */
+  private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|/)\\*\\*/(?![^{]*})");
 
   private final Path folder;
   private final @Nullable PathMatcher include;
   private final boolean descends;
   private final boolean anyExtension;
+  private final boolean asksByName;
   private final SortedSet<String> names = new TreeSet<>();
   private final SortedSet<String> unknown = new TreeSet<>();
   private final SortedSet<String> nested = new TreeSet<>();
@@ -46,10 +55,15 @@ final class Listing extends SimpleFileVisitor<Path> {
   private Listing(Path folder, @Nullable String include, boolean anyExtension) {
     this.folder = folder;
     this.anyExtension = anyExtension;
+    this.asksByName = anyExtension && include != null && !include.matches("(.*/)?[*.]*");
     this.descends = include == null || include.contains("/") || include.contains("**");
     try {
       this.include =
-          include == null ? null : folder.getFileSystem().getPathMatcher("glob:" + include);
+          include == null
+              ? null
+              : folder
+                  .getFileSystem()
+                  .getPathMatcher("glob:" + ANY_FOLDERS.matcher(include).replaceAll("{,**/}"));
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(
           "include is '" + include + "', which is not a pattern: " + e.getDescription(), e);
@@ -96,7 +110,10 @@ final class Listing extends SimpleFileVisitor<Path> {
 
   @Override
   public FileVisitResult visitFile(Path entry, BasicFileAttributes attributes) {
-    if (matches(LEFTOVER, entry) || matches(NOTE, entry) || !isIncluded(entry)) {
+    if (matches(LEFTOVER, entry)
+        || matches(NOTE, entry)
+        || (!asksByName && matches(MARKUP, entry))
+        || !isIncluded(entry)) {
       return FileVisitResult.CONTINUE;
     }
     Path relative = folder.relativize(entry);
@@ -118,7 +135,7 @@ final class Listing extends SimpleFileVisitor<Path> {
     return names.matcher(String.valueOf(entry.getFileName())).matches();
   }
 
-  private void check() {
+  private void check() throws IOException {
     if (names.size() > MAX_FILES) {
       throw new IllegalArgumentException(
           folder + " has more than " + MAX_FILES + " input files: join them into fewer");
@@ -136,7 +153,15 @@ final class Listing extends SimpleFileVisitor<Path> {
           "there is no input file in %s%s; names that start with . or _ do not count"
               .formatted(folder, include == null ? "" : " that the option include matches"));
     }
+    Map<Path, String> byTarget = new HashMap<>();
     for (String name : names) {
+      Path file = folder.resolve(name);
+      String same = Files.exists(file) ? byTarget.putIfAbsent(file.toRealPath(), name) : null;
+      if (same != null) {
+        throw new IllegalArgumentException(
+            "%s has %s and %s, which a link makes the same file: remove the link, or choose files with ?include="
+                .formatted(folder, same, name));
+      }
       if (FileLayout.isGzip(name) && names.contains(FileLayout.withoutGzip(name))) {
         throw new IllegalArgumentException(
             "%s has both %s and %s, which may hold the same records: remove or rename one"

@@ -270,6 +270,36 @@ class FilesTest {
   }
 
   @Test
+  void anyNumberOfFoldersIncludesNone() throws IOException {
+    write("a.csv", "sale_id,item\n1,a\n");
+    Files.createDirectories(folder.resolve("old/er"));
+    write("old/b.csv", "sale_id,item\n2,b\n");
+    write("old/er/c.csv", "sale_id,item\n3,c\n");
+
+    assertThat(records(open("?include=**/*.csv"))).hasSize(3);
+    assertThat(records(open("?include=old/**/*.csv"))).hasSize(2);
+    assertThat(records(open("?include=*/**/*.csv"))).hasSize(2);
+  }
+
+  @Test
+  void aFileThatAPatternAsksForIsNotTakenForANote() throws IOException {
+    write("sales.CA", "sale_id,item\n1,a\n");
+    write("sales.MD", "sale_id,item\n2,b\n");
+    write("sales.md5", "d41d8cd9\n");
+
+    assertThat(records(open("?include=sales.*&format=csv"))).hasSize(2).endsWith("0 1 0 2/b");
+  }
+
+  @Test
+  void aLinkBesideItsTargetIsRefused() throws IOException {
+    write("a.csv", "sale_id,item\n1,a\n");
+    Files.createSymbolicLink(folder.resolve("latest.csv"), Path.of("a.csv"));
+
+    assertThatThrownBy(() -> open("")).hasMessageContaining("a.csv and latest.csv, which a link");
+    assertThat(records(open("?include=latest.csv"))).hasSize(1);
+  }
+
+  @Test
   void aFileOfWhichNothingCanBeReadIsRefusedWithTheCause() throws IOException {
     String line = "{\"sale_id\":1,\"item\":\"a\"}";
     assertRefused("a.jsonl", (line + "\n").getBytes(UTF_16), "UTF-16");
