@@ -1,6 +1,7 @@
 package takt.kafka.source;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -34,6 +35,9 @@ final class Beginning implements Fetches.Subject {
   record Time(Instant at) implements Start {}
 
   private static final int FETCH_BYTES = 16 << 10;
+
+  /** Most transactions last under a second, and the whole submit has 20. */
+  private static final Duration TRANSACTION_PATIENCE = Duration.ofSeconds(5);
 
   private final Topics topics;
   private final TopicDescription topic;
@@ -190,7 +194,38 @@ final class Beginning implements Fetches.Subject {
   }
 
   TopicRange rangeUntil(long endMs) throws IOException {
-    return new TopicRange(stableEnds(), endMs, nowMs + CutRules.AHEAD_MS, null, false);
+    List<Long> ends = endMs == Long.MAX_VALUE ? stableEnds() : stableEndsPast(endMs);
+    return new TopicRange(ends, endMs, nowMs + CutRules.AHEAD_MS, null, false);
+  }
+
+  /** Waits until no open transaction hides a record from before this time. */
+  private List<Long> stableEndsPast(long endMs) throws IOException {
+    List<Long> written = offsets(OffsetSpec.latest());
+    List<Long> stable = stableEnds();
+    List<Topics.Offset> later = List.of();
+    long endNanos = System.nanoTime() + TRANSACTION_PATIENCE.toNanos();
+    for (int partition = 0; partition < written.size(); partition++) {
+      while (stable.get(partition) < written.get(partition)) {
+        if (later.isEmpty()) {
+          later = TimeSearch.firstFrom(topics, topic.name(), written.size(), gaps, endMs);
+        }
+        Topics.Offset first = later.get(partition);
+        // A record with a timestamp from the future ends no range.
+        if (first.offset() >= 0
+            && first.offset() <= stable.get(partition)
+            && first.timeMs() <= nowMs + CutRules.AHEAD_MS) {
+          break;
+        }
+        if (System.nanoTime() > endNanos) {
+          throw new IllegalArgumentException(
+              "a transaction is open at offset %d of partition %d of topic '%s', and may hide records from before the end; submit again once it has ended, or give an earlier end"
+                  .formatted(stable.get(partition), partition, topic.name()));
+        }
+        Pause.briefly("a transaction was open");
+        stable = stableEnds();
+      }
+    }
+    return stable;
   }
 
   /** Where the partitions end for a reader of committed records: before any open transaction. */
