@@ -79,6 +79,17 @@ class KafkaJobsTest {
   }
 
   @Test
+  void aSinkThatWouldWriteToTheJobsInputIsRefused() {
+    for (String input : List.of("loop", "loop.rejects")) {
+      assertThatThrownBy(
+              () ->
+                  cluster.submitFraud(
+                      "loop", cluster.address(input) + "?partitions=1", cluster.address("loop")))
+          .hasMessageContaining("would write to topic '" + input + "', which the job reads");
+    }
+  }
+
+  @Test
   void aNullInACsvRowOfOneTextIsAnEmptyValue(@TempDir Path folder) throws IOException {
     String body =
         """

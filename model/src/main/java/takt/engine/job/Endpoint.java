@@ -68,4 +68,8 @@ public record Endpoint(String scheme, String label, String pinned, @Since(2) Lis
   public String toString() {
     return label;
   }
+
+  public List<Member> partsOf(String itsScheme) {
+    return parts().stream().filter(part -> part.scheme().equals(itsScheme)).toList();
+  }
 }

@@ -22,6 +22,9 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
+import takt.kafka.KafkaAddress;
+import takt.kafka.sink.OwnInput;
+import takt.kafka.source.InputName;
 import takt.runtime.OutputSchema;
 
 /** Matches a job's outputs with the addresses of their sinks. */
@@ -80,8 +83,18 @@ final class JobSinks {
       }
     }
     Endpoint all = Endpoint.of(parts);
+    refuseLoops(source, all);
     return new JobLoader.Pinned(
         source, all.isOutside() || parts.size() == 1 ? all : Endpoint.STORE, takenOver, moved);
+  }
+
+  private static void refuseLoops(Endpoint sources, Endpoint sinks) throws IOException {
+    for (Endpoint.Member source : sources.partsOf(KafkaAddress.SCHEME)) {
+      InputName input = InputName.of(source.pinned());
+      for (Endpoint.Member sink : sinks.partsOf(KafkaAddress.SCHEME)) {
+        OwnInput.refuse(sink.pinned(), input.topic(), input.topicId(), input.brokers());
+      }
+    }
   }
 
   /** A sink is told of the outputs that it is opened with: all that the job has ever had. */

@@ -30,14 +30,14 @@ record JobLikeness(Likeness source, @Nullable Likeness sink) {
 
   private static Optional<JobLikeness> read(JobSpec spec) throws IOException {
     Likeness source = null;
-    for (Endpoint.Member part : onKafka(spec.source())) {
+    for (Endpoint.Member part : spec.source().partsOf(KafkaAddress.SCHEME)) {
       Likeness its = SourceLikeness.of(part.pinned());
       source = source == null || its.partitions() > source.partitions() ? its : source;
     }
     if (source == null) {
       return Optional.empty();
     }
-    List<Endpoint.Member> sinks = onKafka(spec.sink());
+    List<Endpoint.Member> sinks = spec.sink().partsOf(KafkaAddress.SCHEME);
     Likeness sink = sinks.isEmpty() ? null : SinkLikeness.of(sinks.get(0).pinned());
     return Optional.of(
         new JobLikeness(
@@ -47,10 +47,6 @@ record JobLikeness(Likeness source, @Nullable Likeness sink) {
 
   boolean usesTls() {
     return source.usesTls() || (sink != null && sink.usesTls());
-  }
-
-  private static List<Endpoint.Member> onKafka(Endpoint all) {
-    return all.parts().stream().filter(part -> part.scheme().equals(KafkaAddress.SCHEME)).toList();
   }
 
   /** There is neither a registry nor the job's own decoder to practise with. */
