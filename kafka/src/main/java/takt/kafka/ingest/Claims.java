@@ -172,11 +172,12 @@ final class Claims {
   }
 
   private void settle(ClaimEntry.Settlement settlement) {
-    Held held = unsettled.remove(settlement.slot());
-    if (held == null) {
+    Held held = unsettled.get(settlement.slot());
+    Piece.Stored stored = settlement.stored();
+    if (held == null || (stored.records() > 0 && stored.offset() < held.claim.piece().floor())) {
       return;
     }
-    Piece.Stored stored = settlement.stored();
+    unsettled.remove(settlement.slot());
     held.stored = stored;
     if (stored.records() < held.claim.piece().records()) {
       for (int part = 0; part < held.claim.parts(); part++) {

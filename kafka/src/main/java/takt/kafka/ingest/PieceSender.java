@@ -208,7 +208,14 @@ class PieceSender implements Closeable {
 
   /** Stops at the first answer, or lack of one, after which the piece may be stored. */
   OptionalLong sendOnce(Piece piece, List<byte[]> records, Deadline deadline) throws IOException {
-    return deliver(piece.partition(), batchOf(piece, records), deadline);
+    OptionalLong offset = deliver(piece.partition(), batchOf(piece, records), deadline);
+    if (offset.isPresent() && offset.getAsLong() < piece.floor()) {
+      throw new IOException(
+          ("partition %d of topic '%s' had reached offset %d, yet acknowledges the records at %d;"
+                  + " it has taken them for earlier ones, or has lost some")
+              .formatted(piece.partition(), topic, piece.floor(), offset.getAsLong()));
+    }
+    return offset;
   }
 
   /** Appends records that belong to no piece, at most once, and gives the first one's offset. */

@@ -35,10 +35,13 @@ final class ProducerIds {
         : new Piece(partition, records, 1L << 62 | random.nextLong() >>> 2, 0, floor);
   }
 
-  /** Lets another piece follow a stored one. */
+  /**
+   * Lets another piece follow a stored one. An empty one ends its id: no slot is given out twice,
+   * since anybody who has read its claim may fill it.
+   */
   void goOnAfter(Piece stored) {
     int next = stored.sequence() + stored.records();
-    if (next < MAX_SEQUENCE) {
+    if (stored.records() > 0 && next < MAX_SEQUENCE) {
       turnsOf(stored.partition()).push(new Turn(stored.producerId(), next));
     }
   }

@@ -520,6 +520,48 @@ class AppenderTest {
     assertThat(SharedBroker.values(topic)).hasSize(2);
   }
 
+  /** A reader that took the withdrawn claim for the name's holder has filled its slot. */
+  @Test
+  void aRequestAfterAWithdrawnClaimIsStoredInASlotOfItsOwn() throws IOException {
+    Deadline deadline = Deadline.after(Duration.ofSeconds(60));
+    PieceSender sender = sender(PieceSender::send);
+    try (RequestAppender other = appender();
+        ClaimLog log = claimLog();
+        ClaimTopic entries = new ClaimTopic(TOPICS.connection(), topicId)) {
+      other.append(new KeyedRequest("a", records("a", 1)), 0);
+      ClaimedPieces pieces = new ClaimedPieces(log, sender);
+      assertThat(begin(pieces, "a").answer).isNotDone();
+      log.flushSoon();
+      List<Piece> claimed =
+          entries.read(0, deadline).stream()
+              .filter(read -> read.entry() instanceof Claim)
+              .map(read -> ((Claim) read.entry()).piece())
+              .toList();
+      sender.store(claimed.get(1), records("filler", 1), deadline);
+
+      assertThat(begin(pieces, "b").answer).isCompletedWithValue(new AppendedRecords(1, 0, 2, 2));
+    }
+    assertThat(SharedBroker.values(topic)).endsWith("b, record 0");
+  }
+
+  @Test
+  void anOffsetBelowAPiecesFloorIsNotBelieved() throws IOException {
+    Deadline deadline = Deadline.after(Duration.ofSeconds(60));
+    PieceSender sender = sender(PieceSender::send);
+    Piece piece = new ProducerIds().newPiece(0, 1, 0);
+    sender.store(piece, records("a", 1), deadline);
+
+    assertThatThrownBy(() -> sender.store(piece.notBefore(1), records("b", 1), deadline))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("had reached offset 1, yet acknowledges the records at 0");
+  }
+
+  private static KeyedCall begin(ClaimedPieces pieces, String key) {
+    KeyedCall call = new KeyedCall(new KeyedRequest(key, records(key, 1)), 0, false);
+    pieces.begin(0, List.of(new ClaimedPieces.Load(call, call.rest())));
+    return call;
+  }
+
   /** A request gets no answer, and another record follows it. */
   private void breakOff(boolean arrived) throws Exception {
     Step dying =

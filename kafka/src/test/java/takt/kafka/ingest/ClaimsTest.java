@@ -78,6 +78,13 @@ class ClaimsTest {
   }
 
   @Test
+  void aSettlementBelowItsPiecesFloorIsNotBelieved() {
+    apply(0, claim(1, 10, 0).notBefore(21));
+    claims.apply(1, settlement(10, 20), 0);
+    assertThat(claims.find(name(1)).stored()).isNull();
+  }
+
+  @Test
   void oneClockThatJumpsMakesNoClaimOld() {
     Claim first = claim(1, 10, 0);
     claims.apply(0, first, 0);
