@@ -234,13 +234,12 @@ public final class JobHistory implements AutoCloseable {
     Deque<Transfer<Boolean>> open = new ArrayDeque<>();
     from.readState(
         (group, bytes) -> {
-          // The job has no earlier state to make it again from, so it goes on both sides, unless
-          // the job has an archive to take it from.
+          // The job has no earlier state to make it again from, so it goes on both sides. An
+          // archive
+          // keeps it only until the job's next checkpoint.
           BlockRef chunk = names.next();
           open.add(put(chunk, bytes));
-          if (job.spec().archiving() == null) {
-            open.add(put(chunk.mirror(), bytes));
-          }
+          open.add(put(chunk.mirror(), bytes));
           while (open.size() >= WINDOW) {
             await(open.remove());
           }

@@ -29,7 +29,8 @@ import takt.store.placement.Shelves;
  * anchors. After a loss that may have taken all copies of a block, each worker checks the
  * checkpoints of the jobs whose remakes it leads. If a job has lost a layer, each of its other
  * layers is {@linkplain BlockRef#mirror copied to the other side}, and so outlasts the next such
- * loss. The same is done where an earlier release has left a job on one side only.
+ * loss. The same is done where an earlier release has left a job, or the state that it has
+ * imported, on one side only.
  *
  * <p>No worker knows how far another has come. So after any change of the roster, each checks those
  * of its jobs that it has not itself found safe since the last such loss.
@@ -129,7 +130,12 @@ final class SideMirrors {
                       .flatMap(base -> base.layers().stream())
                       .distinct()
                       .toList();
-              new Mending(job, layers, head.isOnOneSide()).checkNext();
+              List<Checkpoint.Layer> imported =
+                  head.bases(false).stream()
+                      .filter(base -> base.revision() == Checkpoint.IMPORTED)
+                      .flatMap(base -> base.layers().stream())
+                      .toList();
+              new Mending(job, layers, imported, head.isOnOneSide()).checkNext();
             });
   }
 
@@ -138,6 +144,9 @@ final class SideMirrors {
     private final long job;
     private final Deque<Checkpoint.Layer> unchecked;
 
+    /** No earlier state can stand in for these, so they are always wanted on both sides. */
+    private final List<Checkpoint.Layer> imported;
+
     /** A layer's chunks on each side are judged apart, since a loss takes only one side's. */
     private final Deque<List<BlockRef>> unjudged = new ArrayDeque<>();
 
@@ -145,8 +154,13 @@ final class SideMirrors {
     private final Deque<List<BlockRef>> wanted = new ArrayDeque<>();
     private boolean lacksFallback;
 
-    Mending(long job, List<Checkpoint.Layer> layers, boolean isOnOneSide) {
+    Mending(
+        long job,
+        List<Checkpoint.Layer> layers,
+        List<Checkpoint.Layer> imported,
+        boolean isOnOneSide) {
       this.job = job;
+      this.imported = imported;
       lacksFallback = isOnOneSide;
       unchecked = new ArrayDeque<>(layers);
     }
@@ -164,9 +178,15 @@ final class SideMirrors {
       }
       if (lacksFallback) {
         LOG.info("Job {} lacks a checkpoint, so its others are copied to both sides", job);
-        whole.forEach(chunks -> wanted.add(mirrors(chunks)));
       }
+      whole.stream()
+          .filter(chunks -> lacksFallback || isImported(chunks.get(0)))
+          .forEach(chunks -> wanted.add(mirrors(chunks)));
       storeNext();
+    }
+
+    private boolean isImported(BlockRef chunk) {
+      return imported.stream().anyMatch(layer -> layer.batch() == chunk.id().batch());
     }
 
     private void split(List<BlockRef> chunks) {
