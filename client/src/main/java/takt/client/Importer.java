@@ -18,13 +18,13 @@ record Importer(TaktClient client, ExportFolder from) {
     }
     try {
       store(job, notices);
+      client.act(job, "imported", "");
     } catch (UnavailableException e) {
       throw e;
-    } catch (IOException | TaktException refusal) {
+    } catch (IOException | RuntimeException | Error refusal) {
       withdraw(job, refusal, notices);
       throw refusal;
     }
-    client.act(job, "imported", "");
   }
 
   private void store(JobRecord job, Consumer<String> notices) throws IOException {
@@ -43,14 +43,14 @@ record Importer(TaktClient client, ExportFolder from) {
   }
 
   /** A job that cannot get all it needs would only keep its name and hold its input. */
-  private void withdraw(JobRecord job, Exception refusal, Consumer<String> notices) {
+  private void withdraw(JobRecord job, Throwable refusal, Consumer<String> notices) {
     try {
       if (client.latest(job).state() == JobState.IMPORTING) {
         client.delete(job);
       }
     } catch (NotFoundException deletedMeanwhile) {
       // Nothing is left of it.
-    } catch (TaktException e) {
+    } catch (RuntimeException e) {
       refusal.addSuppressed(e);
       notices.accept("the job is left importing; remove it with 'takt delete'");
     }

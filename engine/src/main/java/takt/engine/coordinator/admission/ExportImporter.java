@@ -105,7 +105,7 @@ final class ExportImporter {
   }
 
   /** Stores the checkpoint's index, and gives the writes that make the log. */
-  void found(LeaderTerm term, JobRecord job, Consumer<List<Metastore.Change>> log) {
+  void found(LeaderTerm term, JobRecord job, Consumer<List<Metastore.Create>> log) {
     long batch = from.descent().checkpointBatch();
     List<BlockRef> chunks = new ArrayList<>();
     for (Export.Chunk chunk : from.chunks()) {

@@ -38,7 +38,14 @@ import takt.engine.policy.SpreadTuning;
  * record.
  */
 public record JobAdmission(LeaderTerm term, Jobs jobs) {
-  private static final int ROOM_FOR_HEAD_BYTES = 2_000;
+  /** Leaves room for parameters and earlier code. */
+  private static final int MAX_NEW_BYTES = JobRecord.MAX_BYTES / 2;
+
+  /** All that the exported job may have held, and what its successor notes about it. */
+  private static final int MAX_IMPORTED_BYTES = JobRecord.MAX_BYTES + 150_000;
+
+  /** More than an entry's path takes of a write, and more than a write's conditions do. */
+  private static final int OVERHEAD_BYTES = 1_000;
 
   public void submit(
       Submission submission, Consumer<String> notices, CompletableFuture<Void> done) {
@@ -172,26 +179,17 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                     importer == null ? JobState.RUNNING : JobState.IMPORTING))
             .withParameters(importer == null ? List.of() : importer.parameters());
     List<Metastore.Create> entries = archive.entriesOf(record, term.context().clock().millis());
-    int sizeBytes = record.sizeBytes() + (importer == null ? 0 : importer.lineage(0).length);
-    if (sizeBytes > JobRecord.MAX_BYTES / 2) {
+    int sizeBytes = record.sizeBytes();
+    int limitBytes = importer == null ? MAX_NEW_BYTES : MAX_IMPORTED_BYTES;
+    if (sizeBytes > limitBytes) {
       term.reserved().remove(spec.id());
       done.completeExceptionally(
           new IllegalArgumentException(
-              "the job's options and its source's description take "
-                  + sizeBytes
-                  + " bytes; the limit is "
-                  + JobRecord.MAX_BYTES / 2));
+              "the job's options and its source's description take %d bytes; the limit is %d"
+                  .formatted(sizeBytes, limitBytes)));
       return;
     }
-    if (sizeBytes + entries.stream().mapToLong(entry -> entry.data().length).sum()
-        > Metastore.MAX_WRITE_BYTES - ROOM_FOR_HEAD_BYTES) {
-      term.reserved().remove(spec.id());
-      done.completeExceptionally(
-          new IllegalArgumentException(
-              "the sinks have too many partitions to be taken over together; give another sink"));
-      return;
-    }
-    Consumer<List<Metastore.Change>> withLog =
+    Consumer<List<Metastore.Create>> withLog =
         log -> store(record, Stream.concat(log.stream(), entries.stream()).toList(), done);
     if (importer == null || spec.beganEmpty()) {
       withLog.accept(
@@ -203,10 +201,21 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
     }
   }
 
-  private void store(JobRecord record, List<Metastore.Change> log, CompletableFuture<Void> done) {
+  /** Entries that do not fit in the record's write go ahead of it, so no job ever lacks one. */
+  private void store(JobRecord record, List<Metastore.Create> log, CompletableFuture<Void> done) {
     JobSpec spec = record.spec();
     String path = MetastorePaths.job(spec.name());
     byte[] bytes = JobRecord.FORMAT.encode(record);
+    long logBytes = log.stream().mapToLong(entry -> entry.data().length + OVERHEAD_BYTES).sum();
+    if (logBytes + bytes.length + 2 * OVERHEAD_BYTES > Metastore.MAX_WRITE_BYTES) {
+      Metastore.Create first = log.get(0);
+      term.write(
+          List.of(first),
+          first.path(),
+          first.data(),
+          () -> store(record, log.subList(1, log.size()), done));
+      return;
+    }
     List<Metastore.Change> changes = new ArrayList<>(log);
     changes.add(new Metastore.Create(path, bytes));
     changes.add(term.tombstones().lift(spec.id()));

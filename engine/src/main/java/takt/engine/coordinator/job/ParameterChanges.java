@@ -137,7 +137,8 @@ public final class ParameterChanges {
             filledIn.equals(history)
                 ? new Parameter(change.name(), change.json(), from).addedTo(history)
                 : filledIn);
-    if (next.sizeBytes() > JobRecord.MAX_BYTES) {
+    // A file that is filled in takes the room that it took in the exported job.
+    if (filledIn.equals(history) && next.sizeBytes() > JobRecord.MAX_BYTES) {
       throw new IllegalArgumentException(
           "the history of the job's parameters is full until retention removes older batches");
     }
