@@ -125,7 +125,9 @@ public final class Exporter {
           continue;
         }
         if (goesOnWithOneCode(history)) {
-          return new PackWriter(history, store, notices).write(connectors);
+          boolean notesOutputs = client.catalog().roster().hasLevel(5);
+          Export export = new PackWriter(history, store, notices).write(connectors);
+          return notesOutputs ? export.withOutputs(history.job().traits().outputs()) : export;
         }
         requireActive(history.job());
       } catch (OvertakenException e) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import takt.api.Job;
 import takt.api.connector.GivenOptions;
@@ -70,16 +71,27 @@ public final class Programs {
     Map<String, String> ofJob = new HashMap<>(options);
     Drops drops = Drops.parse(Objects.requireNonNullElse(ofJob.remove(Drops.OPTION), ""), dropped);
     GivenOptions given = new GivenOptions(ofJob);
-    ClassLoader classes = job.getClass().getClassLoader();
-    try (var unused = new ContextLoader(classes)) {
+    define(job, definition, given);
+    given.requireAllAsked("job");
+    return definition.finish(job.getClass().getClassLoader(), drops, nanoClock);
+  }
+
+  /** The names of the options that a job asks for when it is given these. */
+  public static Set<String> askedOptions(
+      Job job, Map<String, String> options, Semantics semantics) {
+    GivenOptions given = new GivenOptions(options);
+    define(job, new Definition(semantics), given);
+    return given.asked();
+  }
+
+  private static void define(Job job, Definition definition, GivenOptions given) {
+    try (var unused = new ContextLoader(job.getClass().getClassLoader())) {
       job.define(definition, given);
     } catch (IllegalArgumentException e) {
       throw e;
     } catch (RuntimeException | Error e) {
       throw new IllegalArgumentException("The job's define method failed: " + e, e);
     }
-    given.requireAllAsked("job");
-    return definition.finish(classes, drops, nanoClock);
   }
 
   /**
@@ -88,6 +100,11 @@ public final class Programs {
    */
   public static List<String> signedZeroStates(String shape) {
     return JobShape.signedZeroStates(shape);
+  }
+
+  /** The outputs of a program with this {@link Program#shape}. */
+  public static List<OutputSchema> outputs(String shape) {
+    return JobShape.outputsOf(shape);
   }
 
   /** The names of the counters of a program with this {@link Program#shape}. */

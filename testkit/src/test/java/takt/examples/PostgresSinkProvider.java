@@ -55,6 +55,12 @@ public final class PostgresSinkProvider implements SinkProvider {
     return VERSION + file;
   }
 
+  /** The table may be an exported job's, whose code had fewer columns. */
+  @Override
+  public String pinFrom(String address, String facts, SinkContext job) throws IOException {
+    return widen(pin(address, job), job, job);
+  }
+
   @Override
   public String widen(String pinned, SinkContext before, SinkContext after) throws IOException {
     SinkContext.Output output = after.outputs().get(0);

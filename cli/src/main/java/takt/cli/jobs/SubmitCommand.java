@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,10 +17,10 @@ import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.console.SettingsOptions;
 import takt.engine.job.Export;
+import takt.engine.job.ExportedSinks;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
-import takt.runtime.Drops;
 import takt.s3.S3Address;
 
 /** {@code takt submit}. */
@@ -131,20 +132,21 @@ public final class SubmitCommand extends JobCommand {
 
   /** A default in the place of what the exported job was given would change the output unseen. */
   private void requireWhatExportsLack(Export export) {
-    List<String> missing = new ArrayList<>(export.code().options());
-    missing.removeAll(code.options().keySet());
-    missing.remove(Drops.OPTION);
-    if (!missing.isEmpty() && !code.isGiven()) {
-      throw misuse(
-          "the exported job had the options "
-              + missing
-              + ", whose values an export does not hold; give each again with --option");
+    Optional<String> refusal =
+        export.code().refusalOf(code.options().keySet(), option -> !code.isGiven());
+    if (refusal.isPresent()) {
+      throw misuse(refusal.get());
     }
-    if (sinks.isEmpty() && !export.sink().equals("store")) {
+    if (sinks.isEmpty()
+        ? !export.sink().equals("store")
+        : new ExportedSinks(export).needSinkWithoutName(byName("--sink", sinks).keySet())) {
       throw misuse(
           "the exported job's sink was "
               + export.sink()
-              + "; say with --sink where this one's output goes");
+              + "; say with --sink where this one's output goes"
+              + (sinks.isEmpty()
+                  ? ""
+                  : ", also that of the sink without a name, which may be store"));
     }
   }
 }

@@ -92,7 +92,7 @@ class ExportTest {
     }
   }
 
-  private static boolean isOnBothSides(LocalCluster cluster, String job, long batch) {
+  static boolean isOnBothSides(LocalCluster cluster, String job, long batch) {
     CompletableFuture<Boolean> mirrored = new CompletableFuture<>();
     try (TaktClient client = new TaktClient(cluster.access());
         RealWorld world = RealWorld.client(cluster.access(), mirrored::completeExceptionally)) {

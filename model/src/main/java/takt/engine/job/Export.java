@@ -3,18 +3,23 @@ package takt.engine.job;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
+import takt.base.Added;
 import takt.base.Since;
 import takt.base.StoredFormat;
 import takt.engine.log.Head;
 import takt.engine.log.Manifest;
 import takt.runtime.Counts;
 import takt.runtime.Drops;
+import takt.runtime.OutputSchema;
 import takt.runtime.ParameterFiles;
+import takt.runtime.Programs;
 import takt.store.BlockRef;
 import takt.store.placement.Shelves;
 
@@ -70,6 +75,8 @@ public record Export(
    * @param options the names of those that were given
    * @param dropped see {@link Code#dropped}
    * @param inputFields see {@link Code#inputFields}
+   * @param outputs as in {@link Growth#outputs}; none if they are the shape's, and in an archive
+   * @param fingerprint of the options' values; empty if unknown, and outside of an archive
    */
   public record CodeNote(
       String name,
@@ -78,13 +85,57 @@ public record Export(
       List<String> options,
       String shape,
       @Since(2) List<String> dropped,
-      @Since(2) List<String> inputFields) {
+      @Since(2) List<String> inputFields,
+      @Added(5) @Since(4) List<OutputSchema> outputs,
+      @Added(5) @Since(4) String fingerprint) {
+    public CodeNote(
+        String name,
+        int jarBytes,
+        int jarChecksum,
+        List<String> options,
+        String shape,
+        List<String> dropped,
+        List<String> inputFields) {
+      this(name, jarBytes, jarChecksum, options, shape, dropped, inputFields, List.of(), "");
+    }
+
+    private CodeNote with(List<OutputSchema> nextOutputs, String nextFingerprint) {
+      return new CodeNote(
+          name,
+          jarBytes,
+          jarChecksum,
+          options,
+          shape,
+          dropped,
+          inputFields,
+          nextOutputs,
+          nextFingerprint);
+    }
+
     /** Whether a submission has this very code, and options of the same names. */
     public boolean describes(Submission submission) {
       byte[] jar = submission.jar();
       return jar.length == jarBytes
           && (jarBytes == 0 ? name.equals(submission.code()) : checksum(jar) == jarChecksum)
           && ownOptions(submission.options().keySet()).equals(ownOptions(options));
+    }
+
+    /**
+     * Why a job with only these options is refused, if it is: a default in the place of what the
+     * exported job was given would change the output unseen.
+     */
+    public Optional<String> refusalOf(Set<String> given, Predicate<String> isAskedFor) {
+      List<String> missing =
+          ownOptions(options).stream()
+              .filter(one -> !given.contains(one))
+              .filter(isAskedFor)
+              .sorted()
+              .toList();
+      return missing.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              "the exported job had the options %s, whose values an export does not hold; give each again with --option"
+                  .formatted(missing));
     }
 
     private static Set<String> ownOptions(Collection<String> names) {
@@ -196,13 +247,28 @@ public record Export(
   }
 
   public Export with(Growth next, @Nullable Connectors facts) {
+    return with(code, next, facts);
+  }
+
+  /** With all outputs that the job has had, as in its record. */
+  public Export withOutputs(List<OutputSchema> all) {
+    return all.equals(Programs.outputs(code.shape))
+        ? this
+        : with(code.with(all, code.fingerprint), growth, connectors);
+  }
+
+  public Export withFingerprint(String fingerprint) {
+    return with(code.with(code.outputs, fingerprint), growth, connectors);
+  }
+
+  private Export with(CodeNote note, @Nullable Growth next, @Nullable Connectors facts) {
     return new Export(
         job,
         jobId,
         exportedAtMs,
         settled,
         descent,
-        code,
+        note,
         source,
         sink,
         intervalMs,

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
+import takt.runtime.OutputSchema;
 
 /**
  * Turns names, jars and addresses into running code. Calls block, and come from several threads.
@@ -101,10 +102,16 @@ public interface JobLoader {
    *
    * @param takenOver the names of the sinks in which it goes on as its forebear
    * @param moved present if it goes on from an export in a mirror
+   * @param outputs those for which its sinks are pinned; none if they are its code's
    */
-  record Pinned(Endpoint source, Endpoint sink, Set<String> takenOver, @Nullable Moved moved) {
+  record Pinned(
+      Endpoint source,
+      Endpoint sink,
+      Set<String> takenOver,
+      @Nullable Moved moved,
+      List<OutputSchema> outputs) {
     public Pinned(Endpoint source, Endpoint sink) {
-      this(source, sink, Set.of(), null);
+      this(source, sink, Set.of(), null, List.of());
     }
   }
 }

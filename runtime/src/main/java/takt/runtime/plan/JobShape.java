@@ -65,6 +65,10 @@ public record JobShape(
         .toList();
   }
 
+  public static List<OutputSchema> outputsOf(String json) {
+    return parse(json).outputs;
+  }
+
   public static KeyLookup lookup(String json, DropCounts drops, String state, String key) {
     JobShape shape = parse(json);
     return new KeyLookup(shape.stores, drops, shape.oneZero, state, key);

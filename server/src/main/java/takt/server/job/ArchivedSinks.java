@@ -1,6 +1,7 @@
 package takt.server.job;
 
 import static java.util.Objects.requireNonNull;
+import static takt.engine.job.ExportedSinks.isOutside;
 
 import java.io.IOException;
 import java.util.Collection;
@@ -96,10 +97,6 @@ record ArchivedSinks(Export from, Growth growth) {
                   && providers.apply(address) instanceof HeritableLogs.Provider;
             })
         .toList();
-  }
-
-  private static boolean isOutside(String address) {
-    return !address.equals(Endpoint.STORE.label()) && !address.equals(Endpoint.DISCARD.label());
   }
 
   /** The archived job's outputs. Throws if the code defines one, or a column, that they lack. */

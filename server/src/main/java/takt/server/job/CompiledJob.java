@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import takt.api.Job;
 import takt.api.connector.Semantics;
 import takt.engine.job.Code;
+import takt.engine.job.Submission;
 import takt.runtime.ContextLoader;
 import takt.runtime.Program;
 import takt.runtime.Programs;
@@ -39,6 +40,15 @@ record CompiledJob(Program program, ClassLoader classes, Semantics semantics) im
   private static Program compile(Job job, Code code) {
     return Programs.compile(
         job, code.options(), code.semantics(), code.dropCounts(), code.shape(), System::nanoTime);
+  }
+
+  /** Whether the job, as it was submitted, asks for an option. */
+  boolean asksFor(String option, Submission submission) {
+    Job job =
+        classes instanceof JarClassLoader jar
+            ? jobOf(submission.code(), jar)
+            : BuiltInJobs.named(submission.code());
+    return Programs.askedOptions(job, submission.options(), semantics).contains(option);
   }
 
   <P> List<P> providers(Class<P> type) {

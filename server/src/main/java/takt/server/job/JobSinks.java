@@ -11,12 +11,14 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.HeritableLogs;
 import takt.api.connector.Sink;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
 import takt.connectors.Providers;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
+import takt.engine.job.ExportedSinks;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
@@ -46,6 +48,9 @@ final class JobSinks {
     Export from = submission.from();
     Map<String, String> addresses = new TreeMap<>(submission.sinks());
     addresses.put("", submission.sink());
+    if (from != null) {
+      new ExportedSinks(from).requireEach(addresses, outputs);
+    }
     ArchivedSinks archived = moved == null ? ArchivedSinks.of(submission, source) : null;
     Map<String, Endpoint.Member> inherited =
         archived == null
@@ -57,7 +62,7 @@ final class JobSinks {
     }
     List<OutputSchema> known;
     if (archived == null || takenOver.isEmpty()) {
-      known = outputs;
+      known = from == null ? outputs : outputsAfter(from, submission.sink());
     } else {
       known = archived.outputsCovering(outputs);
       archived.storedOutputs().forEach(name -> addresses.putIfAbsent(name, STORE));
@@ -85,7 +90,25 @@ final class JobSinks {
     Endpoint all = Endpoint.of(parts);
     refuseLoops(source, all);
     return new JobLoader.Pinned(
-        source, all.isOutside() || parts.size() == 1 ? all : Endpoint.STORE, takenOver, moved);
+        source,
+        all.isOutside() || parts.size() == 1 ? all : Endpoint.STORE,
+        takenOver,
+        moved,
+        known);
+  }
+
+  /** A jar's sink may go by its outputs' indexes, where Kafka's keeps their names in its facts. */
+  private List<OutputSchema> outputsAfter(Export from, String address) {
+    ExportedSinks exported = new ExportedSinks(from);
+    SinkProvider provider = ExportedSinks.isOutside(address) ? provider(address) : null;
+    if (provider == null
+        || provider instanceof HeritableLogs.Provider
+        || exported.notes().stream()
+            .noneMatch(note -> note.name().isEmpty() && note.scheme().equals(provider.scheme()))) {
+      return outputs;
+    }
+    String label = Addresses.member("", SinkSeam.withoutAcceptance(address), "").label();
+    return exported.inTheirOrder(outputs, (from.sink() + " ").startsWith(label + " "));
   }
 
   private static void refuseLoops(Endpoint sources, Endpoint sinks) throws IOException {
@@ -176,7 +199,11 @@ final class JobSinks {
     SinkSeam seam = new SinkSeam(from, name, !own.equals(address), from.settled() || isTakenOver);
     Endpoint.Member part =
         Addresses.member(name, own, provider.pinFrom(own, seam.facts(provider.scheme()), context));
-    seam.check(part, taken, its -> provider.open(part.pinned(), asName.apply(its)));
+    boolean hasRows =
+        seam.check(part, taken, its -> provider.open(part.pinned(), asName.apply(its)));
+    if (hasRows && !(provider instanceof HeritableLogs.Provider)) {
+      new ExportedSinks(from).requireSameIndexes(part, taken);
+    }
     return part;
   }
 

@@ -87,9 +87,17 @@ public final class Loader implements JobLoader {
   }
 
   static Pinned pin(CompiledJob code, long jobId, Submission submission) throws IOException {
+    Export from = submission.from();
+    if (from != null) {
+      Optional<String> refusal =
+          from.code()
+              .refusalOf(submission.options().keySet(), name -> code.asksFor(name, submission));
+      if (refusal.isPresent()) {
+        throw new IllegalArgumentException(refusal.get());
+      }
+    }
     JobSources sources = new JobSources(code);
     Endpoint source = sources.pin(jobId, submission);
-    Export from = submission.from();
     Moved moved = from == null ? null : Mirrors.find(from, source, sources.addresses(submission));
     return new JobSinks(code).pin(jobId, submission, source, moved);
   }

@@ -10,6 +10,7 @@ import takt.api.connector.Sink;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.Export.ConnectorNote;
+import takt.engine.job.ExportedSinks;
 import takt.runtime.OutputSchema;
 
 /**
@@ -60,8 +61,10 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
   /**
    * A sink keeps its progress under its name. So it is also asked under each other name by which
    * these outputs may have reached it.
+   *
+   * @return whether it has rows of the exported job
    */
-  void check(Endpoint.Member sink, List<OutputSchema> taken, Opener opener) throws IOException {
+  boolean check(Endpoint.Member sink, List<OutputSchema> taken, Opener opener) throws IOException {
     Filled filled = filled(opener, name);
     ShardProgress own = filled.progress();
     requireSeam(sink, own);
@@ -87,6 +90,7 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
                   + " have the sink implement ShardWriter.lastWriter before the export, or if no such job will run, end its address with ?%s")
               .formatted(sink.label(), from.job(), ACCEPTANCE));
     }
+    return !own.equals(ShardProgress.START);
   }
 
   /** A frozen worker may still have a writer from before the export, and wake after a resume. */
@@ -113,7 +117,7 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
   }
 
   private List<ConnectorNote> exported() {
-    return from.connectors() == null ? List.of() : from.connectors().sinks();
+    return new ExportedSinks(from).notes();
   }
 
   private static Filled filled(Opener opener, String name) throws IOException {

@@ -77,7 +77,7 @@ public final class SimLoader implements JobLoader {
         sinksOf(submission.name()).stream().map(its -> its.route().sink()).toList();
     Endpoint sink = parts.isEmpty() ? Endpoint.STORE : Endpoint.of(parts);
     return new Pinned(
-        new Endpoint("sim", submission.source(), ""), sink, takenOver(submission), null);
+        new Endpoint("sim", submission.source(), ""), sink, takenOver(submission), null, List.of());
   }
 
   private static Set<String> takenOver(Submission submission) {

@@ -20,11 +20,13 @@ import takt.engine.log.Archived;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.policy.ArchiveTuning;
 import takt.engine.publish.AppendProgress;
+import takt.runtime.OutputSchema;
 
 /** Decides at a submit where a job keeps its archive, and whether it is another job's heir. */
 final class ArchiveChoice {
   private final Submission submission;
   private volatile Set<String> takenOver = Set.of();
+  private volatile List<OutputSchema> outputs = List.of();
 
   ArchiveChoice(Submission submission) {
     this.submission = submission;
@@ -37,6 +39,7 @@ final class ArchiveChoice {
   @Nullable Archiving choose(JobLoader loader, JobLoader.Pinned pinned, long job, long nowMs)
       throws IOException {
     takenOver = pinned.takenOver();
+    outputs = pinned.outputs();
     String asked = canonical(loader, submission.archive());
     String source = submission.fromArchive();
     Growth growth = source.isEmpty() ? null : growth();
@@ -80,7 +83,7 @@ final class ArchiveChoice {
 
   /** A sink keeps its outputs for life, also those that upgrades have moved or dropped. */
   JobRecord withInherited(JobRecord job) {
-    return takenOver.isEmpty() ? job : job.withOutputs(requireNonNull(growth()).outputs());
+    return outputs.isEmpty() ? job : job.withOutputs(outputs);
   }
 
   /** The entries with which a job with an archive starts. They must follow its log's head. */
