@@ -2,7 +2,10 @@ package takt.sim.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
@@ -10,16 +13,46 @@ import takt.engine.job.Pack;
 import takt.engine.job.Parameter;
 import takt.engine.log.Manifest;
 import takt.sim.check.CommitJudge;
+import takt.sim.check.HeirJudge;
 import takt.sim.check.Violation;
 
 /**
  * Checks at every instant that a job could go on from its archive, and would make the committed
  * batches again.
  */
-public record ArchiveJudge(SimBucket bucket, CommitJudge ledger) {
+public final class ArchiveJudge {
+  /** What a submit would have read at one instant. */
+  public record Snapshot(Export export, Map<String, ArchiveStore.Versioned> objects) {}
+
+  /** Descriptions that agree in all this give the same job. */
+  private record Start(long batch, List<Export.Chunk> chunks, long decisions) {}
+
+  private final SimBucket bucket;
+  private final CommitJudge ledger;
+  private final Map<Start, Snapshot> snapshots = new LinkedHashMap<>();
+  private final List<HeirJudge.Past> history = new ArrayList<>();
+
+  public ArchiveJudge(SimBucket bucket, CommitJudge ledger) {
+    this.bucket = bucket;
+    this.ledger = ledger;
+  }
+
   public void watch() {
     bucket.observe(this::requireWhole);
-    ledger.onCommit(commit -> requireDecisions(commit.manifest()));
+    ledger.onCommit(
+        commit -> {
+          history.add(new HeirJudge.Past(commit.manifest(), requireNonNull(ledger.record())));
+          requireDecisions(commit.manifest());
+        });
+  }
+
+  /** One for each description so far that gives another job than those before. */
+  public List<Snapshot> snapshots() {
+    return List.copyOf(snapshots.values());
+  }
+
+  public List<HeirJudge.Past> history() {
+    return List.copyOf(history);
   }
 
   private void requireWhole() {
@@ -30,6 +63,14 @@ public record ArchiveJudge(SimBucket bucket, CommitJudge ledger) {
           bucket.isCutShort(pack.name())
               || (found != null && found.bytes().length == pack.sizeBytes()),
           () -> bucket + " lacks " + pack.name());
+    }
+    if (description != null) {
+      snapshots.computeIfAbsent(
+          new Start(
+              description.descent().checkpointBatch(),
+              description.chunks(),
+              requireNonNull(description.growth()).decisions()),
+          any -> new Snapshot(bucket.newestWhole(), Map.copyOf(bucket.objects())));
     }
   }
 

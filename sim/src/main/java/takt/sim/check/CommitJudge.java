@@ -256,10 +256,7 @@ public final class CommitJudge {
 
   private void accept(JobRecord now, Head next, Manifest manifest) {
     boolean iteration = next.firstIteration() >= 0 && manifest.batch() >= next.firstIteration();
-    List<Row> rows = oracle.rows(manifest, iteration, now);
-    Violation.unless(
-        digest(rows) == manifest.digest(),
-        () -> "the digest of batch " + manifest.batch() + " is not the plain loop's");
+    List<Row> rows = oracle.check(manifest, next.firstIteration(), now);
     Violation.unless(
         !now.mode().paced()
             || iteration
@@ -302,7 +299,7 @@ public final class CommitJudge {
     return ageMs + clockErrorMs >= Objects.requireNonNull(record).spec().settings().retainMs();
   }
 
-  private static long digest(List<Row> rows) {
+  static long digest(List<Row> rows) {
     return rows.stream().mapToLong(Row::digest).sum();
   }
 

@@ -37,8 +37,16 @@ final class Oracle {
     offsets = new long[traffic.partitions()];
   }
 
-  /** The right rows of the next manifest. */
-  List<Row> rows(Manifest manifest, boolean iteration, JobRecord job) {
+  /** Gives the right rows of the next manifest, and throws unless that has their digest. */
+  List<Row> check(Manifest manifest, long firstIteration, JobRecord job) {
+    List<Row> rows = rows(manifest, firstIteration >= 0 && manifest.batch() >= firstIteration, job);
+    Violation.unless(
+        CommitJudge.digest(rows) == manifest.digest(),
+        () -> "the digest of batch " + manifest.batch() + " is not the plain loop's");
+    return rows;
+  }
+
+  private List<Row> rows(Manifest manifest, boolean iteration, JobRecord job) {
     if (iteration) {
       Violation.unless(hasReadAll(), () -> "an iteration ran before all input was loaded");
       iterations++;

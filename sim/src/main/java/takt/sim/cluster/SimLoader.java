@@ -82,7 +82,7 @@ public final class SimLoader implements JobLoader {
 
   private static Set<String> takenOver(Submission submission) {
     Growth growth = submission.from() == null ? null : submission.from().growth();
-    return growth == null
+    return growth == null || submission.fromArchive().isEmpty()
         ? Set.of()
         : growth.sinks().stream().map(Growth.Progress::sink).collect(Collectors.toSet());
   }

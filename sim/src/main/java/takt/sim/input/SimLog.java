@@ -78,6 +78,14 @@ public final class SimLog {
     partitions = kind == Kind.LIVE ? (traffic.partitions() + 1) / 2 : traffic.partitions();
   }
 
+  /** The same records for another simulation, with all partitions and no fault. */
+  public SimLog calmIn(Simulation other) {
+    SimLog same = new SimLog(other, kind, traffic, intervalMs, seed);
+    same.partitions = traffic.partitions();
+    same.backlog = backlog;
+    return same;
+  }
+
   /** Has the readers of a paced log say that they never wait. It must then stay in reach. */
   public void setAlwaysReady() {
     alwaysReady = true;

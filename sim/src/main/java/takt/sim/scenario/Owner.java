@@ -3,6 +3,7 @@ package takt.sim.scenario;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.NotLeaderException;
 import takt.engine.job.JobRecord;
@@ -38,6 +39,7 @@ public final class Owner {
   private final SimJob job;
   private final CommitJudge ledger;
   private final Reader reader;
+  private final @Nullable ArchiveJudge archive;
   private Wish request = Wish.RUN;
   private long wishedAtMs;
   private boolean asking;
@@ -47,8 +49,9 @@ public final class Owner {
     this.job = job;
     cluster.loader().add(job);
     ledger = new CommitJudge(cluster, job);
-    if (job.archive() != null) {
-      new ArchiveJudge(job.archive(), ledger).watch();
+    archive = job.archive() == null ? null : new ArchiveJudge(job.archive(), ledger);
+    if (archive != null) {
+      archive.watch();
     }
     reader = new Reader(ledger);
     cluster.add("r-" + job.name(), "r-" + job.name(), reader::main);
@@ -90,6 +93,13 @@ public final class Owner {
         admin -> admin.upgrade(job.name(), job.name(), job.jar(), job.workload().options()),
         none -> {},
         () -> {});
+  }
+
+  /** Starts a job from each description that the job's archive has had. */
+  void tryRestores() {
+    if (archive != null) {
+      Restores.tryAll(cluster.sim(), job, archive);
+    }
   }
 
   /** Whether the job has done what is wished, and its reader has seen all of it. */

@@ -63,8 +63,12 @@ public final class Scenario {
   }
 
   /** Nor is this. */
+  static boolean hasArchives(long seed) {
+    return seed > 1000 && seed % 5 == 2;
+  }
+
   private SimJob maybeWithArchive(SimJob job) {
-    if (sim.seed() <= 1000 || sim.seed() % 5 != 2) {
+    if (!hasArchives(sim.seed())) {
       return job;
     }
     SimBucket bucket = new SimBucket(sim, "s3://sim/" + job.name());
@@ -118,6 +122,7 @@ public final class Scenario {
       loseAllCopiesOfSomeBlocks(stormMs + Trial.PATIENCE_MS);
     }
     trial.cleanUp();
+    trial.owners().forEach(Owner::tryRestores);
   }
 
   /**

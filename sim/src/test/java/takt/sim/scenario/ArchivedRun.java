@@ -3,8 +3,6 @@ package takt.sim.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,13 +13,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import takt.base.Messenger;
-import takt.base.World;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
-import takt.engine.job.JobRecord;
-import takt.engine.job.Pack;
 import takt.engine.job.Parameter;
 import takt.engine.job.Settings;
 import takt.engine.job.SinkRoute;
@@ -40,9 +34,6 @@ import takt.sim.workload.Fraud;
 import takt.sim.workload.Row;
 import takt.sim.workload.Workload;
 import takt.simworld.Simulation;
-import takt.store.BlockId;
-import takt.store.Blocks;
-import takt.store.client.BlockClient;
 
 /** A job with a sink and an archive, and the heirs that other clusters make of it. */
 final class ArchivedRun {
@@ -128,10 +119,7 @@ final class ArchivedRun {
     ask(
         heir,
         admin -> admin.submit(job.with(kept).submission().startingFrom(from, read.toString())));
-    int[] lacking = {from.chunks().size()};
-    heir.cluster()
-        .add("importer", "importer", world -> store(world, heir, read, from, () -> lacking[0]--));
-    await("the import", () -> lacking[0] == 0);
+    await("the import", Restores.importInto(heir, NAME, from, read.objects()));
     duringImports.run();
     ask(heir, admin -> admin.imported(NAME));
     return heir;
@@ -147,28 +135,6 @@ final class ArchivedRun {
 
   Trial heir() {
     return heirFrom(bucket.description(), log -> {});
-  }
-
-  private void store(World world, Trial heir, SimBucket read, Export from, Runnable stored) {
-    Blocks blocks = new BlockClient(world, new Messenger(world));
-    blocks.use(heir.cluster().roster());
-    JobRecord job = heir.cluster().job(NAME);
-    int index = 0;
-    for (Pack pack : from.packsOf(Pack.STATE)) {
-      ByteBuffer bytes = ByteBuffer.wrap(read.objects().get(pack.name()).bytes());
-      for (int place = 0; place < pack.blocks().size(); place++) {
-        Export.Chunk chunk = Export.Chunk.of(pack.blocks().get(place));
-        byte[] own = new byte[chunk.sizeBytes()];
-        bytes.get(own);
-        if (!pack.passedOver().get(place)) {
-          long batch = from.descent().checkpointBatch();
-          BlockId id =
-              new BlockId(
-                  job.id(), job.fence(), BlockId.Kind.CHECKPOINT, batch, chunk.group(), index++);
-          blocks.put(id, Unpooled.wrappedBuffer(own), durable -> {}, stored);
-        }
-      }
-    }
   }
 
   /** Gives the first batch with the new weights. */

@@ -9,6 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
+import takt.engine.job.Pack;
+import takt.knownbugs.KnownBug;
 import takt.sim.input.SimCuts;
 
 /** A replica that has the newest description, and not yet all that this names. */
@@ -54,14 +56,32 @@ class PartialReplicaTest {
 
   @Test
   void neverPairsNewCodeWithACheckpointFromBeforeItsUpgrade() {
+    replicateAnUpgradeWithoutItsPacks();
+
+    Export chosen = run.otherBucket.newestWhole();
+    assertThat(chosen.descent()).isEqualTo(run.bucket.description().descent());
+  }
+
+  /** An heir would have to replay with the old code, up to the upgrade. */
+  @Test
+  @KnownBug(id = "D3", failsWith = "[a whole checkpoint]")
+  void hasAWholeCheckpointThoughItLacksAllSinceAnUpgrade() {
+    replicateAnUpgradeWithoutItsPacks();
+    for (Pack jar : run.bucket.description().packsOf(Pack.JAR)) {
+      run.otherBucket.objects().put(jar.name(), run.bucket.objects().get(jar.name()));
+    }
+
+    assertThat(run.otherBucket.newestWhole().packsOf(Pack.STATE))
+        .as("a whole checkpoint")
+        .allMatch(pack -> run.otherBucket.objects().containsKey(pack.name()));
+  }
+
+  private void replicateAnUpgradeWithoutItsPacks() {
     run.until(run.trial, 100);
     run.replicate();
     run.ask(run.trial, admin -> admin.upgrade(NAME, NAME, run.jobOn(run.trial).jar(), Map.of()));
     run.until(run.trial, 200);
     replicateOnlyTheDescription();
-
-    Export chosen = run.otherBucket.newestWhole();
-    assertThat(chosen.descent()).isEqualTo(run.bucket.description().descent());
   }
 
   private void replicateOnlyTheDescription() {

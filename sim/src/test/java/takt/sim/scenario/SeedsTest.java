@@ -31,6 +31,14 @@ class SeedsTest {
         .forEach(seed -> new Seed(seed, Scenario.ANY_SIZE).run());
   }
 
+  @Test
+  void everyDescriptionThatAStormWritesGivesTheSameJob() {
+    LongStream.range(1060, 1160)
+        .filter(Scenario::hasArchives)
+        .parallel()
+        .forEach(seed -> new Seed(seed, Scenario.ANY_SIZE).run());
+  }
+
   /** Each once found a job that was slow to go on, or a batch that closed early. */
   @ParameterizedTest
   @ValueSource(longs = {351_022, 352_374, 364_266, 2_013_070, 9_100_810, 9_304_742})
