@@ -145,7 +145,8 @@ final class LogsPublisher {
             slot,
             () -> owner.stage().workers(),
             appender::tips);
-    peers.listedBefore(owner.storedBefore());
+    // After a refill, the first share may have listed much since the progress was read.
+    peers.listedBefore(Math.max(owner.storedBefore(), slot.share() == 0 ? listed.nextBatch() : 0));
     peers.reached(mark.nextBatch());
     long keptBytes = PublishTuning.SPLITS_HELD * openLogs.mostSplitBytes();
     Gatherers gatherers = new Gatherers(scope, host.messenger(), owner::stage, keptBytes);

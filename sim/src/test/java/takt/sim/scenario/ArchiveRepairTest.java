@@ -65,10 +65,10 @@ class ArchiveRepairTest {
     assertGivesAnHeirWithout(heir);
   }
 
-  /** Its forebear writes a description every 4 s. */
+  /** Its forebear writes a description every few seconds. */
   @Test
   void anHeirWhoseWritesAreSlowTakesOverFromARunningJob() {
-    run.duringImports(() -> run.bucket.setTakeoverTime(6_000));
+    run.duringImports(() -> run.bucket.setTakeoverTime(12_000));
     Trial heir = run.heir();
 
     assertThat(run.awaitEnd(run.trial)).containsIgnoringCase("another job has taken over");

@@ -79,6 +79,18 @@ class ArchiveTest {
   }
 
   @Test
+  void aSinkThatLosesRowsLongAfterItsOnlyPublisherBeganGetsThemAgain() {
+    Trial trial = Runs.cluster(1, 1);
+    Owner owner = submit(trial, new SimBucket(trial.sim(), "s3://sim/job"), 400);
+    SimSink sink = Sinks.add(trial, owner, new SimSink.Layout(1, true, 1_000, 2, 1 << 20));
+    trial.sim().runFor(20_000);
+    sink.elect(0, 3);
+
+    trial.finish(Trial.PATIENCE_MS);
+    assertThat(sink.lacksNothing()).isTrue();
+  }
+
+  @Test
   void anUpgradeEndsThoughItBeganBeforeTheSinkWasOpened() {
     ArchivedRun run = new ArchivedRun(1);
     run.trial.cluster().workers().forEach(its -> run.sink.setCutOff(its.machine().address(), true));
