@@ -38,6 +38,7 @@ public final class SimBucket implements ArchiveStore {
   private boolean isAway;
   private boolean refusesPacks;
   private long takeoverMs;
+  private long describedAtMs;
 
   public SimBucket(Simulation sim, String address) {
     this.sim = sim;
@@ -59,7 +60,7 @@ public final class SimBucket implements ArchiveStore {
     refusesPacks = refuses;
   }
 
-  /** Slows the write with which an heir takes the description over. */
+  /** An heir's takeover then wins only if the description has stayed as it is for so long. */
   public void setTakeoverTime(long millis) {
     takeoverMs = millis;
   }
@@ -136,7 +137,9 @@ public final class SimBucket implements ArchiveStore {
   @Override
   public Optional<String> replace(String name, String version, byte[] bytes) throws IOException {
     if (takeoverMs > 0 && requireNonNull(Export.FORMAT.decode(bytes).growth()).serial() == 0) {
-      Simulation.spend(takeoverMs * 1_000_000);
+      if (sim.millis() - describedAtMs < takeoverMs) {
+        return Optional.empty();
+      }
     }
     return call(
         () ->
@@ -175,6 +178,7 @@ public final class SimBucket implements ArchiveStore {
   private String put(String name, byte[] bytes) {
     String version = "v" + ++versions;
     objects.put(name, new Versioned(bytes, version));
+    describedAtMs = name.equals(DESCRIPTION) ? sim.millis() : describedAtMs;
     writtenBytes += name.equals(DESCRIPTION) ? 0 : bytes.length;
     sim.after(0, observer);
     return version;

@@ -68,7 +68,7 @@ class ArchiveRepairTest {
   /** Its forebear writes a description every few seconds. */
   @Test
   void anHeirWhoseWritesAreSlowTakesOverFromARunningJob() {
-    run.duringImports(() -> run.bucket.setTakeoverTime(12_000));
+    run.duringImports(() -> run.bucket.setTakeoverTime(6_000));
     Trial heir = run.heir();
 
     assertThat(run.awaitEnd(run.trial)).containsIgnoringCase("another job has taken over");
