@@ -7,8 +7,9 @@ import takt.base.World;
 /** An address, a disk and a wall clock, which outlive the processes that run there one by one. */
 public final class SimMachine {
   private final Simulation sim;
-  private final String address;
+  private final String name;
   private final SimDisk disk;
+  private String address;
   private @Nullable SimProcess process;
   private boolean powered = true;
   private long skewMicros;
@@ -31,11 +32,30 @@ public final class SimMachine {
     this.cpu = cpu;
     this.index = index;
     this.address = address;
+    name = address;
     disk = new SimDisk(sim, sim.newRandom());
   }
 
   public String address() {
     return address;
+  }
+
+  /** Its first address. */
+  public String name() {
+    return name;
+  }
+
+  /** Gives each of two machines the other's address. No process may run on either. */
+  public void exchangeAddresses(SimMachine other) {
+    if (isRunning() || other.isRunning()) {
+      throw new IllegalStateException(name + " or " + other + " is running");
+    }
+    sim.log(name + " and " + other + " exchange addresses");
+    String own = address;
+    address = other.address;
+    other.address = own;
+    sim.moved(this);
+    sim.moved(other);
   }
 
   public SimDisk disk() {
@@ -59,9 +79,9 @@ public final class SimMachine {
   /** Starts a process that finds another metastore than the simulation's own. */
   public SimProcess start(SimMetastore metastore) {
     if (process != null) {
-      throw new IllegalStateException(address + " is running already");
+      throw new IllegalStateException(name + " is running already");
     }
-    sim.log("start " + address);
+    sim.log("start " + name);
     powered = true;
     refusal = "";
     process = new SimProcess(sim, this, metastore);
@@ -70,7 +90,7 @@ public final class SimMachine {
 
   /** Ends the process, if any. Its peers see resets, and its unsynced writes stay unsynced. */
   public void kill() {
-    sim.log("kill " + address);
+    sim.log("kill " + name);
     stop(true);
   }
 
@@ -80,14 +100,14 @@ public final class SimMachine {
   }
 
   void refuse(String reason) {
-    sim.log(address + " refuses to run: " + reason);
+    sim.log(name + " refuses to run: " + reason);
     refusal = reason;
     stop(true);
   }
 
   /** Ends the process without a word to its peers, and loses or tears unsynced writes. */
   public void losePower() {
-    sim.log("power loss on " + address);
+    sim.log("power loss on " + name);
     powered = false;
     stop(false);
     disk.losePower();
@@ -96,7 +116,7 @@ public final class SimMachine {
   /** Holds back all of the process's tasks, timers and messages until {@link #thaw}. */
   public void freeze() {
     if (process != null) {
-      sim.log("freeze " + address);
+      sim.log("freeze " + name);
       process.freeze();
     }
   }
@@ -131,7 +151,7 @@ public final class SimMachine {
 
   /** Sets how far the wall clock is ahead of the true time. It jumps there at once. */
   public void skewClock(long aheadMs) {
-    sim.log("clock of " + address + " is off by " + aheadMs + " ms");
+    sim.log("clock of " + name + " is off by " + aheadMs + " ms");
     skewMicros = aheadMs * 1000;
   }
 
@@ -143,7 +163,7 @@ public final class SimMachine {
   /** A task is priced when it begins, so the end of its slowness must be known by then. */
   public void slowDown(double factor, long untilMs) {
     slowUntilNanos = untilMs * Simulation.MS;
-    sim.log(address + " computes at 1/" + factor + " of its speed");
+    sim.log(name + " computes at 1/" + factor + " of its speed");
     slowdown = factor;
   }
 
@@ -155,7 +175,7 @@ public final class SimMachine {
 
   @Override
   public String toString() {
-    return address;
+    return name;
   }
 
   int stolenPercent() {

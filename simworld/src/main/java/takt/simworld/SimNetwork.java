@@ -49,13 +49,18 @@ public final class SimNetwork {
     }
   }
 
+  /** What DNS wrongly tells some machines. */
+  private record StaleName(BitSet misled, String name, SimMachine reached) {}
+
   private final Simulation sim;
+  private final List<StaleName> staleNames = new ArrayList<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final List<Tap> taps = new ArrayList<>();
   private long leastLatencyNanos = 100_000;
   private long mostLatencyNanos = 600_000;
 
   private Predicate<byte[]> isLost = message -> false;
+  private boolean checksNames = true;
   private double lossShare;
   private double stragglingShare;
 
@@ -146,11 +151,42 @@ public final class SimNetwork {
     resetOneWay(other, one);
   }
 
-  /** Ends every cut, and the loss and delay of messages. */
+  /**
+   * Has the new links of some machines to a name reach another machine, which refuses them.
+   *
+   * @return what ends that
+   */
+  public Runnable mislead(Collection<SimMachine> misled, String name, SimMachine reached) {
+    sim.log("for " + misled + ", " + name + " leads to " + reached);
+    StaleName stale = new StaleName(indexes(misled), name, reached);
+    staleNames.add(stale);
+    return () -> staleNames.remove(stale);
+  }
+
+  /** From now on a node takes a link that was meant for another, as with a broken handshake. */
+  public void acceptCrossedLinks() {
+    checksNames = false;
+  }
+
+  /** Ends every cut and stale name, and the loss and delay of messages. */
   public void heal() {
+    staleNames.clear();
     List.copyOf(cuts).forEach(Cut::heal);
     lossShare = 0;
     stragglingShare = 0;
+  }
+
+  @Nullable SimMachine resolve(SimMachine from, String address) {
+    for (StaleName stale : staleNames) {
+      if (stale.misled().get(from.index) && stale.name().equals(address)) {
+        return stale.reached();
+      }
+    }
+    return sim.machine(address);
+  }
+
+  boolean answersTo(SimMachine reached, String address) {
+    return !checksNames || reached.address().equals(address);
   }
 
   boolean passes(SimMachine from, SimMachine to) {

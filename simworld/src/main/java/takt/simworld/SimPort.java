@@ -22,6 +22,7 @@ final class SimPort implements Network {
   private final Simulation sim;
   private final SimNetwork network;
   private final SimProcess process;
+  private final String ownAddress;
   private final Map<String, Link> outgoing = new LinkedHashMap<>();
   private final Set<Link> incoming = new LinkedHashSet<>();
   private @Nullable Receiver receiver;
@@ -30,11 +31,12 @@ final class SimPort implements Network {
     this.sim = sim;
     this.process = process;
     network = sim.network();
+    ownAddress = process.machine().address();
   }
 
   @Override
   public String address() {
-    return process.machine().address();
+    return ownAddress;
   }
 
   @Override
@@ -65,8 +67,8 @@ final class SimPort implements Network {
     sim.at(
         sim.nanos() + network.latencyNanos(),
         () -> {
-          SimMachine to = sim.machine(address);
-          SimProcess target = to == null ? null : to.process();
+          SimMachine to = network.resolve(process.machine(), address);
+          SimProcess target = to == null || !network.answersTo(to, address) ? null : to.process();
           if (target != null && network.passes(process.machine(), target.machine())) {
             target.runNow(() -> target.port.receive(address(), message));
           }
@@ -107,11 +109,11 @@ final class SimPort implements Network {
   private Link link(String address) {
     Link link = outgoing.get(address);
     if (link == null) {
-      SimMachine to = sim.machine(address);
-      if (to == null || to == process.machine()) {
+      SimMachine to = network.resolve(process.machine(), address);
+      if (to == null || address.equals(address())) {
         throw new AssertionError(address() + " sent to " + address + ", which is no other node");
       }
-      link = new Link(to);
+      link = new Link(address, to);
       outgoing.put(address, link);
     }
     return link;
@@ -137,6 +139,7 @@ final class SimPort implements Network {
 
   /** One connection from this process, which ends with the process that accepted it. */
   private final class Link {
+    private final String dialed;
     private final SimMachine to;
     private final ArrayDeque<Sent> held = new ArrayDeque<>(0);
     private @Nullable SimProcess peer;
@@ -147,7 +150,8 @@ final class SimPort implements Network {
     private final LinkEnd sending = new LinkEnd(process);
     private @Nullable LinkEnd receiving;
 
-    Link(SimMachine to) {
+    Link(String dialed, SimMachine to) {
+      this.dialed = dialed;
       this.to = to;
       upAtNanos = network.upAtNanos(from(), to);
     }
@@ -202,7 +206,7 @@ final class SimPort implements Network {
         return;
       }
       if (peer == null) {
-        peer = to.process();
+        peer = network.answersTo(to, dialed) ? to.process() : null;
         if (peer != null && process.isAlive()) {
           peer.port.incoming.add(this);
         }
@@ -221,8 +225,8 @@ final class SimPort implements Network {
     void fail(boolean refused) {
       lostAfterNanos = -1;
       leavePeer();
-      if (outgoing.remove(to.address(), this)) {
-        hearBroken(sim.nanos() + network.latencyNanos(), to.address(), refused);
+      if (outgoing.remove(dialed, this)) {
+        hearBroken(sim.nanos() + network.latencyNanos(), dialed, refused);
       }
     }
 

@@ -195,6 +195,10 @@ public final class Simulation {
     return Collections.unmodifiableList(machines);
   }
 
+  void moved(SimMachine machine) {
+    byAddress.put(machine.address(), machine);
+  }
+
   @Nullable SimMachine machine(String address) {
     return byAddress.get(address);
   }
@@ -287,7 +291,7 @@ public final class Simulation {
   /** Logs a line under the time and the running process. */
   public void log(String line) {
     if (log != null) {
-      String who = current == null ? "*" : current.machine().address();
+      String who = current == null ? "*" : current.machine().name();
       log.accept(String.format(Locale.ROOT, "%11.6f %-6s %s", nanos / 1e9, who, line));
     }
   }

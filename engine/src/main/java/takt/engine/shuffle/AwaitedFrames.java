@@ -1,6 +1,7 @@
 package takt.engine.shuffle;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -50,10 +51,24 @@ final class AwaitedFrames {
     return frame != null && !frame.detoured();
   }
 
+  /** The count comes first, since this is asked after each frame. */
+  boolean hasHeardEachSender() {
+    return frames.size() >= senders.length && Arrays.stream(senders).allMatch(frames::containsKey);
+  }
+
+  /** By rank, and without any frame that was not waited for. For when each sender is heard. */
+  Collection<ShuffleFrame> framesOfSenders() {
+    return frames.size() == senders.length
+        ? frames.values()
+        : frames.values().stream().filter(frame -> isSender(frame.sender())).toList();
+  }
+
   boolean lacks(int sender) {
-    return done != null
-        && !frames.containsKey(sender)
-        && Arrays.stream(senders).anyMatch(each -> each == sender);
+    return done != null && !frames.containsKey(sender) && isSender(sender);
+  }
+
+  private boolean isSender(int rank) {
+    return Arrays.stream(senders).anyMatch(sender -> sender == rank);
   }
 
   /** Whether the pieces of a sender's frame keep coming, so that it need not be asked for. */

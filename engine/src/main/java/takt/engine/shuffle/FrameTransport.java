@@ -121,7 +121,15 @@ public final class FrameTransport {
   public void send(int rank, long key, List<Parcel> parcels, byte[] body) {
     ShuffleFrame frame =
         new ShuffleFrame(
-            job.id(), job.fence(), key, routes.self(), clock.millis(), false, parcels, body);
+            job.id(),
+            job.fence(),
+            key,
+            routes.self(),
+            clock.millis(),
+            false,
+            parcels,
+            body,
+            rank + 1);
     if (rank == routes.self()) {
       receive(frame);
       return;
@@ -164,6 +172,9 @@ public final class FrameTransport {
   }
 
   public void receive(ShuffleFrame frame) {
+    if (isAnother(frame.receiver())) {
+      return;
+    }
     heard(frame.sender(), frame.detoured());
     if (frame.key() == FrameKeys.NEWS) {
       onNews.accept(frame.body());
@@ -194,13 +205,18 @@ public final class FrameTransport {
   }
 
   public void receive(Messenger.Route from, LargeFrame message) {
-    if (message instanceof LargeFrame.Offer offer) {
+    if (message instanceof LargeFrame.Offer offer && !isAnother(offer.head().receiver())) {
       offered(from, offer);
     } else if (message instanceof LargeFrame.Pull pull) {
       outbox.sendPiece(from, pull);
-    } else if (message instanceof LargeFrame.Piece piece) {
+    } else if (message instanceof LargeFrame.Piece piece && !isAnother(piece.receiver())) {
       assemble(from, piece);
     }
+  }
+
+  /** This worker may have an address that another of the attempt had. */
+  private boolean isAnother(int receiver) {
+    return receiver != 0 && receiver != routes.self() + 1;
   }
 
   private void offered(Messenger.Route from, LargeFrame.Offer offer) {
@@ -307,11 +323,11 @@ public final class FrameTransport {
 
   private static boolean finishIfComplete(AwaitedFrames wait) {
     Consumer<Arrived> done = wait.done;
-    if (done == null || wait.frames.size() < wait.senders.length) {
+    if (done == null || !wait.hasHeardEachSender()) {
       return false;
     }
     wait.done = null;
-    done.accept(new Arrived(wait.frames.values(), wait.slowest));
+    done.accept(new Arrived(wait.framesOfSenders(), wait.slowest));
     return true;
   }
 

@@ -3,6 +3,7 @@ package takt.engine.shuffle;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Message;
 import takt.engine.policy.ShuffleTuning;
@@ -77,7 +78,7 @@ public sealed interface LargeFrame {
             ByteBuf bytes = frame.parcels().get(parcel).bytes();
             slices.add(bytes.slice(bytes.readerIndex() + offset, length));
           });
-      return new Piece(job(), fence(), head.key(), head.sender(), index, slices);
+      return new Piece(job(), fence(), head.key(), head.sender(), index, slices, head.receiver());
     }
   }
 
@@ -85,8 +86,19 @@ public sealed interface LargeFrame {
   @Message(tag = 21)
   record Pull(long job, Fence fence, long key, int asker, int index) implements LargeFrame {}
 
-  /** Answers a {@link Pull}, with a slice of each parcel that has bytes in the piece. */
+  /**
+   * Answers a {@link Pull}, with a slice of each parcel that has bytes in the piece.
+   *
+   * @param receiver as in its {@link ShuffleFrame}
+   */
   @Message(tag = 22)
-  record Piece(long job, Fence fence, long key, int sender, int index, List<ByteBuf> slices)
+  record Piece(
+      long job,
+      Fence fence,
+      long key,
+      int sender,
+      int index,
+      List<ByteBuf> slices,
+      @Added(5) int receiver)
       implements LargeFrame {}
 }

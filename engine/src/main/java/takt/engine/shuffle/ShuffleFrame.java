@@ -1,6 +1,7 @@
 package takt.engine.shuffle;
 
 import java.util.List;
+import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Message;
 import takt.runtime.Parcel;
@@ -13,6 +14,7 @@ import takt.runtime.Parcel;
  * @param sender its rank
  * @param sentAtMs when it was first sent, by the cluster's clock
  * @param detoured whether this copy goes through a third worker
+ * @param receiver its rank plus one, or 0 before version 5
  */
 @Message(tag = 10)
 public record ShuffleFrame(
@@ -23,7 +25,8 @@ public record ShuffleFrame(
     long sentAtMs,
     boolean detoured,
     List<Parcel> parcels,
-    byte[] body) {
+    byte[] body,
+    @Added(5) int receiver) {
   /**
    * A worker that waits asks for frames again, through a third worker.
    *
@@ -49,6 +52,6 @@ public record ShuffleFrame(
   }
 
   ShuffleFrame with(boolean isDetoured, List<Parcel> others) {
-    return new ShuffleFrame(job, fence, key, sender, sentAtMs, isDetoured, others, body);
+    return new ShuffleFrame(job, fence, key, sender, sentAtMs, isDetoured, others, body, receiver);
   }
 }

@@ -96,7 +96,7 @@ public final class SimCluster {
             host,
             world ->
                 latestWorkers.put(
-                    world.network().address(),
+                    requireNonNull(sim.currentMachine()).name(),
                     new Worker(world, config, loader, new SimPublishers(world, loader::sinksOf))));
     workers.add(node);
     return node;
@@ -104,7 +104,7 @@ public final class SimCluster {
 
   /** The attempt of a job that a machine runs now, or none. */
   public Fence attemptOn(SimMachine machine, long job) {
-    Worker worker = latestWorkers.get(machine.address());
+    Worker worker = latestWorkers.get(machine.name());
     return worker == null || !machine.isRunning() ? Fence.NONE : worker.attemptOf(job);
   }
 

@@ -14,7 +14,7 @@ import takt.simworld.SimProcess;
  */
 public record SimNode(SimMachine machine, String host, Consumer<World> main) {
   public String id() {
-    return machine.address();
+    return machine.name();
   }
 
   /** Does nothing if the node runs. */

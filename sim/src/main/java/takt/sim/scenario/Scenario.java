@@ -67,6 +67,11 @@ public final class Scenario {
     return seed > 1000 && seed % 5 == 2;
   }
 
+  /** Nor is this. */
+  static boolean changesAddresses(long seed) {
+    return seed > 3000 && seed % 4 == 3;
+  }
+
   private SimJob maybeWithArchive(SimJob job) {
     if (!hasArchives(sim.seed())) {
       return job;

@@ -131,6 +131,9 @@ final class Storm {
   private void strikeOnce(long turn) {
     if (!over && turn == strikes) {
       strikes++;
+      if (Scenario.changesAddresses(sim.seed()) && random.nextInt(3) == 0) {
+        later(Pick.of(random, AddressChanges.values()).strike(cluster, random));
+      }
       strike(Pick.from(random, faults));
       scheduleNext();
     }
