@@ -43,6 +43,7 @@ public final class Owner {
   private Wish request = Wish.RUN;
   private long wishedAtMs;
   private boolean asking;
+  private boolean left;
 
   Owner(SimCluster cluster, SimJob job) {
     this.cluster = cluster;
@@ -143,7 +144,15 @@ public final class Owner {
         && record.closesAtMs(nextBatch) + slackMs + ledger.clockErrorMs() >= cluster.sim().unixMs();
   }
 
+  /** Stops looking after the job, so that a trial can go on once that has failed as it should. */
+  void leave() {
+    left = true;
+  }
+
   private void tick() {
+    if (left) {
+      return;
+    }
     cluster.sim().after(TICK_MS, this::tick);
     JobRecord record = ledger.record();
     if (record == null) {

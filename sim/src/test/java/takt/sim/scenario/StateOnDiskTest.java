@@ -96,17 +96,31 @@ class StateOnDiskTest {
     run.finish();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void threeLostDisksInTheMiddleOfARewriteLeaveAWholeCheckpoint(int first) {
+  /** A layer has its changes and as much rewriting, so here far fewer than half the keys change. */
+  @Test
+  void noLayerOfARewriteComesNearTheWholeState() {
     Trial six = new Trial(new Simulation(1), Shape.of(6).onHostsOf(6).on(MACHINE));
-    Run job = Runs.paced(six, new Fraud(2_000), Traffic.steady(4, 200, 20), SETTINGS).until(100);
-    six.await(
+    Run job = Runs.paced(six, new Fraud(10_000), Traffic.steady(4, 450, 20), SETTINGS).until(300);
+    Checkpoint last = awaitMiddleOfRewrite(six, job);
+    assertThat(last.layers()).allMatch(layer -> layer.sizeBytes() < 0.75 * last.wholeBytes());
+  }
+
+  private static Checkpoint awaitMiddleOfRewrite(Trial trial, Run job) {
+    trial.await(
         () -> lastLayerOf(job).firstCohort() > 16 && lastLayerOf(job).endCohort() < Cohorts.COUNT,
         10_000,
         () -> "the state is not rewritten in pieces");
     Checkpoint last = job.ledger().head().checkpoint();
     assertThat(last.baseLayers()).isGreaterThan(1);
+    return last;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void threeLostDisksInTheMiddleOfARewriteLeaveAWholeCheckpoint(int first) {
+    Trial six = new Trial(new Simulation(1), Shape.of(6).onHostsOf(6).on(MACHINE));
+    Run job = Runs.paced(six, new Fraud(2_000), Traffic.steady(4, 450, 20), SETTINGS).until(300);
+    awaitMiddleOfRewrite(six, job);
     List<SimNode> hit = six.cluster().workers().subList(first, first + 3);
     hit.forEach(worker -> worker.machine().kill());
     hit.forEach(worker -> worker.machine().disk().wipe());

@@ -31,9 +31,13 @@ class TableMemoryTest {
             });
     Run table =
         Runs.paced(trial, new Enriched(300, 0), Traffic.steady(8, 100, 3), Runs.ONE_ATTEMPT);
-    Runs.paced(trial, new Fraud(5_000), Traffic.steady(4, 100, 20), Runs.ONE_ATTEMPT).until(70);
+    Run sound =
+        Runs.paced(trial, new Fraud(5_000), Traffic.steady(4, 100, 20), Runs.ONE_ATTEMPT).until(70);
     alarm.get(0).run();
     assertThatThrownBy(table::finish)
         .hasMessageContainingAll("job0 failed", "this job's broadcast tables took");
+    table.owner().leave();
+    // Not sound.finish(), which would wait for the failed job too.
+    trial.await(sound.owner()::isContent, 2 * Trial.PATIENCE_MS, sound.owner()::toString);
   }
 }
