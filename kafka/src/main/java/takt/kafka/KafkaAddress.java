@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import takt.connectors.format.Format;
 
 /**
@@ -160,6 +161,18 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
       throw new IllegalArgumentException(
           "config=%s has other bootstrap.servers than the address, whose brokers Takt would use; remove the setting"
               .formatted(options.get("config")));
+    }
+  }
+
+  /** For a reconnect, whose address may leave out what the submit has fixed, but not change it. */
+  public void requireKept(String name, @Nullable Object fixed) {
+    if (option(name)
+        .filter(given -> fixed == null || !given.equals(fixed.toString()))
+        .isPresent()) {
+      throw new IllegalArgumentException(
+          "the option %s is fixed at the submit, which gave it %s; leave it as it was"
+              .formatted(
+                  name, fixed == null || fixed.equals("") ? "no value" : "the value " + fixed));
     }
   }
 }

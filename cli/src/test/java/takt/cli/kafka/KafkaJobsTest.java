@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -262,6 +263,36 @@ class KafkaJobsTest {
         .map(withoutOffset)
         .isEqualTo(
             cluster.stored("near", "decisions").stream().skip(20).map(withoutOffset).toList());
+  }
+
+  @Test
+  void theOldSinkIsNotTakenForANewOneOnceItsListOfBatchesHasExpired(@TempDir Path folder)
+      throws Exception {
+    String source = cluster.address("x-in?partitions=1");
+    String sink = cluster.address("x-out");
+    cluster.submitFraud("x", source, sink);
+    cluster.kcat(lines(0, 10), "-P", "-t", "x-in");
+    cluster.consume("x-out", 10);
+    KafkaCluster.takt("stop", "--cluster=" + cluster.local.folder(), "--name=x");
+    cluster.client.resume("x");
+    Path export = folder.resolve("export");
+    KafkaCluster.takt(
+        "export", "--cluster=" + cluster.local.folder(), "--name=x", "--to=" + export);
+    cluster.kcat(lines(10, 20), "-P", "-t", "x-in");
+    cluster.consume("x-out", 20);
+    KafkaCluster.takt("stop", "--cluster=" + cluster.local.folder(), "--name=x");
+    var listing = new TopicPartition("x-out._batches", 0);
+    cluster
+        .topics
+        .admin()
+        .deleteRecords(Map.of(listing, RecordsToDelete.beforeOffset(-1)))
+        .all()
+        .get();
+    Submission next =
+        new Submission("x2", "fraud", new byte[0], Map.of(), source, sink, Settings.DEFAULT);
+
+    assertThatThrownBy(() -> cluster.client.submit(next, ExportFolder.open(export), notice -> {}))
+        .hasMessageContaining("lists none of its batches");
   }
 
   @Test

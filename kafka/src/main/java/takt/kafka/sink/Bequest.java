@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import takt.api.connector.LogSink;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
@@ -23,25 +22,14 @@ record Bequest(SinkFacts facts, LogSink.Opening reached) {
     if (was == null || !facts.base().equals(address.topic()) || !hasMarkers(connection)) {
       return false;
     }
-    if (!was.format().equals(address.format().toString())
-        || !Objects.equals(was.key(), address.option("key").orElse(null))) {
-      throw new IllegalArgumentException(
-          "the archived job wrote topic '%s' with format=%s and %s; give the address as it was"
-              .formatted(
-                  address.topic(),
-                  was.format(),
-                  was.key() == null ? "no key" : "key=" + was.key()));
-    }
+    was.requireKeptBy(address);
     return true;
   }
 
   private boolean hasMarkers(KafkaConnection connection) throws IOException {
     long identity = reached.tips().get(reached.tips().size() - 1).identity();
     try (Topics topics = new Topics(connection)) {
-      return topics
-          .describe(facts.base() + "._batches")
-          .filter(topic -> SinkPartition.identity(topic.topicId()) == identity)
-          .isPresent();
+      return ExportedTopics.hasIdentity(topics, facts.base() + "._batches", identity);
     }
   }
 

@@ -112,6 +112,12 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
             ? pin(address, exported.names(), job)
                 .after(exported.earlierJobs(), exported.earlierPage())
             : pin(address, namesWithoutFacts(address, job), job);
+    SinkFacts.Writing writing = exported == null ? null : exported.writing();
+    if (exported != null
+        && writing != null
+        && ExportedTopics.of(pinned, exported) == ExportedTopics.THE_SAME) {
+      writing.requireKeptBy(address);
+    }
     boolean isFilled = isFilled(pinned, job);
     if (isFilled && pinned.earlierJobs() == null && !address.accepted().contains(UNCHECKED)) {
       throw new IllegalArgumentException(
@@ -242,13 +248,9 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
     KafkaAddress address = KafkaAddress.parse(text, OPTIONS_LATER);
     KafkaConnection connection = connectionOf(address);
     PinnedSink before = PinnedSink.read(old);
-    if (address
-        .option("order")
-        .filter(order -> !order.equals(before.ordersByPartition() == null ? "batch" : "partition"))
-        .isPresent()) {
-      throw new IllegalArgumentException(
-          "a sink's order is fixed at the submit; leave it as it was");
-    }
+    address.requireKept("order", before.ordersByPartition() == null ? "batch" : "partition");
+    address.requireKept("format", before.format());
+    address.requireKept("key", before.key());
     PinnedSink pinned = before.with(connection, before.accepted());
     KafkaSink sink = new KafkaSink(pinned, job);
     sink.reach();

@@ -3,8 +3,10 @@ package takt.kafka.sink;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
+import takt.kafka.KafkaAddress;
 
 /**
  * What an export says of a sink. The first two are its {@link TopicNames}.
@@ -27,7 +29,16 @@ record SinkFacts(
       String format,
       @Nullable String key,
       @Nullable Accepted accepted,
-      @Nullable List<PinnedSink.EarlierSchema> earlierSchemas) {}
+      @Nullable List<PinnedSink.EarlierSchema> earlierSchemas) {
+    void requireKeptBy(KafkaAddress address) {
+      if (!format.equals(address.format().toString())
+          || !Objects.equals(key, address.option("key").orElse(null))) {
+        throw new IllegalArgumentException(
+            "the job wrote topic '%s' with format=%s and %s; give the address as it was"
+                .formatted(address.topic(), format, key == null ? "no key" : "key=" + key));
+      }
+    }
+  }
 
   static SinkFacts of(
       TopicNames names, @Nullable List<EarlierJob> jobs, @Nullable EarlierPage page) {

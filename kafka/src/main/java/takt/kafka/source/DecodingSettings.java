@@ -68,6 +68,13 @@ record DecodingSettings(Map<String, String> open, Map<String, String> secret) {
 
   /** For a reconnect. Throws a message for the user, which has no value. */
   void requireSameAs(DecodingSettings earlier) {
+    for (String name : earlier.secret.keySet()) {
+      if (!names().contains(name)) {
+        throw new IllegalArgumentException(
+            "the job's decoder has secret.%s; give it again, with its old or a new value"
+                .formatted(name));
+      }
+    }
     for (String name : comparedWith(earlier.open.keySet())) {
       if (!Objects.equals(
           open.get(name), earlier.open.getOrDefault(name, earlier.secret.get(name)))) {

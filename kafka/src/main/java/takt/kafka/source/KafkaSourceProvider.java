@@ -73,7 +73,7 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
     String decoder = address.option("decoder").orElse("");
     Decoders decoders = new Decoders(address.connection(), format, decoder, job, null);
     Map<String, String> timeUnits = decoders.check(address.topic());
-    long graceMs = address.number("grace_ms", 0, 3_600_000, 50);
+    long graceMs = graceMs(address, 50);
     long usualCap = CAP_BYTES_A_SECOND * Math.max(1, job.intervalMs() / 1000);
     TopicFacts known = exported == null || exported.isEmpty() ? null : TopicFacts.read(exported);
     TopicReading before = known == null ? null : known.reading();
@@ -88,8 +88,8 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
       TopicReading.check(
           known, decoder, settings, decoders.optionNames(), capBytes, address.accepted());
     }
-    long backlog = address.number("backlog", 1, Long.MAX_VALUE, UsualBacklog.CHOSEN);
-    long keepMs = TimeUnit.HOURS.toMillis(address.number("keep_hours", 0, 1_000_000, 7 * 24));
+    long backlog = backlog(address, UsualBacklog.CHOSEN);
+    long keepMs = keepMs(address, TimeUnit.DAYS.toMillis(7));
     Beginning.Start start = Beginning.parse(address.option("start").orElse("earliest"));
     Optional<Long> endMs = address.option("end").map(end -> Beginning.parseEnd(end, start));
     if (endMs.isPresent() && address.option("cut_logs").isPresent()) {
@@ -160,6 +160,19 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
               address.accepted().contains(TopicIngest.KEYLESS));
       return RegistryMoves.followed(pinned.write(), facts.registryAddress());
     }
+  }
+
+  static long graceMs(KafkaAddress address, long otherwise) {
+    return address.number("grace_ms", 0, 3_600_000, otherwise);
+  }
+
+  static long backlog(KafkaAddress address, long otherwise) {
+    return address.number("backlog", 1, Long.MAX_VALUE, otherwise);
+  }
+
+  static long keepMs(KafkaAddress address, long otherwise) {
+    return TimeUnit.HOURS.toMillis(
+        address.number("keep_hours", 0, 1_000_000, TimeUnit.MILLISECONDS.toHours(otherwise)));
   }
 
   @Override

@@ -24,7 +24,21 @@ final class Relogin {
       throw new IllegalArgumentException("the job reads topic '" + old.topic() + "'; name that");
     }
     DecodingSettings.of(connection).requireSameAs(DecodingSettings.of(old.connection()));
+    address.requireKept("format", old.format());
+    address.requireKept("decoder", old.decoder());
+    address.requireKept("cap_bytes", old.capBytes());
+    if (old.range() == null) {
+      address.requireKept("end", null);
+    }
+    if (old.cuts() == null && old.range() == null) {
+      address.requireKept("cuts", "none");
+    } else if (old.cuts() != null && address.option("cuts").filter("none"::equals).isPresent()) {
+      throw new IllegalArgumentException("the job stores its cuts for life; leave cuts=none out");
+    }
     String next = Pins.with(pinned, "", "connection", connection);
+    next = Pins.with(next, "", "keep_ms", KafkaSourceProvider.keepMs(address, old.keepMs()));
+    next = Pins.with(next, "", "backlog", KafkaSourceProvider.backlog(address, old.backlog()));
+    next = Pins.with(next, "", "grace_ms", KafkaSourceProvider.graceMs(address, old.graceMs()));
     boolean takesKeyless = address.accepted().contains(TopicIngest.KEYLESS);
     if (takesKeyless != old.takesKeyless()) {
       next = Pins.with(next, "", "takes_keyless", takesKeyless);

@@ -67,6 +67,26 @@ class SinkSuccessionTest {
         .startsWith(other, other + ".words");
   }
 
+  @ParameterizedTest
+  @CsvSource({"key=word, ''", "format=csv, ''", "'', key=word", "'', format=csv"})
+  void aTopicKeepsItsKeyAndFormat(String before, String after) throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, before)) {
+      String facts = provider.facts(sink.pinned(), OpenSink.JOB, sink.opening());
+
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> provider.pinFrom(address(topic, after), facts, OpenSink.JOB))
+          .withMessageContaining("give the address as it was");
+      assertThat(provider.pinFrom(address(topic, before), facts, OpenSink.JOB)).contains(topic);
+      assertThat(provider.pinFrom(address(topic + "2", after), facts, OpenSink.JOB))
+          .contains(topic + "2");
+      if (!after.isEmpty()) {
+        assertThatIllegalArgumentException()
+            .isThrownBy(() -> provider.repin(sink.pinned(), address(topic, after), OpenSink.JOB))
+            .withMessageContaining("is fixed at the submit");
+      }
+    }
+  }
+
   @Test
   void anExportWithoutFactsIsRefusedUnlessTheTopicsShowWhereEachOutputWent() throws Exception {
     try (OpenSink sink = OpenSink.begin(topic, "")) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.kafka.SharedBroker.newTopic;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -15,6 +16,7 @@ import takt.api.Options;
 import takt.api.connector.Decoder;
 import takt.connectors.Pins;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** A job from an export reads its topic as the exported job did, or is refused. */
 @Timeout(120)
@@ -72,6 +74,47 @@ class TopicReadingTest {
 
       PinnedTopic next = PinnedTopic.read(repin(run, KEYED + SECRET + "b"));
       assertThat(DecodingSettings.of(next.connection()).ofDecoder()).containsEntry("password", "b");
+    }
+  }
+
+  @Test
+  void aReconnectDropsNoSecretOption() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), MARKED + SECRET + "a")) {
+      assertThatThrownBy(() -> repin(run, MARKED))
+          .hasMessageContaining("has secret.decoder.password");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-T10", failsWith = "Expecting code to raise a throwable")
+  void norDoesAJobFromAnExport() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), MARKED + SECRET + "a")) {
+      assertThatThrownBy(() -> pinOfHeir(run, MARKED)).hasMessageContaining("decoder.password");
+    }
+  }
+
+  @Test
+  void aReconnectObeysAnOptionOrRefusesIt() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), "keep_hours=0")) {
+      String changed = repin(run, "keep_hours=2&backlog=1000&grace_ms=70");
+      PinnedTopic next = PinnedTopic.read(provider.repin(changed, address(run, ""), run.job));
+
+      assertThat(List.of(next.keepMs(), next.backlog(), next.graceMs()))
+          .containsExactly(7_200_000L, 1000L, 70L);
+      for (String name : List.of("format=csv", DECODER, "cap_bytes=9", "end=latest", "cuts=none")) {
+        assertThatThrownBy(() -> repin(run, name))
+            .hasMessageContaining(name.substring(0, name.indexOf('=')));
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-D12", failsWith = "[the input that it keeps]")
+  void aJobFromAnExportKeepsAsMuchInput() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), "keep_hours=9000")) {
+      assertThat(pinOfHeir(run, "").keepMs())
+          .as("the input that it keeps")
+          .isEqualTo(PinnedTopic.read(run.pinned).keepMs());
     }
   }
 

@@ -11,6 +11,8 @@ import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.Export.ConnectorNote;
 import takt.engine.job.ExportedSinks;
+import takt.kafka.KafkaAddress;
+import takt.kafka.sink.ExportedTopics;
 import takt.runtime.OutputSchema;
 
 /**
@@ -68,6 +70,12 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
     Filled filled = filled(opener, name);
     ShardProgress own = filled.progress();
     requireSeam(sink, own);
+    if (own.equals(ShardProgress.START) && !isStill && hasExportedTopics(sink)) {
+      throw new IllegalArgumentException(
+          ("%s is the sink of job '%s', and lists none of its batches, so rows could be repeated or lost;"
+                  + " stop the job that fills it with 'takt stop' and export that, or give another sink")
+              .formatted(sink.label(), from.job()));
+    }
     if (!own.equals(ShardProgress.START)) {
       fenceLaterShards(sink, opener);
     }
@@ -91,6 +99,15 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
               .formatted(sink.label(), from.job(), ACCEPTANCE));
     }
     return !own.equals(ShardProgress.START);
+  }
+
+  private boolean hasExportedTopics(Endpoint.Member sink) throws IOException {
+    return sink.scheme().equals(KafkaAddress.SCHEME)
+        && switch (ExportedTopics.of(sink.pinned(), facts(sink.scheme()))) {
+          case THE_SAME -> true;
+          case OTHERS -> false;
+          case OF_THAT_NAME -> from.sink().contains(sink.label());
+        };
   }
 
   /** A frozen worker may still have a writer from before the export, and wake after a resume. */
