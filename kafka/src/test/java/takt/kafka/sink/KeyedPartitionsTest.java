@@ -45,7 +45,8 @@ class KeyedPartitionsTest {
         }
       }
     }
-    try (Logs keyless = open(provider.pinFrom(address(topic, ""), facts, OpenSink.JOB))) {
+    String hadNoKey = facts.replace(",\"key\":\"word\"", "");
+    try (Logs keyless = open(provider.pinFrom(address(topic, ""), hadNoKey, OpenSink.JOB))) {
       assertThat(keyless.width()).isEqualTo(5);
     }
   }
