@@ -38,8 +38,8 @@ and twins rounded it up to 16. An order whose batch was not committed ended with
 - With `--checkpoint` under 4.8 s, or batches of over about 0.1 to 0.45 s of work, fewer batches overlap. That was not timed on real machines. With the simulated disks of
   [N691](N691-slow-disks.md) and `--checkpoint 2s`, 8 seeds took 40 to 44 s. Before, five took 34 to 40 s, and three left a worker out and took about 70.
   On disks a third slower still, 7 of 8 left one out, against 3 of 8.
-- A `set` during a rebuild is answered up to 10 s later. A rebuild that takes longer than that can still be begun anew by each value.
+- A `set` during a rebuild is answered up to 10 s later. That doubles with each rebuild that it has cut short, so that a long one ends too.
 - Some submits that were taken now need a longer retention, or `accept=retention.ms`.
 - `AttemptStart` has a new component. Below level 5, attempts begin and twins align as before.
 
-**Tests.** `CheckpointGapTest` and `KafkaJobsTest.theInputMustOutlastThreeCheckpoints`. Of the former's 23 cases, 21 fail without the fix.
+**Tests.** `CheckpointGapTest` and `KafkaJobsTest.theInputMustOutlastThreeCheckpoints`. Of the former's 24 cases, 22 fail without the fix.

@@ -28,7 +28,8 @@ public final class RecoveryTuning {
 
   /**
    * A new parameter waits this long for a rebuild, which should end within the promised 10 s.
-   * Values that came more often than a rebuild takes would otherwise keep it from ever ending.
+   * Values that came more often than a rebuild takes would otherwise keep it from ever ending. The
+   * wait doubles each time that it has been too short.
    */
   public static final long REBUILD_SPARED_MS = 10_000;
 

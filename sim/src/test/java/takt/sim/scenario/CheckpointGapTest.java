@@ -83,6 +83,21 @@ class CheckpointGapTest {
     assertThat(run.ledger().head().committed()).isGreaterThan(220);
   }
 
+  @Test
+  void inTheEndEvenOneThatTakesLongerThanTheyWait() {
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, TRAFFIC, 100, 7);
+    Run run = Runs.submit(trial, new Tallies(9), log, settings(100, 600_000)).until(500);
+    trial.cluster().workers().forEach(worker -> worker.machine().kill());
+    log.setCost(30_000_000);
+    trial.cluster().workers().forEach(SimNode::start);
+    for (int value = 100; value < 120; value++) {
+      trial.sim().runFor(2000);
+      String json = Integer.toString(value);
+      trial.cluster().ask(admin -> admin.setParameter("job0", "factor", json), (from, why) -> {});
+    }
+    assertThat(run.ledger().head().committed()).isGreaterThan(510);
+  }
+
   @ParameterizedTest
   @CsvSource({"100, 8, OFF", "2000, 50, OFF", "2000, 50, ON"})
   void norDoesAWorkerThatKeepsCrashing(long intervalMs, int everySteps, Twin twin) {

@@ -63,6 +63,8 @@ public final class AttemptSupervisor {
   /** One for each open request of a client. */
   private final List<Runnable> waitingForRebuild = new ArrayList<>();
 
+  private final long sparedMs;
+  private boolean wasCutShort;
   private AttemptPhase phase = new Adopting();
 
   /** Null in an attempt that was adopted. */
@@ -97,6 +99,10 @@ public final class AttemptSupervisor {
     this.job = job;
     this.sessions = sessions;
     second = job.fence().equals(job.twin());
+    sparedMs =
+        previous != null && previous.wasCutShort
+            ? 2 * previous.sparedMs
+            : RecoveryTuning.REBUILD_SPARED_MS;
     earlier = previous == null ? null : previous.earlier;
     balancer = previous == null ? new Balancer(term, readyWorkers, job) : previous.balancer;
     balancer.reads(job.partitionSet());
@@ -329,8 +335,13 @@ public final class AttemptSupervisor {
       action.run();
     } else {
       waitingForRebuild.add(action);
-      scope.after(RecoveryTuning.REBUILD_SPARED_MS, this::endWaits);
+      scope.after(sparedMs, this::losePatience);
     }
+  }
+
+  private void losePatience() {
+    wasCutShort |= phase.rebuilds();
+    endWaits();
   }
 
   private void endWaits() {
