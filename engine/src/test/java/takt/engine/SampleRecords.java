@@ -27,6 +27,7 @@ import takt.engine.log.Archived;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.LogSegment;
+import takt.engine.log.Precedents;
 import takt.engine.log.Published;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.Leader;
@@ -52,6 +53,7 @@ final class SampleRecords {
           Checkpoint.Index.FORMAT,
           Published.FORMAT,
           Archived.FORMAT,
+          Precedents.FORMAT,
           AppendProgress.FORMAT,
           SinkWon.FORMAT,
           ShardBound.FORMAT,

@@ -19,6 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
+import takt.api.connector.WholeBatch;
 import takt.base.Message;
 import takt.base.Messenger;
 import takt.base.Strand;
@@ -118,6 +119,12 @@ public final class FileLoader implements JobLoader {
   @Override
   public long firstUnlisted(JobSpec spec, byte[] jar, List<SinkRoute> sinks) throws IOException {
     return loader.firstUnlisted(spec, jar, sinks);
+  }
+
+  @Override
+  public List<WholeBatch> listed(JobSpec heir, byte[] jar, SinkRoute sink, LogSink.Opening reached)
+      throws IOException {
+    return loader.listed(heir, jar, sink, reached);
   }
 
   @Override

@@ -88,6 +88,7 @@ public final class Committer {
   private final JobRecord job;
   private final Host host;
   private final ReplayCheck check;
+  private final PrecedentCheck precedents;
   private final ManifestMaker maker;
   private final MetastoreCalls meta;
   private final LogWriter log;
@@ -149,6 +150,7 @@ public final class Committer {
     meta = new MetastoreCalls(scope);
     AttemptStart.Root root = requireNonNull(start.root());
     check = new ReplayCheck(start, layout, program);
+    precedents = new PrecedentCheck(meta, job.spec(), this::commitWhatIsReady);
     maker = new ManifestMaker(clock, start, program, host::revisionAt, this::append);
     owners =
         new OwnerNotes(
@@ -289,7 +291,7 @@ public final class Committer {
   }
 
   private void commitWhatIsReady() {
-    while (check.isComplete() && !finished.isEmpty()) {
+    while (check.isComplete() && precedents.isReady() && !finished.isEmpty()) {
       StretchReceipt stretch = finished.remove();
       window.finished(maker.next(), stretch, lineage.latestBytes());
       policy.ran(stretch);
@@ -300,6 +302,7 @@ public final class Committer {
 
   private void append(LogWriter.Entry entry) {
     Manifest manifest = entry.manifest();
+    precedents.require(manifest);
     long counted = log.head().checkpoint().batch();
     log.append(
         manifest.isSkipped() ? entry : entry.with(owners.maybeNote(manifest, log.role(), counted)));

@@ -77,6 +77,21 @@ public record Code(
         List.of());
   }
 
+  public Code with(Semantics next) {
+    return new Code(
+        name,
+        jar,
+        options,
+        revision,
+        shape,
+        stages,
+        next,
+        restOfJar,
+        acceptsReplay,
+        dropped,
+        inputFields);
+  }
+
   /** In order, and none for a built-in job. */
   public List<BlockRef> jarBlocks() {
     if (jar == null) {

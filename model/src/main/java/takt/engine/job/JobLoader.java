@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
+import takt.api.connector.WholeBatch;
 import takt.runtime.OutputSchema;
 
 /**
@@ -69,6 +70,12 @@ public interface JobLoader {
 
   /** Asks sinks of logs for the first batch that none of them lists, whichever job wrote it. */
   default long firstUnlisted(JobSpec spec, byte[] jar, List<SinkRoute> sinks) throws IOException {
+    throw new IllegalArgumentException("this job's sinks cannot be asked");
+  }
+
+  /** What a sink that an heir has inherited lists from the heir's first batch on. */
+  default List<WholeBatch> listed(JobSpec heir, byte[] jar, SinkRoute sink, LogSink.Opening reached)
+      throws IOException {
     throw new IllegalArgumentException("this job's sinks cannot be asked");
   }
 

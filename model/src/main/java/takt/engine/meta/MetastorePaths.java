@@ -70,6 +70,11 @@ public final class MetastorePaths {
     return head(job) + "/archive";
   }
 
+  /** Where an heir has its {@code Precedents}, until it has passed them. */
+  public static String precedents(long job) {
+    return head(job) + "/precedents";
+  }
+
   /**
    * Where 721f7938 noted the claims of a line of exports. It is only ever deleted, with a job of
    * that line.

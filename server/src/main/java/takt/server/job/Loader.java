@@ -8,9 +8,11 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.HeritableCuts;
+import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
 import takt.api.connector.SourceProvider;
+import takt.api.connector.WholeBatch;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Code;
 import takt.engine.job.Endpoint;
@@ -161,6 +163,16 @@ public final class Loader implements JobLoader {
       }
     }
     return first;
+  }
+
+  @Override
+  public List<WholeBatch> listed(JobSpec heir, byte[] jar, SinkRoute route, LogSink.Opening reached)
+      throws IOException {
+    try (CompiledJob code = open(heir, jar);
+        LogSink sink = (LogSink) new JobSinks(code).open(heir, route);
+        HeritableLogs logs = (HeritableLogs) sink.open(reached.plan())) {
+      return new SinkListing(logs).from(heir.firstBatch(), reached);
+    }
   }
 
   @Override

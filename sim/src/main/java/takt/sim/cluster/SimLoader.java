@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
 import takt.api.connector.Source;
+import takt.api.connector.WholeBatch;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
@@ -106,6 +107,12 @@ public final class SimLoader implements JobLoader {
   @Override
   public long firstUnlisted(JobSpec spec, byte[] jar, List<SinkRoute> routes) {
     return sinksOf(spec.name()).stream().mapToLong(SimSink::nextListed).max().orElse(0);
+  }
+
+  @Override
+  public List<WholeBatch> listed(
+      JobSpec heir, byte[] jar, SinkRoute route, LogSink.Opening reached) {
+    return sinksOf(heir.name()).get(route.index()).listed();
   }
 
   @Override

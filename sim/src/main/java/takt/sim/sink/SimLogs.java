@@ -156,9 +156,13 @@ final class SimLogs implements LogSink, HeritableLogs {
 
   @Override
   public WholeBatch decode(Entry listed) {
+    return parse(new String(listed.value(), UTF_8));
+  }
+
+  static WholeBatch parse(String listed) {
     long[] parts =
         Pattern.compile("-?[0-9]+")
-            .matcher(new String(listed.value(), UTF_8))
+            .matcher(listed)
             .results()
             .mapToLong(part -> Long.parseLong(part.group()))
             .toArray();

@@ -21,6 +21,7 @@ import takt.api.connector.Logs.Entry;
 import takt.api.connector.Logs.Listed;
 import takt.api.connector.Logs.Loose;
 import takt.api.connector.Logs.Tip;
+import takt.api.connector.WholeBatch;
 import takt.engine.job.SinkRoute;
 import takt.engine.log.Published;
 import takt.runtime.OutputSchema;
@@ -238,6 +239,10 @@ public final class SimSink {
   /** The first batch, as users count them, that is not listed as whole. */
   public long nextListed() {
     return check.nextListed();
+  }
+
+  public List<WholeBatch> listed() {
+    return entries(logCount() - 1).stream().map(SimLogs::parse).toList();
   }
 
   /** Whether every log holds all that a consumer has ever seen in it. */

@@ -6,11 +6,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.engine.coordinator.archive.Deeds;
 import takt.engine.coordinator.archive.Title;
 import takt.engine.job.Archiving;
+import takt.engine.job.Code;
+import takt.engine.job.Export;
+import takt.engine.job.Fingerprint;
 import takt.engine.job.Growth;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
@@ -25,6 +29,11 @@ import takt.runtime.OutputSchema;
 /** Decides at a submit where a job keeps its archive, and whether it is another job's heir. */
 final class ArchiveChoice {
   private final Submission submission;
+
+  /** The forebear's, if the job is an heir. */
+  private volatile @Nullable Growth inherited;
+
+  private volatile boolean isInMirror;
   private volatile Set<String> takenOver = Set.of();
   private volatile List<OutputSchema> outputs = List.of();
 
@@ -50,6 +59,9 @@ final class ArchiveChoice {
       if (Deeds.outdate(loader, pinned.source(), requireNonNull(submission.from()), sinceMs)) {
         throw new IllegalArgumentException(Deeds.refusalOf(source));
       }
+      requireSameCode(requireNonNull(submission.from()));
+      inherited = growth;
+      isInMirror = pinned.moved() != null;
       Archiving.Forebear forebear = new Archiving.Forebear(source, growth.owner(), growth.terms());
       archiving =
           new Archiving(asked.isEmpty() ? source : asked, growth.generation() + 1, forebear);
@@ -66,18 +78,45 @@ final class ArchiveChoice {
     return address.isEmpty() ? "" : loader.archive(address).toString();
   }
 
-  /** Refuses a job that would take over a sink, and might make other batches. */
-  void check(CodeTrial.Tried tried) {
-    if (takenOver.isEmpty()) {
+  /** An heir makes batches again that callers may have seen, whatever its sinks. */
+  private void requireSameCode(Export from) {
+    if (!from.code().describes(submission)) {
+      throw new IllegalArgumentException(
+          "an heir must start with the archived code, %s, and with the options %s; leave out the job's name or jar, and upgrade the heir once it has caught up"
+              .formatted(from.code().name(), from.code().options()));
+    }
+    String archived = from.code().fingerprint();
+    if (!archived.isEmpty()
+        && !archived.equals(Fingerprint.of(from.descent().firstId(), submission.options()))) {
+      throw new IllegalArgumentException(
+          "the archived job had another value for one of the options %s; give each as at its last upgrade, or else as at its submit. If they are lost, give another sink and a new --archive"
+              .formatted(from.code().options()));
+    }
+  }
+
+  /** An heir computes as its forebear did, whichever release runs it. */
+  Code withSemantics(Code untried) {
+    Growth growth = inherited;
+    return growth == null ? untried : untried.with(growth.semantics());
+  }
+
+  /** Refuses an heir that might cut its input otherwise, and says what could not be compared. */
+  void check(CodeTrial.Tried tried, Consumer<String> notices) {
+    Growth growth = inherited;
+    if (growth == null) {
       return;
     }
-    if (!tried.traits().repeatsBatches()) {
+    if (growth.repeatable() && !isInMirror && !tried.traits().repeatsBatches()) {
       throw new IllegalArgumentException(
-          "this source does not follow the archived job's cuts, so the job cannot take over its sink; give the source's address as it was");
+          "this source does not follow the archived job's cuts, so the job cannot take over its sink or its archive; give the source's address as it was");
     }
-    if (tried.spec().code().semantics() != requireNonNull(growth()).semantics()) {
-      throw new IllegalArgumentException(
-          "the archived job computed by other semantics, so this one cannot take over its sink; go on with the release that it ran on, or give another sink");
+    Export.CodeNote code = requireNonNull(submission.from()).code();
+    List<String> unknown =
+        code.fingerprint().isEmpty() ? code.options() : Fingerprint.leftOut(submission.options());
+    if (!unknown.isEmpty()) {
+      notices.accept(
+          "the archive has no trace of the values of %s, so a wrong one shows only if it changes a batch that the archived job is known to have made"
+              .formatted(unknown));
     }
   }
 

@@ -108,7 +108,14 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
           Archiving archiving = archive.choose(term.context().loader(), pinned, id, askedAtMs);
           Tried tried =
               codeTrial.tryOut(
-                  new JobSpec(id, name, code, pinned.source(), pinned.sink(), settings, descent)
+                  new JobSpec(
+                          id,
+                          name,
+                          archive.withSemantics(code),
+                          pinned.source(),
+                          pinned.sink(),
+                          settings,
+                          descent)
                       .withArchiving(archiving),
                   submission.token(),
                   job -> {
@@ -124,7 +131,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                       throw new IllegalArgumentException(e.getMessage(), e);
                     }
                   });
-          archive.check(tried);
+          archive.check(tried, notices);
           if (importer != null) {
             importer.notices().forEach(notices);
             return tried.with(importer.takenOverBy(tried.spec().code()));

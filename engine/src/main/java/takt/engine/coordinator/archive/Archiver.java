@@ -60,6 +60,7 @@ public final class Archiver {
   private final Errands reads;
   private final Errands trials;
   private final Uploads uploads;
+  private final Probation probation;
   private final Drafter drafter;
   private final Rescue rescue;
   private final DeedFiler deeds;
@@ -104,7 +105,8 @@ public final class Archiver {
     trials = new Errands(term, scope, spec.id(), address);
     changes = new ChangeRequests(scope, spec.id(), trials, this::storeRefusal);
     uploads = new Uploads(writes, this::hasten);
-    drafter = new Drafter(scope, term.context(), uploads, job, this::hasten);
+    probation = new Probation(term, scope, spec);
+    drafter = new Drafter(scope, term, uploads, job, probation, this::hasten);
     rescue = new Rescue(term, scope, spec, reads);
     deeds = new DeedFiler(scope, term.context());
     scope.execute(this::beginRound);
@@ -274,7 +276,10 @@ public final class Archiver {
           scope,
           job.record(),
           term.context().clock().millis(),
-          now -> weighChanges(now, before, refusal -> draft(now, found, before, refusal)));
+          now ->
+              probation.review(
+                  now.head(),
+                  () -> weighChanges(now, before, refusal -> draft(now, found, before, refusal))));
     }
   }
 
@@ -285,10 +290,14 @@ public final class Archiver {
     long nowMs = term.context().clock().millis();
     call(
         () -> Deeds.fence(loader, heir, Title.taken(loader, heir.spec()), nowMs),
-        batch -> {
-          hasNews = true;
-          note(before.withFenceAt(batch));
-        });
+        batch ->
+            probation.begin(
+                heir,
+                () -> {
+                  hasNews = true;
+                  note(before.withFenceAt(batch));
+                },
+                this::giveUp));
   }
 
   /** Gives why an heir takes no change, or an empty text. */
@@ -297,8 +306,10 @@ public final class Archiver {
       refusal.accept("");
       return;
     }
+    Consumer<String> weighed =
+        why -> refusal.accept(why.isEmpty() && probation.lasts() ? Probation.REFUSAL : why);
     new SharedBatches(
-            scope, term.context(), now, before.fencedAt(), job.isStuck(), refusal, this::giveUp)
+            scope, term.context(), now, before.fencedAt(), job.isStuck(), weighed, this::giveUp)
         .look();
   }
 
@@ -363,6 +374,7 @@ public final class Archiver {
     Growth next = requireNonNull(draft.growth());
     Growth last = requireNonNull(described.growth());
     return draft.settled() != described.settled()
+        || !draft.code().equals(described.code())
         || !draft.packs().equals(described.packs())
         || !next.settings().equals(last.settings())
         || !Objects.equals(draft.connectors(), described.connectors());

@@ -15,9 +15,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.engine.archive.StoreCall;
-import takt.engine.coordinator.CoordinatorContext;
+import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.Code;
 import takt.engine.job.Export;
+import takt.engine.job.Fingerprint;
 import takt.engine.job.Growth;
 import takt.engine.job.JarBlocks;
 import takt.engine.job.JobLoader;
@@ -64,6 +65,8 @@ final class Drafter {
   /** The connectors' facts are asked for again when any of this changes. */
   private record Occasion(int revision, int loginHash, int openedSinks, long stoppedAt) {}
 
+  private final LeaderTerm term;
+  private final Probation probation;
   private final Blocks blocks;
   private final JobLoader loader;
   private final Uploads uploads;
@@ -72,6 +75,7 @@ final class Drafter {
   private final Lookups<Long, Export.Point> points;
   private final Lookups<List<BlockRef>, Code.Piece> sums;
   private final Lookups<Occasion, Export.Connectors> facts;
+  private final Lookups<Map<String, String>, String> fingerprints;
 
   /** The state that was drafted last, and a later one that is on its way. */
   private @Nullable State kept;
@@ -84,15 +88,23 @@ final class Drafter {
   private boolean sinksAreBehind;
 
   Drafter(
-      Scope scope, CoordinatorContext node, Uploads uploads, ArchiveOwner owner, Runnable changed) {
-    blocks = node.blocks();
-    loader = node.loader();
+      Scope scope,
+      LeaderTerm term,
+      Uploads uploads,
+      ArchiveOwner owner,
+      Probation probation,
+      Runnable changed) {
+    this.term = term;
+    blocks = term.context().blocks();
+    loader = term.context().loader();
+    this.probation = probation;
     this.uploads = uploads;
     this.owner = owner;
     indexes = new Lookups<>(scope, changed);
     points = new Lookups<>(scope, changed);
     sums = new Lookups<>(scope, changed);
     facts = new Lookups<>(scope, changed);
+    fingerprints = new Lookups<>(scope, changed);
   }
 
   /** Starts from a description that was read, or from an empty archive. */
@@ -130,7 +142,11 @@ final class Drafter {
     List<Pack> unnamed = new ArrayList<>(Pack.of(Pack.JAR, jarBlocks));
     List<Parameter> parameters = parameters(now, batch, described, unnamed);
     List<Pack> files = uploads.name(unnamed, origin);
-    List<Pack> pages = uploads.name(pagesFrom(now.head(), batch), origin);
+    List<Pack> pages =
+        probation.lasts()
+            ? inheritedPages(described, job)
+            : uploads.name(pagesFrom(now.head(), batch), origin);
+    String fingerprint = fingerprintOf(job.spec());
     Export.Connectors connectors = factsOf(now, batch);
 
     wanted.addAll(files);
@@ -138,11 +154,12 @@ final class Drafter {
     Stream.of(state, coming).filter(Objects::nonNull).forEach(its -> wanted.addAll(its.packs()));
     wanted.removeIf(pack -> !uploads.isStored(pack) && !pack.isMadeOf(job.id()));
     uploads.want(wanted, described == null ? List.of() : described.packs());
-    Stream.of(indexes, points, sums, facts).forEach(Lookups::endRound);
+    Stream.of(indexes, points, sums, facts, fingerprints).forEach(Lookups::endRound);
     Export outdated = described != null && hasOlderCode(described, job) ? described : null;
     if (state == null
         || jar == null
         || parameters == null
+        || fingerprint == null
         || connectors == null
         || !files.stream().allMatch(uploads::isStored)
         || (outdated != null && (job.upgrade() != null || batch != now.head().committed()))) {
@@ -154,7 +171,8 @@ final class Drafter {
     Export.Contents contents = new Export.Contents(jar, parameters, packs, connectors);
     Export description =
         Export.of(job, now.head(), state.point(), contents, now.hasStoppedAt(batch), now.atMs())
-            .with(growth(now, described, serial));
+            .with(growth(now, described, serial))
+            .withFingerprint(fingerprint);
     return new Draft(
         description,
         state.packs().stream().allMatch(uploads::isStored) ? state.asOf() : null,
@@ -220,7 +238,10 @@ final class Drafter {
     }
     if (coming != null) {
       coming = coming.with(uploads.name(coming.packs(), origin), now);
-      if (isStored(coming) && now.isPublishedThrough(coming.batch())) {
+      boolean isInDoubt =
+          probation.lasts()
+              && coming.batch() > requireNonNull(now.job().spec().descent()).checkpointBatch();
+      if (isStored(coming) && now.isPublishedThrough(coming.batch()) && !isInDoubt) {
         kept = coming;
         coming = null;
       }
@@ -368,6 +389,33 @@ final class Drafter {
         .distinct()
         .forEach(json -> packs.addAll(files.getOrDefault(json, List.of())));
     return isWhole ? needed : null;
+  }
+
+  /** The forebear's lineage, against which the next heir is held if this one fails. */
+  private List<Pack> inheritedPages(@Nullable Export described, JobRecord heir) {
+    List<Pack> pages = described == null ? List.of() : described.packsOf(Pack.LINEAGE);
+    if (described != null && described.jobId() != heir.id()) {
+      pages.forEach(uploads::has);
+    }
+    return pages;
+  }
+
+  /** Null until it is worked out. */
+  private @Nullable String fingerprintOf(JobSpec job) {
+    Map<String, String> options = job.code().options();
+    if (probation.lasts()) {
+      return probation.fingerprint();
+    }
+    return options.isEmpty() || !term.roster().hasLevel(5)
+        ? ""
+        : fingerprints.get(
+            options,
+            (scope, done) ->
+                StoreCall.run(
+                    scope,
+                    () -> Fingerprint.of(job.firstId(), options),
+                    done,
+                    why -> scope.close()));
   }
 
   private static List<Pack> pagesFrom(Head head, long batch) {

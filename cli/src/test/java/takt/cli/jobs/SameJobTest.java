@@ -1,0 +1,169 @@
+package takt.cli.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import takt.cli.SeaweedFs;
+import takt.client.ExportFolder;
+import takt.client.TaktClient;
+import takt.console.cluster.LocalCluster;
+import takt.engine.job.ArchiveStore;
+import takt.engine.job.Export;
+import takt.engine.job.JobState;
+import takt.s3.Bucket;
+import takt.s3.S3Address;
+import takt.tools.bench.BenchCluster;
+
+/** An heir is the archived job, or nothing leaves it. With a real broker and a real S3 server. */
+@Timeout(300)
+@EnabledIf(value = "takt.cli.Installed#seaweedFs", disabledReason = "needs weed on the PATH")
+class SameJobTest {
+  private static final String RECORDS = "public record In(long id) {}";
+  private static final String BODY =
+      """
+      pipeline.parameter("note", Long.class, 0L);
+      int fee = options.integer("fee", 1, 1, 99) * options.integer("secret_fee", 1, 1, 99);
+      pipeline.source(In.class).map(In.class, it -> new In(fee * it.id())).output("out");
+      """;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path dir;
+
+  private static SeaweedFs server;
+  private static LocalCluster cluster;
+  private static TaktClient client;
+  private static String jar;
+
+  private String job;
+
+  @BeforeAll
+  static void start() throws IOException {
+    server = new SeaweedFs(dir.resolve("s3"));
+    Path folder = dir.resolve("cluster");
+    assertThat(
+            server.takt(
+                "cluster", "up", "--dir=" + folder, "--workers=2", "--cores=1", "--kafka=1"))
+        .startsWith("0");
+    cluster = LocalCluster.open(folder);
+    client = new TaktClient(cluster.access());
+    jar = Jars.build(dir, "fees", RECORDS, BODY).toString();
+  }
+
+  @AfterAll
+  static void stop() {
+    client.close();
+    cluster.down();
+    server.close();
+  }
+
+  @Test
+  void anHeirWithOtherCodeOrAnotherValueIsRefusedWhateverItsSink() throws IOException {
+    job = "priced";
+    assertThat(submit(job, jar, "--option=fee=5", "--option=secret_fee=2")).startsWith("0");
+    awaitBatch(job, 1);
+    String newer =
+        Jars.build(dir, "newer", RECORDS, BODY.replace("fee * it", "2 * fee * it")).toString();
+
+    assertThat(heir("--option=fee=50", "--option=secret_fee=2"))
+        .startsWith("1")
+        .contains("another value");
+    assertThat(heir(newer, "--option=fee=5", "--option=secret_fee=2"))
+        .startsWith("1")
+        .contains("archived code");
+    assertThat(description().growth().owner()).isEqualTo(client.catalog().jobOrThrow(job).id());
+    assertThat(heir("--option=fee=5", "--option=secret_fee=2"))
+        .startsWith("0")
+        .contains("[secret_fee]");
+    client.cancel("priced-heir");
+  }
+
+  /** The set has the archive note the sink's progress, which is then past the only record. */
+  @Test
+  void aValueThatIsNotInTheArchiveIsHeldAgainstTheListingFromTheCheckpointOn() throws Exception {
+    job = "hidden";
+    String sink = "--sink=kafka://" + cluster.kafka() + "/hidden-out";
+    assertThat(submit(job, jar, "--option=secret_fee=5", sink, "--checkpoint=10m")).startsWith("0");
+    send();
+    BenchCluster.await("the record", () -> client.job(job).records() == 1);
+    awaitBatch(job, client.job(job).committedBatch() + 25);
+    client.setParameter(job, "note", "1");
+    client.cancel(job);
+
+    assertThat(heir("--option=secret_fee=50", sink)).startsWith("0");
+    BenchCluster.await("its end", () -> client.job("hidden-heir").state() == JobState.FAILED);
+    assertThat(client.job("hidden-heir").failure()).contains("has come out otherwise");
+    assertThat(client.job("hidden-heir").records()).isZero();
+    client.delete("hidden-heir");
+
+    assertThat(heir("--option=secret_fee=5", sink)).startsWith("0");
+    send();
+    BenchCluster.await("both records", () -> client.job("hidden-heir").records() == 2);
+    client.cancel("hidden-heir");
+  }
+
+  @Test
+  void anHeirsStateIsOnBothSides() throws IOException {
+    job = "sided";
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    assertThat(takt(job, Stream.of("fraud", source))).startsWith("0");
+    awaitBatch(job, 3);
+    client.stop(job);
+    long last = client.awaitEnd(job, status -> {}).committedBatch();
+    BenchCluster.await("the archive", () -> client.job(job).archive().nextBatch() > last);
+
+    assertThat(takt("sided-heir", Stream.of("--from=" + archive(), source))).startsWith("0");
+
+    assertThat(ExportTest.isOnBothSides(cluster, "sided-heir", last)).isTrue();
+    client.cancel("sided-heir");
+  }
+
+  private void send() throws Exception {
+    var text = new StringSerializer();
+    try (var producer =
+        new KafkaProducer<>(Map.of("bootstrap.servers", cluster.kafka()), text, text)) {
+      producer.send(new ProducerRecord<>(job, "{\"id\":1}")).get();
+    }
+  }
+
+  private static void awaitBatch(String name, long batch) {
+    BenchCluster.await("batch " + batch, () -> client.job(name).committedBatch() >= batch);
+  }
+
+  private Export description() throws IOException {
+    return ExportFolder.open(archive()).export();
+  }
+
+  private ArchiveStore archive() {
+    return new Bucket(
+        SeaweedFs.clientOf(server.port(), SeaweedFs.SECRET), new S3Address(SeaweedFs.BUCKET, job));
+  }
+
+  private String heir(String... arguments) throws IOException {
+    return submit(job + "-heir", "--from=" + archive(), arguments);
+  }
+
+  private String submit(String name, String what, String... arguments) throws IOException {
+    String source = "--source=kafka://" + cluster.kafka() + "/" + job + "?partitions=1";
+    return takt(name, Stream.concat(Stream.of(what, source), Stream.of(arguments)));
+  }
+
+  private String takt(String name, Stream<String> arguments) throws IOException {
+    Stream<String> first =
+        Stream.of(
+            "submit", "--cluster=" + cluster.folder(), "--name=" + name, "--archive=" + archive());
+    return server.takt(Stream.concat(first, arguments).toArray(String[]::new));
+  }
+}

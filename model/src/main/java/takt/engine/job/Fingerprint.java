@@ -1,0 +1,75 @@
+package takt.engine.job;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+import takt.base.Wire;
+import takt.runtime.Drops;
+
+/**
+ * Stands for the values of a job's options in its archive, which has all else that decides the
+ * job's results in the clear. It has no trace of a value that may be a login. For all others
+ * together it is one short, salted and slow digest.
+ */
+public final class Fingerprint {
+  private static final Pattern NAMES_A_LOGIN =
+      Pattern.compile(
+          "(?i)passw|passphrase|pwd|secret|credential|login|(pass|token|key|auth|salt|pepper|pin)$");
+
+  /** As in a JDBC address, or one with a user. */
+  private static final Pattern HOLDS_A_LOGIN =
+      Pattern.compile("(?i)(password|pwd|secret|token|key|sig)\"?\\s*[=:]|://[^/]*@");
+
+  /** About 0.1 s, as for a decoder's options. */
+  private static final int ROUNDS = 100_000;
+
+  /** Enough against a mistake, and too few to confirm a guess among billions. */
+  private static final int BITS = 32;
+
+  private record Values(Map<String, String> byName) {}
+
+  private Fingerprint() {}
+
+  /**
+   * Empty if no value is covered. Blocks.
+   *
+   * @param firstId see {@link JobSpec#firstId}
+   */
+  public static String of(long firstId, Map<String, String> options) {
+    Map<String, String> covered = new TreeMap<>(options);
+    covered.remove(Drops.OPTION);
+    leftOut(options).forEach(covered::remove);
+    if (covered.isEmpty()) {
+      return "";
+    }
+    HexFormat hex = HexFormat.of();
+    char[] values = hex.formatHex(Wire.encode(new Values(covered))).toCharArray();
+    byte[] salt = ByteBuffer.allocate(Long.BYTES).putLong(firstId).array();
+    try {
+      return hex.formatHex(
+          SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+              .generateSecret(new PBEKeySpec(values, salt, ROUNDS, BITS))
+              .getEncoded());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has PBKDF2", e);
+    }
+  }
+
+  /** The names of the options that it does not cover. */
+  public static List<String> leftOut(Map<String, String> options) {
+    return options.entrySet().stream()
+        .filter(
+            one ->
+                NAMES_A_LOGIN.matcher(one.getKey()).find()
+                    || HOLDS_A_LOGIN.matcher(one.getValue()).find())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+}
