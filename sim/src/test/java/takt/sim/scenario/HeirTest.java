@@ -170,8 +170,10 @@ class HeirTest {
     run.until(run.trial, 103);
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
     run.sink.setAppendTime(300);
-    Trial failed = run.heirFrom(run.bucket.description(), SimLog::tamper);
-    assertThat(run.awaitEnd(failed)).isNotEmpty();
+    run.setUpHeirs(cluster -> failOncePast(110, cluster));
+
+    Trial failed = run.heir();
+    assertThat(run.awaitEnd(failed)).contains("it lacks room here");
 
     assertThat(run.setWeights(failed, 1)).isGreaterThanOrEqualTo(run.sink.nextListed());
   }
