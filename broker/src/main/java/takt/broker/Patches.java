@@ -86,7 +86,26 @@ final class Patches {
           });
       define(
           "org.apache.kafka.server.", "LogAppendResult", "ProcessRole", Patches::explainRefusals);
-      define("kafka.server.", "KafkaApis", "Server", Patches::noteProducers);
+      define(
+          "kafka.server.",
+          "KafkaApis",
+          "Server",
+          requests -> {
+            noteProducers(requests);
+            checkGreetings(requests, "isForBroker");
+          });
+      define(
+          "kafka.server.",
+          "ControllerApis",
+          "Server",
+          requests -> checkGreetings(requests, "isForController"));
+      define("kafka.server.", "BrokerBlockingSender", "Server", Patches::greetByName);
+      define("kafka.server.", "NetworkUtils", "Server", Patches::greetByName);
+      define(
+          "kafka.coordinator.transaction.",
+          "TransactionMarkerChannelManager$",
+          "TransactionCoordinator$",
+          Patches::greetByName);
       define("kafka.cluster.", "Partition", "DelayedOperations", Patches::awaitStampedAppend);
       define("kafka.raft.", "KafkaRaftManager", "KafkaRaftManager$", Patches::awaitVoters);
       define(
@@ -146,10 +165,12 @@ final class Patches {
 
   private static void awaitVoters(ClassNode quorum) {
     lengthenGreeting(quorum, "requestTimeoutMs()I");
+    greetByName(quorum);
   }
 
   private static void awaitController(ClassNode channel) {
     lengthenGreeting(channel, "min(II)I");
+    greetByName(channel);
     int settings = 4;
     int timeout = 7;
     method(channel, "<init>")
@@ -168,6 +189,22 @@ final class Patches {
     build.instructions.insert(
         step(build, s -> s instanceof MethodInsnNode call && timeout.equals(call.name + call.desc)),
         call(ControllerLine.class, "greetingMs"));
+  }
+
+  private static void greetByName(ClassNode dialer) {
+    Predicate<AbstractInsnNode> makesClient = isCall("/NetworkClient", "<init>");
+    MethodNode build = methodWith(dialer, makesClient, "make a client");
+    build.instructions.insert(
+        step(build, makesClient),
+        copyOf(new InsnNode(Opcodes.DUP), call(NamedLinks.class, "greetByName")));
+  }
+
+  private static void checkGreetings(ClassNode requests, String hook) {
+    callWithSelf(
+        methodWith(requests, isCall("/ApiVersionsRequest", "isValid"), "check a greeting"),
+        "isValid",
+        NamedLinks.class,
+        hook);
   }
 
   private static void followTheLeader(ClassNode sender) {
@@ -259,11 +296,7 @@ final class Patches {
 
   private static void noteStamping(ClassNode log) {
     Predicate<AbstractInsnNode> stamps = isCall("validateMessagesAndAssignOffsets");
-    MethodNode append =
-        only(
-            log.methods.stream()
-                .filter(each -> Arrays.stream(each.instructions.toArray()).anyMatch(stamps)),
-            "the methods that stamp records");
+    MethodNode append = methodWith(log, stamps, "stamp records");
     append.instructions.insertBefore(
         step(append, stamps),
         copyOf(new VarInsnNode(Opcodes.ALOAD, 0), call(StampedAppends.class, "begin")));
@@ -407,8 +440,20 @@ final class Patches {
         "'" + name + "'");
   }
 
+  private static MethodNode methodWith(
+      ClassNode type, Predicate<AbstractInsnNode> step, String deed) {
+    return only(
+        type.methods.stream()
+            .filter(each -> Arrays.stream(each.instructions.toArray()).anyMatch(step)),
+        "the methods that " + deed);
+  }
+
   private static Predicate<AbstractInsnNode> isCall(String name) {
     return step -> step instanceof MethodInsnNode call && call.name.equals(name);
+  }
+
+  private static Predicate<AbstractInsnNode> isCall(String owner, String name) {
+    return isCall(name).and(step -> ((MethodInsnNode) step).owner.endsWith(owner));
   }
 
   private static AbstractInsnNode step(MethodNode method, Predicate<AbstractInsnNode> wanted) {

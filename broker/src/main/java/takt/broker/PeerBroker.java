@@ -68,17 +68,25 @@ final class PeerBroker implements Donor {
   /** Empty if it is silent, or if another broker answers in its place. */
   Optional<BrokerStatus> standing() {
     try {
-      BrokerStatus answer = askStanding();
-      remark = answer.index() == index ? "" : " (where broker " + answer.index() + " answers)";
-      return Optional.of(answer).filter(it -> it.index() == index);
+      return Optional.of(standingAt(lookUp(), ANSWER_TIMEOUT_MS));
     } catch (IOException e) {
       return Optional.empty();
     }
   }
 
-  private BrokerStatus askStanding() throws IOException {
-    try (Call call = new Call(CatchUpServer.STANDING, ANSWER_TIMEOUT_MS)) {
-      return BrokerStatus.read(call.answer());
+  private InetSocketAddress lookUp() {
+    return new InetSocketAddress(member.host(), member.catchUpPort());
+  }
+
+  /** Throws if another broker answers there. */
+  private BrokerStatus standingAt(InetSocketAddress address, int timeoutMs) throws IOException {
+    try (Call call = new Call(address, CatchUpServer.STANDING, timeoutMs)) {
+      BrokerStatus answer = BrokerStatus.read(call.answer());
+      remark = answer.index() == index ? "" : " (where broker " + answer.index() + " answers)";
+      if (answer.index() != index) {
+        throw new IOException("cannot reach " + this);
+      }
+      return answer;
     }
   }
 
@@ -133,14 +141,25 @@ final class PeerBroker implements Donor {
     return "broker " + index + " at " + member.clientAddress() + remark;
   }
 
+  /**
+   * One request, to this broker and no other that has its address. Only a standing names its
+   * broker, so any other call asks for that once it is connected. A process that answers afterwards
+   * has held the address all along, and so gave the standing too.
+   */
   private final class Call implements Closeable {
     private final Socket socket = sockets.createSocket();
     private final DataOutputStream out;
 
     Call(int request, int timeoutMs) throws IOException {
+      this(lookUp(), request, timeoutMs);
+    }
+
+    Call(InetSocketAddress address, int request, int timeoutMs) throws IOException {
       try {
-        socket.connect(
-            new InetSocketAddress(member.host(), member.catchUpPort()), ANSWER_TIMEOUT_MS);
+        socket.connect(address, ANSWER_TIMEOUT_MS);
+        if (request != CatchUpServer.STANDING) {
+          var unused = standingAt(address, timeoutMs);
+        }
         socket.setSoTimeout(timeoutMs);
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
         out.writeByte(CatchUpServer.VERSION);

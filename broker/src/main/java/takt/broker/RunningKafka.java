@@ -1,7 +1,6 @@
 package takt.broker;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -60,7 +59,8 @@ final class RunningKafka implements AutoCloseable {
     try {
       kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
       broker =
-          (BrokerServer) ((scala.Option<?>) hidden(kafka, KafkaRaftServer.class, "broker")).get();
+          (BrokerServer)
+              ((scala.Option<?>) HiddenFields.get(kafka, KafkaRaftServer.class, "broker")).get();
       kafka.startup();
       readIndexes();
     } catch (RuntimeException e) {
@@ -152,16 +152,6 @@ final class RunningKafka implements AutoCloseable {
   }
 
   static Object lockOf(UnifiedLog log) {
-    return hidden(log, UnifiedLog.class, "lock");
-  }
-
-  private static Object hidden(Object owner, Class<?> type, String name) {
-    try {
-      Field field = type.getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(owner);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Kafka keeps its " + name + " elsewhere", e);
-    }
+    return HiddenFields.get(log, UnifiedLog.class, "lock");
   }
 }

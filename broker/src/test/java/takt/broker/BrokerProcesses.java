@@ -21,10 +21,14 @@ final class BrokerProcesses implements AutoCloseable {
   private final Process[] processes;
 
   BrokerProcesses(Path root, int count, String... settings) throws IOException {
+    this(root, onFreePorts(count), settings);
+  }
+
+  BrokerProcesses(Path root, Ensemble ensemble, String... settings) {
     this.root = root;
     this.settings = List.of(settings);
-    ensemble = onFreePorts(count);
-    processes = new Process[count];
+    this.ensemble = ensemble;
+    processes = new Process[ensemble.members().size()];
   }
 
   /** Takes a broker's folder, index and ensemble, and then NAME=VALUE settings. */
@@ -55,6 +59,11 @@ final class BrokerProcesses implements AutoCloseable {
     return root.resolve("broker-" + index);
   }
 
+  /** If this exists when a broker starts, the broker looks every name up there, each time. */
+  Path hostsFile(int index) {
+    return root.resolve("hosts-" + index);
+  }
+
   /** Leaves alone those that run. */
   void start(int... indexes) throws IOException {
     for (int index : indexes) {
@@ -75,6 +84,10 @@ final class BrokerProcesses implements AutoCloseable {
                   String.valueOf(index),
                   ensemble.toString()));
       command.addAll(settings);
+      if (Files.exists(hostsFile(index))) {
+        command.addAll(
+            1, List.of("-Djdk.net.hosts.file=" + hostsFile(index), "-Dsun.net.inetaddr.ttl=0"));
+      }
       processes[index] =
           new ProcessBuilder(command)
               .redirectErrorStream(true)
