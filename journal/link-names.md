@@ -35,3 +35,4 @@ Commands of both releases reached it by its names, and by bare addresses in anot
 ## The simulator
 
 A further `Fault` would give every seed another storm. So address changes come beside the drawn faults, in seeds over 3,000 that leave 3 when divided by 4, of which no test named one.
+Seed 3591 showed that the simulated network was stricter than the real one: a worker with a stale roster opened a link to its own new address, which the real one ignores. Now both do.

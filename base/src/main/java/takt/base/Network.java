@@ -17,7 +17,7 @@ public interface Network {
 
   void listen(Receiver receiver);
 
-  /** Opens a link ahead of its first message. */
+  /** Opens a link ahead of its first message. This node's own address needs none. */
   void connect(String address);
 
   /** Sends a message to another node, opening a link if need be, and releases it. */

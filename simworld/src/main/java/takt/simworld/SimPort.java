@@ -47,7 +47,7 @@ final class SimPort implements Network {
   @Override
   public void connect(String address) {
     process.requireLoop("connect");
-    if (process.isAlive() && !outgoing.containsKey(address)) {
+    if (process.isAlive() && !address.equals(ownAddress) && !outgoing.containsKey(address)) {
       link(address).send(GREETING);
     }
   }

@@ -45,6 +45,11 @@ class AddressChangesTest {
   }
 
   @Test
+  void aRemakeBearsARosterThatGivesItsWorkersOwnAddressToAPeer() {
+    new Seed(3591, Scenario.ANY_SIZE).run();
+  }
+
+  @Test
   void everyPromiseHoldsInStormsThatChangeAddresses() {
     LongStream.range(3000, 3160)
         .filter(Scenario::changesAddresses)
