@@ -18,6 +18,7 @@ A frame did not name its receiver, and a wait ended on a count of frames. A memb
 | `Handshake`, `LinkNames` | The dialer names the node that it meant, under its proof. The acceptor refuses a mismatch before it files the connection, so a crossed dial displaces no good link. Each dial looks the name up anew. |
 | `MemberLogin` | The same on ZooKeeper's election and quorum links, as the realm of their SASL login. |
 | `FrameTransport`, `AwaitedFrames` | A frame and its pieces name their receiver, and a wait needs each sender by name. Shuffles, merge trees, receipts, handovers and remakes all wait there. |
+| `RemakeParts` | An invite to a remake names its worker, since it has that worker's chunks. In storm 3591 one reached a worker outside the team, which met a defect. |
 | `Inquiry` | An answer names its member, and counts for no other. All of Takt's own majorities of members are made of such answers. |
 
 [The brokers](R4-D1-crossed-brokers.md) had the mistake too. [How links name their ends](link-names.md) has the options.

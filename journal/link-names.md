@@ -8,7 +8,7 @@
 | --- | --- |
 | The dialed address must be the advertised one, on every link. | Right for workers and coordinators, whose addresses come from the metastore. It breaks `--cluster localhost:7400`, a Service, a port forward and a proxy. |
 | A member's index, on every link to a member. | Right between members, whatever their lists call each other. A client's list may be in any order, or partial. |
-| A worker's id. | `Network` knows only addresses, so every sender would change. An advertised address that passes to another worker is the case that this leaves: frames and block requests name their receiver, and the storms exchange such addresses. |
+| A worker's id. | `Network` knows only addresses, so every sender would change. An advertised address that passes to another worker is the case that this leaves: frames, invites to remakes and block requests name their receiver, and the storms exchange such addresses. |
 | **Each of the first two where it is right. From a client, a member takes any name but another member's.** | Chosen. |
 
 Two names in a client's list can still lead to one member. That member answers a client on its newest connection, so answers came under the wrong name.

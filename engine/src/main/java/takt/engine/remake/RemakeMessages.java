@@ -3,6 +3,7 @@ package takt.engine.remake;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Message;
 import takt.engine.commit.IndexParts;
@@ -27,6 +28,7 @@ public final class RemakeMessages {
    * @param base the batch that the state follows
    * @param chunks of this worker's key groups, oldest first
    * @param owners packed {@link takt.engine.log.Owners} of a batch soon after the base, or empty
+   * @param invitee its seat plus one, or 0 before version 5
    */
   @Message(tag = 50)
   public record Invite(
@@ -36,7 +38,8 @@ public final class RemakeMessages {
       int revision,
       AttemptStart.Point base,
       List<BlockRef> chunks,
-      byte[] owners) {}
+      byte[] owners,
+      @Added(5) int invitee) {}
 
   /**
    * A worker takes part, or has had to give up.

@@ -88,12 +88,13 @@ public final class RemakeParts {
   }
 
   /**
-   * Null if it has given up, or while this worker's roster is too old. In that case the leader
-   * invites it again.
+   * Null if it has given up, or if the invite is for a worker that had this one's address. Also
+   * null while this worker's roster is too old, and then the leader invites it again.
    */
   @Nullable RemakePart join(Messenger.Route leader, Invite invite) {
     Fence fence = invite.job().fence();
-    if (remakeContext.roster().get().version() < invite.rosterVersion()) {
+    boolean isForAnother = invite.invitee() != 0 && invite.invitee() != remakeContext.seat() + 1;
+    if (isForAnother || remakeContext.roster().get().version() < invite.rosterVersion()) {
       return null;
     }
     Entry entry =

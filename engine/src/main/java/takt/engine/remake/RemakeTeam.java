@@ -97,7 +97,15 @@ final class RemakeTeam {
       List<BlockRef> its = chunks.getOrDefault(seat, List.of());
       unanswered.put(
           seat,
-          new Invite(own, roster.version(), packed, origin.revision(), base, its, origin.owners()));
+          new Invite(
+              own,
+              roster.version(),
+              packed,
+              origin.revision(),
+              base,
+              its,
+              origin.owners(),
+              seat + 1));
     }
     Invite here = requireNonNull(unanswered.remove(remakeContext.seat()));
     root =

@@ -45,7 +45,7 @@ class AddressChangesTest {
   }
 
   @Test
-  void aRemakeBearsARosterThatGivesItsWorkersOwnAddressToAPeer() {
+  void aWorkerIgnoresAnInviteForTheOneThatHadItsAddress() {
     new Seed(3591, Scenario.ANY_SIZE).run();
   }
 
