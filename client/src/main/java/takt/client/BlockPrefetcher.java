@@ -45,6 +45,7 @@ final class BlockPrefetcher {
   private final Scope scope;
   private final Blocks blocks;
   private final JobRecord job;
+  private final ReadBounds bounds;
   private final Consumer<String> notices;
   private final BiConsumer<BlockRef, byte[]> onFetched;
   private final Consumer<ReadItem> out;
@@ -68,12 +69,14 @@ final class BlockPrefetcher {
       Blocks blocks,
       JobRecord job,
       Reading reading,
+      ReadBounds bounds,
       BiConsumer<BlockRef, byte[]> onFetched,
       Consumer<ReadItem> out) {
     this.onFetched = onFetched;
     this.scope = scope;
     this.blocks = blocks;
     this.job = job;
+    this.bounds = bounds;
     this.out = out;
     notices = reading.notices();
     follower = new LogFollower(scope, blocks, job, reading, this::add);
@@ -99,7 +102,12 @@ final class BlockPrefetcher {
   }
 
   private void add(List<ReadItem> items) {
-    waiting.addAll(items);
+    for (ReadItem item : items) {
+      waiting.add(
+          item instanceof ReadItem.Stored stored && stored.block().sizeBytes() > bounds.wholeBytes()
+              ? new ReadItem.Large(stored.block())
+              : item);
+    }
     scope.execute(this::advance);
   }
 
@@ -121,7 +129,7 @@ final class BlockPrefetcher {
     if (item instanceof ReadItem.Start start) {
       current = start;
       piecesLeft = start.pieces();
-    } else if (item instanceof ReadItem.Rows) {
+    } else if (item instanceof ReadItem.Rows || item instanceof ReadItem.Large) {
       piecesLeft--;
     }
     fetched.add(item);
@@ -135,14 +143,14 @@ final class BlockPrefetcher {
   private @Nullable Batch passedInPart() {
     return current != null
             && piecesLeft > 0
-            && current.weightBytes() + current.piecesBytes() > MAX_BYTES
+            && current.weightBytes() + current.piecesBytes() > bounds.windowBytes()
         ? current.first()
         : null;
   }
 
   private boolean hasRoomFor(ReadItem item) {
     return heldBytes == 0
-        || (requests < MAX_REQUESTS && heldBytes + item.weightBytes() <= MAX_BYTES);
+        || (requests < MAX_REQUESTS && heldBytes + item.weightBytes() <= bounds.windowBytes());
   }
 
   private void admit(ReadItem item) {

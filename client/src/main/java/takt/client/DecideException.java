@@ -32,4 +32,12 @@ public final class DecideException extends TaktException {
   public synchronized Throwable fillInStackTrace() {
     return this;
   }
+
+  /** For a record that is scored, where a gateway has no memory for its rows. */
+  public static DecideException ofRows(long batch, NoRoomException cause) {
+    String why = "the record was scored in batch " + batch + ", but " + cause.getMessage();
+    return cause.isLasting()
+        ? new DecideException(507, why + "; read its rows from the job's outputs")
+        : new DecideException(503, why + "; call again with the same key");
+  }
 }

@@ -21,6 +21,11 @@ import takt.runtime.rows.Places;
  * the blocks that the rows came in, nor on columns that a later upgrade has added. For one thread.
  */
 final class DecisionTexts {
+  /** A row's text is held by itself, in a builder that doubles, and in the decision. */
+  private static final long COPIES = 4;
+
+  private static final int ROW_BYTES = 128;
+
   private record Row(int output, long[] path, String json) {
     static final Comparator<Row> ORDER =
         Comparator.comparingInt(Row::output).thenComparing(Row::path, Arrays::compare);
@@ -39,8 +44,12 @@ final class DecisionTexts {
     readers = outputs.stream().map(RowReader::withPlaces).toList();
   }
 
-  /** Gives each record's text, whether or not the blocks have rows of it. */
-  void write(List<RecordId> records, byte[] blocks, BiConsumer<RecordId, String> texts) {
+  /**
+   * Gives each record's text, whether or not the blocks have rows of it. It gives none if it runs
+   * out of room.
+   */
+  void write(
+      List<RecordId> records, byte[] blocks, Room.Part room, BiConsumer<RecordId, String> texts) {
     Map<RecordId, List<Row>> rows = new LinkedHashMap<>();
     records.forEach(record -> rows.put(record, new ArrayList<>(2)));
     for (int output = 0; output < outputs.size(); output++) {
@@ -52,12 +61,18 @@ final class DecisionTexts {
         Arrays.setAll(path, word -> places.pathWord(at, word));
         JsonText writer =
             writers.computeIfAbsent(new Shape(output, reader.writtenColumns()), this::writerOf);
+        byte[] json = writer.add(reader).take();
+        room.reserve(ROW_BYTES + COPIES * json.length);
         Objects.requireNonNull(
                 rows.get(new RecordId((int) places.partition(at), places.offset(at))))
-            .add(new Row(output, path, new String(writer.add(reader).take(), UTF_8)));
+            .add(new Row(output, path, new String(json, UTF_8)));
       }
     }
-    rows.forEach((record, its) -> texts.accept(record, text(its)));
+    Map<RecordId, String> whole = new LinkedHashMap<>();
+    rows.forEach((record, its) -> whole.put(record, text(its)));
+    rows.clear();
+    room.close(); // Whoever keeps a text reserves it anew.
+    whole.forEach(texts);
   }
 
   private JsonText writerOf(Shape shape) {

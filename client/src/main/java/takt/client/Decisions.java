@@ -38,6 +38,7 @@ public final class Decisions implements AutoCloseable {
 
   private final Scope scope;
   private final RowPicks picks;
+  private final Room room;
   private final Runnable deleted;
   private final BatchFinder finder;
   private final Metastore.Watch watch;
@@ -49,11 +50,23 @@ public final class Decisions implements AutoCloseable {
   private volatile @Nullable DecideException end;
 
   /** On the loop. */
-  Decisions(World world, Blocks blocks, RowPicks picks, JobRecord job, Runnable deleted) {
+  Decisions(
+      World world, Blocks blocks, RowPicks picks, JobRecord job, Room room, Runnable deleted) {
+    this.room = room;
     this.deleted = deleted;
     this.picks = picks;
     this.job = job;
-    scope = new Scope(world);
+    // What one job's log or rows cause must not end the loop, which serves all jobs.
+    scope =
+        new Scope(world)
+            .containing(
+                defect ->
+                    end(
+                        new DecideException(
+                            503,
+                            "the job's output cannot be read ("
+                                + defect
+                                + "), so the outcome is open; call again with the same key")));
     texts = new DecisionTexts(job.traits().outputs());
     finder = new BatchFinder(scope, blocks, job.id(), new Found());
     watch = world.metastore().watch(MetastorePaths.job(job.spec().name()), () -> readJob(() -> {}));
@@ -158,6 +171,24 @@ public final class Decisions implements AutoCloseable {
     fail(List.copyOf(waiting.keySet()), cause);
   }
 
+  /** False, with none answered, if the rows of several records are too much together. */
+  private boolean tryToAnswer(Manifest batch, List<RecordId> records, Picked picked) {
+    boolean isOne = records.size() <= 1;
+    if (picked.weightBytes() > RowPicks.LIMIT_BYTES && !isOne) {
+      return false;
+    }
+    try {
+      answer(batch, records, picked);
+      return true;
+    } catch (NoRoomException e) {
+      if (isOne || !e.isLasting()) {
+        fail(records, DecideException.ofRows(batch.batch(), e));
+        return true;
+      }
+      return false;
+    }
+  }
+
   private void answer(Manifest batch, List<RecordId> records, Picked picked) {
     String scored = "the record was scored in batch " + batch.batch();
     if (!picked.hasPlaces()) {
@@ -169,14 +200,17 @@ public final class Decisions implements AutoCloseable {
       String why = "%s, but its rows take over %d MiB; read them from the job's outputs";
       fail(records, new DecideException(507, why.formatted(scored, RowPicks.LIMIT_BYTES >> 20)));
     } else {
-      texts.write(
-          records,
-          picked.rows(),
-          (record, json) -> {
-            Decision decision =
-                new Decision(batch.batch(), record.partition(), record.offset(), json);
-            take(record).forEach(answer -> answer.complete(decision));
-          });
+      try (Room.Part own = room.part()) {
+        texts.write(
+            records,
+            picked.rows(),
+            own,
+            (record, json) -> {
+              Decision decision =
+                  new Decision(batch.batch(), record.partition(), record.offset(), json);
+              take(record).forEach(answer -> answer.complete(decision));
+            });
+      }
     }
   }
 
@@ -209,14 +243,13 @@ public final class Decisions implements AutoCloseable {
           records,
           picked -> {
             int half = records.size() / 2;
-            if (picked.weightBytes() > RowPicks.LIMIT_BYTES && half > 0) {
+            if (!tryToAnswer(batch, records, picked)) {
               pick(
                   work,
                   batch,
                   records.subList(0, half),
                   () -> pick(work, batch, records.subList(half, records.size()), done));
             } else {
-              answer(batch, records, picked);
               done.run();
             }
           });

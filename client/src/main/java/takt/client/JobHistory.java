@@ -51,6 +51,11 @@ public final class JobHistory implements AutoCloseable {
   /** Chunks on their way at once. Each has about 1 MB at most. */
   private static final int WINDOW = 32;
 
+  private static final int GROUP_WINDOW_BYTES = 4 << 20;
+
+  /** A word may be stored as a byte. */
+  private static final int UNPACKED_COPIES = 8;
+
   /** Takes a checkpoint's chunks, in the order to restore them in. */
   public interface ChunkSink {
     void accept(int group, byte[] bytes) throws IOException;
@@ -208,18 +213,30 @@ public final class JobHistory implements AutoCloseable {
   }
 
   /** Reads only one key group's chunks. */
-  void readGroup(List<Checkpoint.Layer> layers, int group, ChunkSink into) throws IOException {
-    read(
+  void readGroup(List<Checkpoint.Layer> layers, int group, Room room, ChunkSink into)
+      throws IOException {
+    List<BlockRef> chunks =
         chunks(layers).stream()
             .filter(chunk -> Shelves.groupOf(chunk.id().shelf()) == group)
-            .toList(),
-        into);
+            .toList();
+    // A chunk with a large value is as large as that.
+    long largestBytes = chunks.stream().mapToLong(BlockRef::sizeBytes).max().orElse(0) + 1;
+    int window = (int) Math.min(WINDOW, 1 + GROUP_WINDOW_BYTES / largestBytes);
+    try (Room.Part own = room.part()) {
+      // Each is in a socket's buffer too, and one is unpacked.
+      own.reserve(largestBytes * (2L * Math.min(window, chunks.size()) + UNPACKED_COPIES));
+      read(chunks, window, into);
+    }
   }
 
   private void read(List<BlockRef> chunks, ChunkSink into) throws IOException {
+    read(chunks, WINDOW, into);
+  }
+
+  private void read(List<BlockRef> chunks, int window, ChunkSink into) throws IOException {
     Deque<Transfer<byte[]>> open = new ArrayDeque<>();
     for (int asked = 0; asked < chunks.size() || !open.isEmpty(); ) {
-      if (asked < chunks.size() && open.size() < WINDOW) {
+      if (asked < chunks.size() && open.size() < window) {
         open.add(get(chunks.get(asked++)));
       } else {
         Transfer<byte[]> oldest = open.remove();

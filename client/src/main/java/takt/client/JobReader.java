@@ -37,7 +37,13 @@ public final class JobReader implements AutoCloseable {
   /** The prefetcher hears of what is consumed in steps of this much, or once nothing is left. */
   private static final long TELL_BYTES = 4 << 20;
 
+  /** Rows are held as they came, in a cursor's buffer, and as its texts. */
+  private static final int COPIES_OF_ROWS = 3;
+
   private final World world;
+  private final ReadBounds bounds;
+  private final Room.Part roomOfRows;
+  private final Room.Part roomOfWhole;
   private final Blocks blocks;
   private final boolean follows;
   private final Scope scope;
@@ -53,6 +59,7 @@ public final class JobReader implements AutoCloseable {
 
   private ReadItem.@Nullable Start current;
   private @Nullable ReadItem peeked;
+  private @Nullable LargeBlock large;
   private long taken;
   private int piecesLeft;
   private @Nullable BlockRef lastBlock;
@@ -66,6 +73,13 @@ public final class JobReader implements AutoCloseable {
    * @param blocks must be kept up to date with the roster
    */
   public JobReader(World world, Blocks blocks, JobRecord job, Reading reading) {
+    this(world, blocks, job, reading, ReadBounds.ALONE);
+  }
+
+  JobReader(World world, Blocks blocks, JobRecord job, Reading reading, ReadBounds bounds) {
+    this.bounds = bounds;
+    roomOfRows = bounds.room().part();
+    roomOfWhole = bounds.room().part();
     this.world = world;
     this.blocks = blocks;
     this.job = job;
@@ -75,7 +89,8 @@ public final class JobReader implements AutoCloseable {
     scope.execute(
         () ->
             prefetcher =
-                new BlockPrefetcher(scope, blocks, job, reading, this::fetched, items::add));
+                new BlockPrefetcher(
+                    scope, blocks, job, reading, bounds, this::fetched, items::add));
   }
 
   /** The job as it stood when the reader was opened. */
@@ -123,7 +138,7 @@ public final class JobReader implements AutoCloseable {
    * @throws JobFailure after the last batch of a followed job that has failed
    */
   public @Nullable Batch next() {
-    while (piecesLeft > 0) {
+    while (piecesLeft > 0 || large != null) {
       nextRows();
     }
     if (current == null || taken == current.count()) {
@@ -144,13 +159,40 @@ public final class JobReader implements AutoCloseable {
    * @return null after the batch's last
    */
   public byte @Nullable [] nextRows() {
-    if (piecesLeft == 0) {
+    if (large != null) {
+      return nextOf(large);
+    } else if (piecesLeft == 0) {
       return null;
     }
-    ReadItem.Rows rows = (ReadItem.Rows) take();
+    ReadItem piece = take();
     piecesLeft--; // Only now, since an interrupted wait takes nothing.
-    lastBlock = rows.block();
-    return rows.bytes();
+    if (piece instanceof ReadItem.Rows rows) {
+      reserveRows(rows.bytes().length);
+      lastBlock = rows.block();
+      return rows.bytes();
+    }
+    BlockRef block = ((ReadItem.Large) piece).block();
+    lastBlock = null;
+    roomOfWhole.resize(bounds.hasSlices() ? 0 : 2L * block.sizeBytes());
+    return nextOf(
+        new LargeBlock(
+            world.loop(), blocks, block, bounds.hasSlices(), Duration.ofNanos(patienceNanos)));
+  }
+
+  private byte[] nextOf(LargeBlock block) {
+    byte[] rows = block.next(this::reserveRows);
+    large = block.hasMore() ? block : null;
+    return rows;
+  }
+
+  private void reserveRows(long sizeBytes) {
+    roomOfRows.growTo(COPIES_OF_ROWS * sizeBytes);
+  }
+
+  static UnavailableException outOfReach(String what, Duration patience) {
+    return new UnavailableException(
+        "%s has been out of reach for %d s; check with 'takt status' that the workers and the metastore run"
+            .formatted(what, patience.toSeconds()));
   }
 
   /** Runs a task on the loop, once that has read what its sockets hold. */
@@ -282,9 +324,9 @@ public final class JobReader implements AutoCloseable {
     }
     if (item == null) {
       return new ReadItem.End(
-          new UnavailableException(
-              "the next output of job '%s' has been out of reach for %d s; check with 'takt status' that the workers and the metastore run"
-                  .formatted(job.spec().name(), TimeUnit.NANOSECONDS.toSeconds(patienceNanos))));
+          outOfReach(
+              "the next output of job '" + job.spec().name() + "'",
+              Duration.ofNanos(patienceNanos)));
     }
     consumedBytes += item.weightBytes();
     if (scope.isOpen() && (consumedBytes >= TELL_BYTES || items.isEmpty())) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobState;
 import takt.runtime.OutputSchema;
@@ -21,6 +22,9 @@ import takt.runtime.RowReader;
  */
 public record JobResult(
     String job, @Nullable String output, @Nullable String column, boolean asFile) {
+  /** What a value takes in a tree of JSON. */
+  private static final int NODE_BYTES = 64;
+
   /** Sets a job's parameter to it, and gives the first batch that has the value. */
   public long setAs(TaktClient client, String name, String parameter) throws IOException {
     String json = json(client);
@@ -30,7 +34,11 @@ public record JobResult(
   }
 
   public String json(TaktClient client) throws IOException {
-    ObjectNode row = row(client);
+    return json(client, Room.UNBOUNDED);
+  }
+
+  public String json(TaktClient client, Room room) throws IOException {
+    ObjectNode row = row(client, room);
     JsonNode value = column == null ? row : row.get(column);
     if (value == null) {
       List<String> columns = row.properties().stream().map(each -> each.getKey()).toList();
@@ -40,7 +48,7 @@ public record JobResult(
     return Json.text(value);
   }
 
-  private ObjectNode row(TaktClient client) throws IOException {
+  private ObjectNode row(TaktClient client, Room room) throws IOException {
     JobStatus status = client.job(job);
     if (!status.iterates() || status.state() != JobState.FINISHED || status.committedBatch() < 0) {
       throw new TaktException(
@@ -49,9 +57,11 @@ public record JobResult(
     }
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     int[] count = {0};
-    try (JobReader reader = client.read(job, Reading.from(status.committedBatch()))) {
+    try (JobReader reader =
+        client.read(
+            client.catalog().jobOrThrow(job), Reading.from(status.committedBatch()), room)) {
       OutputSchema schema = reader.output(output == null ? onlyOutput(status) : output);
-      JsonRows rows = new JsonRows(schema, text);
+      RowWriter rows = new ReservedRows(schema, new JsonRows(schema, text), room);
       while (reader.next() != null) {
         reader.forEachRow(
             new RowReader(schema),
@@ -68,7 +78,10 @@ public record JobResult(
           "the last iteration of job '%s' wrote %d rows to that output; name the one that has its model"
               .formatted(job, count[0]));
     }
-    return (ObjectNode) Json.MAPPER.readTree(text.toByteArray());
+    byte[] json = text.toByteArray();
+    long nodes = IntStream.range(0, json.length).filter(i -> ",:[{".indexOf(json[i]) >= 0).count();
+    room.reserve(2L * json.length + NODE_BYTES * nodes);
+    return (ObjectNode) Json.MAPPER.readTree(json);
   }
 
   private String onlyOutput(JobStatus status) {

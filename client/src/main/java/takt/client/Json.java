@@ -1,6 +1,9 @@
 package takt.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -8,8 +11,12 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 
 /** The JSON of the HTTP API and the command line: snake_case keys, and lower-case enums. */
 public final class Json {
@@ -29,6 +36,17 @@ public final class Json {
           .build();
 
   private Json() {}
+
+  /** Writes the {@link #text} and a line's end, and never holds all of it. */
+  public static void writeLine(Object value, OutputStream out) throws IOException {
+    MAPPER
+        .writer()
+        .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+        .without(SerializationFeature.WRAP_EXCEPTIONS)
+        .writeValue(new OutputStreamWriter(out, UTF_8), value);
+    out.write('\n');
+    out.flush();
+  }
 
   public static String text(Object value) {
     try {

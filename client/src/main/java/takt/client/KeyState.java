@@ -29,6 +29,9 @@ public record KeyState(long batch, long committedBatch, @Nullable Object value) 
   /** Each takes a second. */
   private static final int ASKS_UNTIL_NOTICE = 5;
 
+  /** The largest answer of a worker, as a message and decoded. */
+  private static final int ANSWER_BYTES = 24 << 20;
+
   /**
    * Reads it as of the last commit: no batch that was committed before the call is missing. A
    * running job's worker answers, and the call waits out a recovery. Of a job that has ended
@@ -40,7 +43,7 @@ public record KeyState(long batch, long committedBatch, @Nullable Object value) 
   public static KeyState read(
       TaktClient client, String job, String state, String key, Consumer<String> notices)
       throws IOException {
-    return new Request(client, job, state, key, notices).read(false);
+    return read(client, job, state, key, false, Room.UNBOUNDED, notices);
   }
 
   /**
@@ -50,11 +53,29 @@ public record KeyState(long batch, long committedBatch, @Nullable Object value) 
   public static KeyState readCheckpoint(
       TaktClient client, String job, String state, String key, Consumer<String> notices)
       throws IOException {
-    return new Request(client, job, state, key, notices).read(true);
+    return read(client, job, state, key, true, Room.UNBOUNDED, notices);
+  }
+
+  /** Reads it in either way, within a room, which must last for as long as the value is used. */
+  public static KeyState read(
+      TaktClient client,
+      String job,
+      String state,
+      String key,
+      boolean ofCheckpoint,
+      Room room,
+      Consumer<String> notices)
+      throws IOException {
+    return new Request(client, job, state, key, room.part(), notices).read(ofCheckpoint);
   }
 
   private record Request(
-      TaktClient client, String name, String state, String key, Consumer<String> notices) {
+      TaktClient client,
+      String name,
+      String state,
+      String key,
+      Room.Part room,
+      Consumer<String> notices) {
     KeyState read(boolean ofCheckpoint) throws IOException {
       for (int asks = 1, overtaken = 0; ; asks++) {
         try (JobHistory history = client.history(name, notices)) {
@@ -63,6 +84,7 @@ public record KeyState(long batch, long committedBatch, @Nullable Object value) 
             return found.get();
           }
         } catch (OvertakenException e) {
+          room.resize(0);
           if (++overtaken == TRIES) {
             throw e;
           }
@@ -80,18 +102,22 @@ public record KeyState(long batch, long committedBatch, @Nullable Object value) 
       JobSpec spec = job.spec();
       Head head = history.head();
       KeyLookup lookup = Programs.lookup(spec.code().shape(), spec.code().dropCounts(), state, key);
+      lookup.reserveWith(room::reserve);
       int group = lookup.group(spec.settings().keyGroups());
       boolean isStored = ofCheckpoint || head.checkpoint().batch() == head.committed();
       if (!isStored && job.state().isActive()) {
         var query =
             new KeyRead.Query(
                 spec.id(), spec.code().revision(), state, group, lookup.key(), head.committed());
-        return client.askWorkers(query).map(answer -> decode(answer, lookup, job, head));
+        try (Room.Part ofAnswer = room.part()) {
+          ofAnswer.reserve(ANSWER_BYTES);
+          return client.askWorkers(query).map(answer -> decode(answer, lookup, job, head));
+        }
       }
       List<Checkpoint.Layer> layers =
           isStored ? head.checkpoint().layers() : history.replayLastState();
       history.readGroup(
-          layers, group, (its, bytes) -> lookup.accept(its, Unpooled.wrappedBuffer(bytes)));
+          layers, group, room, (its, bytes) -> lookup.accept(its, Unpooled.wrappedBuffer(bytes)));
       return Optional.of(
           after(isStored ? head.checkpoint().batch() : head.committed(), lookup, job, head));
     }

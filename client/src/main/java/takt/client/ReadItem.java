@@ -46,6 +46,9 @@ sealed interface ReadItem {
     }
   }
 
+  /** Rows that the reader fetches itself, as a {@link LargeBlock}. */
+  record Large(BlockRef block) implements ReadItem {}
+
   /**
    * Rows in hand.
    *

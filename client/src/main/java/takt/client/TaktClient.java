@@ -58,13 +58,18 @@ public final class TaktClient implements AutoCloseable {
   private final KeyReader keys;
   private final LeaderRequests requests;
 
-  /** For the loop. */
-  private Roster roster = Roster.EMPTY;
+  /** Written on the loop. */
+  private volatile Roster roster = Roster.EMPTY;
 
   /** Does not wait for the cluster. */
   public TaktClient(Access access) {
+    this(access, cause -> {});
+  }
+
+  /** The same, and tells {@code broken} of a failure after which all calls fail. */
+  public TaktClient(Access access, Consumer<Throwable> broken) {
     this.access = access;
-    world = RealWorld.client(access, cause -> abort(Waits.failed(cause)));
+    world = RealWorld.client(access, broken.andThen(cause -> abort(Waits.failed(cause))));
     catalog = new MetastoreReads(world, PATIENCE, breakdown);
     requests = new LeaderRequests(access, catalog);
     Messenger messenger = world.call(() -> new Messenger(world));
@@ -157,10 +162,23 @@ public final class TaktClient implements AutoCloseable {
 
   /** Reads a job that has been looked up already. */
   public JobReader read(JobRecord job, Reading reading) {
+    return read(job, reading, ReadBounds.ALONE);
+  }
+
+  /**
+   * Reads within a room, which then has the reader's memory reserved for good. Blocks of any size
+   * are read, the large ones more slowly. After any exception the reader can only be closed.
+   */
+  public JobReader read(JobRecord job, Reading reading, Room room) {
+    boolean hasSlices = reading.rows() && (roster.hasLevel(5) || catalog.roster().hasLevel(5));
+    return read(job, reading, ReadBounds.within(room, reading, hasSlices));
+  }
+
+  private JobReader read(JobRecord job, Reading reading, ReadBounds bounds) {
     if (reading.fromBatch() < job.spec().firstBatch()) {
       throw NotFoundException.beforeFirst(job.spec(), reading.fromBatch());
     }
-    JobReader reader = new JobReader(world, blocks, job, reading);
+    JobReader reader = new JobReader(world, blocks, job, reading, bounds);
     readers.removeIf(other -> !other.isOpen());
     readers.add(reader);
     return reader;
@@ -169,10 +187,11 @@ public final class TaktClient implements AutoCloseable {
   /**
    * Follows a job for the rows of single records. To send records too, use a {@link Gateway}.
    *
+   * @param room for making the texts of decisions; it must never wait
    * @param deleted is run once the job is gone, and must not block
    */
-  public Decisions decisions(JobRecord job, Runnable deleted) {
-    return world.call(() -> new Decisions(world, blocks, picks, job, deleted));
+  public Decisions decisions(JobRecord job, Room room, Runnable deleted) {
+    return world.call(() -> new Decisions(world, blocks, picks, job, room, deleted));
   }
 
   /**
@@ -223,13 +242,19 @@ public final class TaktClient implements AutoCloseable {
 
   /** Finds what held up those of a job's last batches that took more than {@code lateMs}. */
   public Explanation explain(String name, long lastBatches, long lateMs) {
+    return explain(name, lastBatches, lateMs, Room.UNBOUNDED);
+  }
+
+  /** The same, within a room. */
+  public Explanation explain(String name, long lastBatches, long lateMs, Room room) {
     if (lastBatches < 1) {
       throw new IllegalArgumentException(
           "cannot explain the last " + lastBatches + " batches; give 1 or more");
     }
     JobStatus job = job(name);
     long from = Math.max(job.firstKeptBatch(), job.committedBatch() + 1 - lastBatches);
-    try (JobReader reader = read(name, Reading.from(from).withoutRows())) {
+    try (JobReader reader =
+        read(catalog.jobOrThrow(name), Reading.from(from).withoutRows(), room)) {
       return Explanation.of(reader, catalog.roster(), lateMs);
     }
   }

@@ -187,6 +187,12 @@ final class FakeLog implements Blocks {
   }
 
   @Override
+  public Request getSlice(
+      BlockRef ref, int offset, int sliceBytes, BiConsumer<BlockRef, ByteBuf> found) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public Request expect(long id, IntPredicate seats) {
     expectedSeats = seats;
     expecting++;

@@ -38,6 +38,7 @@ class ReadingTest {
                     log,
                     log.job,
                     reading.noticing(notices::add),
+                    ReadBounds.ALONE,
                     (block, rows) -> {},
                     this::take));
     sim.runFor(500);

@@ -70,7 +70,13 @@ class RemadeBlocksTest {
         () ->
             prefetcher =
                 new BlockPrefetcher(
-                    scope, blocks, log.job, Reading.from(0), (block, rows) -> {}, this::take));
+                    scope,
+                    blocks,
+                    log.job,
+                    Reading.from(0),
+                    ReadBounds.ALONE,
+                    (block, rows) -> {},
+                    this::take));
     sim.runFor(600_000);
     return batches;
   }

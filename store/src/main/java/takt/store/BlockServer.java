@@ -6,12 +6,15 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import takt.base.DiskSpace;
 import takt.base.EventLoop;
 import takt.base.Messenger;
@@ -241,7 +244,7 @@ public final class BlockServer {
   }
 
   private void serve(Route from, Fetch fetch, Runnable done) {
-    byte[] bytes = recent.find(fetch.ref());
+    byte[] bytes = fetch.sliceBytes() == 0 ? recent.find(fetch.ref()) : null;
     if (bytes == null) {
       read(from, fetch, new HashSet<>(), done);
     } else {
@@ -254,7 +257,7 @@ public final class BlockServer {
     IndexRun.Place place =
         storage.catalog.servable(fetch.ref()).stream()
             .filter(p -> !tried.contains(p))
-            .findFirst()
+            .min(Comparator.comparing(p -> fetch.sliceBytes() > 0 && p.isSuspect()))
             .orElse(null);
     if (place == null) {
       messenger.send(from, new NotHere(fetch.ticket()));
@@ -266,21 +269,23 @@ public final class BlockServer {
       done.run();
       return;
     }
-    long costBytes = READ_OVERHEAD_BYTES + (long) fetch.ref().sizeBytes();
+    long costBytes =
+        READ_OVERHEAD_BYTES
+            + (long) (fetch.sliceBytes() > 0 ? fetch.sliceBytes() : fetch.ref().sizeBytes());
     fetchingBytes += costBytes;
-    storage.read(
-        List.of(place),
-        false,
-        results -> {
+    readAt(
+        place,
+        fetch,
+        bytes -> {
           fetching.remove(request);
           fetchingBytes -= costBytes;
-          ByteBuf bytes = results.get(0);
+
           if (bytes == null) {
             tried.add(place);
             read(from, fetch, tried, done);
           } else {
             BlockRef served = place.ref();
-            if (readers.isCrowded()) {
+            if (readers.isCrowded() && fetch.sliceBytes() == 0) {
               recent.add(served, ByteBufUtil.getBytes(bytes));
             }
             boolean isAlike = served.equals(fetch.ref()) || served.id().isChunk();
@@ -288,6 +293,14 @@ public final class BlockServer {
             done.run();
           }
         });
+  }
+
+  private void readAt(IndexRun.Place place, Fetch fetch, Consumer<@Nullable ByteBuf> lent) {
+    if (fetch.sliceBytes() > 0) {
+      storage.readSlice(place, fetch.offset(), fetch.sliceBytes(), lent);
+    } else {
+      storage.read(List.of(place), false, results -> lent.accept(results.get(0)));
+    }
   }
 
   private void fetchParts(Route from, FetchParts fetch) {

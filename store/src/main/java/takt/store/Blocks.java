@@ -43,6 +43,13 @@ public interface Blocks {
   Request get(BlockRef ref, Consumer<ByteBuf> found);
 
   /**
+   * Like {@link #get}, for at most so many bytes from an offset, and nobody holds the whole block.
+   * The callback is told which block they are of: this one or a substitute. The caller must check
+   * them against that one's checksum. Needs the roster's level 5.
+   */
+  Request getSlice(BlockRef ref, int offset, int sliceBytes, BiConsumer<BlockRef, ByteBuf> found);
+
+  /**
    * Like {@link #get}, for parts of many blocks that are no output, with one message to each
    * holder. A block's checksum does not cover its parts, so the caller must check them.
    */

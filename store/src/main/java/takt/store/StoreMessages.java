@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.base.Added;
 import takt.base.Message;
 
 /**
@@ -41,9 +42,13 @@ public final class StoreMessages {
   @Message(tag = 32)
   public record Receipts(boolean asked, long[] tickets, List<Status> statuses) {}
 
-  /** Answered by {@link Fetched} or {@link NotHere}. */
+  /**
+   * Answered by {@link Fetched} or {@link NotHere}.
+   *
+   * @param sliceBytes unless it is 0, at most so many bytes from the offset are wanted, unchecked
+   */
   @Message(tag = 33)
-  public record Fetch(long ticket, BlockRef ref) {}
+  public record Fetch(long ticket, BlockRef ref, @Added(5) int offset, @Added(5) int sliceBytes) {}
 
   @Message(tag = 34)
   public record Fetched(long ticket, @Nullable BlockRef substitute, ByteBuf bytes) {}

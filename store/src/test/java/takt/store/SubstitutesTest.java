@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A substitute stands for one block, and not for another of the same name. */
@@ -102,5 +105,23 @@ class SubstitutesTest {
         () -> cluster.outsider.client.check(List.of(ref.orSubstitute()), () -> true, answers::add));
     cluster.await("the check ends", 30_000, () -> !answers.isEmpty());
     return answers.get(0);
+  }
+
+  @Test
+  void aSliceOfItNamesItAndEndsWithIt() {
+    byte[] rows = store(LOST.substitute());
+    Map<BlockRef, byte[]> found = new HashMap<>();
+    cluster.outsider.run(
+        () ->
+            cluster.outsider.client.getSlice(
+                LOST,
+                60,
+                40,
+                (of, bytes) -> {
+                  found.put(of, ByteBufUtil.getBytes(bytes));
+                  bytes.release();
+                }));
+    cluster.await("the slice comes", 5_000, () -> !found.isEmpty());
+    assertThat(found.get(cluster.written.get(0).ref)).isEqualTo(Arrays.copyOfRange(rows, 60, 90));
   }
 }

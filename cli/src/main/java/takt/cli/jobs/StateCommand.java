@@ -34,10 +34,10 @@ public final class StateCommand extends JobCommand {
 
   @Override
   void run(TaktClient client) throws IOException {
-    print(
-        Json.text(
-            checkpoint
-                ? KeyState.readCheckpoint(client, name, state, key, this::notice)
-                : KeyState.read(client, name, state, key, this::notice)));
+    Json.writeLine(
+        checkpoint
+            ? KeyState.readCheckpoint(client, name, state, key, this::notice)
+            : KeyState.read(client, name, state, key, this::notice),
+        stdout());
   }
 }

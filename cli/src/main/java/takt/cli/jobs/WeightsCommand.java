@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import takt.client.Json;
+import takt.client.Room;
 import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.jobs.FraudJob;
@@ -44,7 +45,7 @@ public final class WeightsCommand extends JobCommand {
 
   private String weights(TaktClient client) throws IOException {
     if (refit != null && file == null) {
-      return RefitWeights.of(client, refit);
+      return RefitWeights.of(client, refit, Room.UNBOUNDED);
     }
     if (file == null || refit != null) {
       throw misuse("give either --refit NAME or --file FILE");

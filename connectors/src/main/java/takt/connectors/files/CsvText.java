@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import takt.api.connector.Semantics;
 import takt.connectors.format.CsvSplitter;
 import takt.connectors.format.DecodeException;
@@ -14,10 +15,15 @@ public final class CsvText {
   private final byte[] text;
   private final RecordScanner scanner;
   private final CsvSplitter splitter;
+  private final Consumer<byte[]> beforeSplit;
   private byte[] header = new byte[0];
   private int rowStart;
 
-  public CsvText(byte[] text, char delimiter) throws IOException {
+  /**
+   * @param beforeSplit gets each row before its cells are made, and may throw
+   */
+  public CsvText(byte[] text, char delimiter, Consumer<byte[]> beforeSplit) throws IOException {
+    this.beforeSplit = beforeSplit;
     this.text = text;
     scanner =
         new RecordScanner(
@@ -47,6 +53,7 @@ public final class CsvText {
     } else if (RecordScanner.isMarkedHeader(row, 0, row.length, header)) {
       throw new DecodeException("the header once more");
     }
+    beforeSplit.accept(row);
     return splitter.cellsOf(row);
   }
 

@@ -117,15 +117,29 @@ public final class Trees {
   }
 
   public static @Nullable Object read(Type type, Words in) {
+    return read(type, in, false);
+  }
+
+  /**
+   * Like {@link #read}, but lists and maps stay encoded, and so take little memory beside the
+   * words. Those must not change afterwards.
+   */
+  public static @Nullable Object view(Type type, Words in) {
+    return read(type, in, true);
+  }
+
+  private static @Nullable Object read(Type type, Words in, boolean isView) {
     if (type instanceof Type.Text) {
       return TextCodec.INSTANCE.read(in);
     } else if (type instanceof Type.Sequence sequence) {
-      return readSequence(sequence.element(), in);
+      return isView
+          ? new EncodedList(sequence.element(), in)
+          : readSequence(sequence.element(), in);
     } else if (type instanceof Type.Spelled spelled) {
       SpelledCodec codec = SpelledCodec.of(spelled);
       return codec.spell(codec.read(in));
     } else if (type instanceof Type.Mapping map) {
-      return readMap(map, in);
+      return isView ? new EncodedMap(map, in) : readMap(map, in);
     } else if (type instanceof Type.Struct struct) {
       int head = in.take(struct.headWords());
       Map<String, @Nullable Object> fields = new LinkedHashMap<>();
@@ -134,7 +148,7 @@ public final class Trees {
         if (!field.hasBody()) {
           fields.put(field.name(), scalar(field.type(), bits));
         } else if (bits != 0) {
-          fields.put(field.name(), read(field.type(), in));
+          fields.put(field.name(), read(field.type(), in, isView));
         } else {
           in.take(field.nullWords());
           fields.put(field.name(), null);
@@ -172,7 +186,7 @@ public final class Trees {
     return items;
   }
 
-  private static @Nullable Object scalar(Type type, long raw) {
+  static @Nullable Object scalar(Type type, long raw) {
     if (type instanceof Type.Choice choice) {
       int code = ChoiceCodec.check(raw, choice.names().size());
       return code == 0 ? null : choice.names().get(code - 1);

@@ -8,8 +8,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.KeyEntries;
 import takt.runtime.codec.Hashes;
@@ -21,7 +25,7 @@ import takt.runtime.codec.Words;
 
 /**
  * Finds one key's value, list or map in the chunks of a checkpoint, or decodes a lane's. It needs
- * none of the job's code.
+ * none of the job's code. It keeps what it finds encoded, since a tree takes ten times the memory.
  */
 public final class KeyLookup {
   /** What follows the key's type in the shape of a list or a map. */
@@ -37,10 +41,25 @@ public final class KeyLookup {
 
   public static final int PAGE_SLOTS = 64;
 
+  /** What an entry takes beside its words. */
+  private static final int ENTRY_BYTES = 192;
+
+  /** One entry at a time is decoded, and a text then takes up to this many times its size. */
+  private static final int DECODED_COPIES = 4;
+
   /**
    * @param stored has the expiry under which the job ran up to the checkpoint
    */
-  private record Found(long batch, StoreShape stored, @Nullable Object value) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Found(long batch, StoreShape stored, Type type, long[] words) {
+    @Nullable Object value() {
+      return Trees.view(type, new Words(words, 0, words.length));
+    }
+
+    Map<?, ?> fields() {
+      return (Map<?, ?>) requireNonNull(value());
+    }
+  }
 
   private final DropCounts drops;
   private final StoreShape shape;
@@ -53,6 +72,9 @@ public final class KeyLookup {
 
   /** The last that was found, to which a later chunk may add a tail. */
   private @Nullable Words listHead;
+
+  private LongConsumer reserve = bytes -> {};
+  private long largestBytes;
 
   /**
    * @param keyText JSON, or for a key that JSON has as a string, that string itself
@@ -91,6 +113,11 @@ public final class KeyLookup {
         && (!key.contains(" ") || key.endsWith(WITH_LIST) || key.contains(WITH_MAP));
   }
 
+  /** Has it tell of the bytes that it is about to take, or has let go. That may throw. */
+  public void reserveWith(LongConsumer room) {
+    reserve = room;
+  }
+
   /** The key, encoded. */
   public long[] key() {
     return Arrays.copyOf(key.array, key.size);
@@ -108,8 +135,8 @@ public final class KeyLookup {
       Map<Long, Found> entries = found.computeIfAbsent(part, unused -> new TreeMap<>());
       for (KeyEntries.Entry entry : read.entries()) {
         if (entry.part().equals(part)) {
-          Object value = Trees.read(type, new Words(entry.value(), 0, entry.value().length));
-          entries.put(entry.suffix(), new Found(entry.batch(), store, value));
+          reserveFor(entry.value().length);
+          letGo(entries.put(entry.suffix(), new Found(entry.batch(), store, type, entry.value())));
         }
       }
     }
@@ -143,11 +170,33 @@ public final class KeyLookup {
           if (Arrays.equals(its.array, its.at, its.size - suffix, key.array, 0, key.size)) {
             Words value =
                 tails == null || saved == null ? saved : keepHead(tails.join(listHead, saved));
-            entries.put(
-                suffix > 0 ? its.array[its.size - 1] : 0,
-                new Found(batch, stored, value == null ? null : Trees.read(type, value)));
+            long place = suffix > 0 ? its.array[its.size - 1] : 0;
+            letGo(entries.remove(place));
+            if (value != null) {
+              reserveFor(value.size - value.at);
+              entries.put(
+                  place,
+                  new Found(
+                      batch, stored, type, Arrays.copyOfRange(value.array, value.at, value.size)));
+            }
           }
         });
+  }
+
+  private void reserveFor(int words) {
+    long bytes = bytesOf(words);
+    reserve.accept(bytes + DECODED_COPIES * Math.max(0, bytes - largestBytes));
+    largestBytes = Math.max(largestBytes, bytes);
+  }
+
+  private void letGo(@Nullable Found old) {
+    if (old != null) {
+      reserve.accept(-bytesOf(old.words.length));
+    }
+  }
+
+  private static long bytesOf(int words) {
+    return ENTRY_BYTES + (long) words * Long.BYTES;
   }
 
   private Words keepHead(Words head) {
@@ -157,13 +206,13 @@ public final class KeyLookup {
   }
 
   /**
-   * As {@link Trees} has values. A list is a list, and a map a list of keys with their values. Null
-   * if the key has no value.
+   * As {@link Trees#view} has values. A list is a list, and a map a list of keys with their values.
+   * Null if the key has no value.
    */
   public @Nullable Object result(long batch, long intervalMs) {
     Found own = found.getOrDefault("", Map.of()).get(0L);
     Object value =
-        own != null && own.batch > own.stored.expiredAt(batch, intervalMs) ? own.value : null;
+        own != null && own.batch > own.stored.expiredAt(batch, intervalMs) ? own.value() : null;
     if (searched.size() == 1) {
       return value;
     }
@@ -171,47 +220,97 @@ public final class KeyLookup {
   }
 
   private List<Object> elements(Map<?, ?> head) {
-    TreeMap<Long, Object> bySlot = new TreeMap<>();
-    Map<Long, Map<?, ?>> loose = new HashMap<>();
-    forEach(ELEMENTS, loose::put);
-    if (shape.key().endsWith(WITH_LIST)) {
-      loose.forEach((slot, element) -> put(slot, null, element.get("value"), bySlot));
-    } else {
-      for (var at = loose.get(head.get("first")); at != null; at = loose.get(at.get("after"))) {
-        put(bySlot.size(), at.get("key"), at.get("value"), bySlot);
+    Elements elements = new Elements(head);
+    return new PagedElements(elements.pageNumbers(), elements::ofPage);
+  }
+
+  /** A slot's element is loose, in a page or in the head, of which the later counts. */
+  private final class Elements {
+    private final Map<?, ?> head;
+    private final long last;
+    private final boolean isList = shape.key().endsWith(WITH_LIST);
+    private final Map<Long, Found> loose = found.getOrDefault(ELEMENTS, Map.of());
+    private final Map<Long, Found> pages = found.getOrDefault(PAGES, Map.of());
+
+    /** A map's loose entries in their order, which gives them their slots. */
+    private final List<Found> chain = new ArrayList<>();
+
+    Elements(Map<?, ?> head) {
+      this.head = head;
+      last = (Long) requireNonNull(head.get("last"));
+      if (!isList) {
+        for (Found at = named(head, "first"); at != null; at = named(at.fields(), "after")) {
+          chain.add(at);
+        }
       }
     }
-    forEach(PAGES, (number, page) -> putPage(page, (number + 1) * PAGE_SLOTS, bySlot));
-    putPage(head, (Long) requireNonNull(head.get("last")), bySlot);
-    if (shape.key().endsWith(WITH_LIST)) {
+
+    private @Nullable Found named(Map<?, ?> fields, String link) {
+      return fields.get(link) instanceof Long slot ? loose.get(slot) : null;
+    }
+
+    long[] pageNumbers() {
+      int inHead = head.get("value") instanceof List<?> values ? values.size() : 0;
+      LongStream slots =
+          LongStream.concat(
+              isList
+                  ? loose.keySet().stream().mapToLong(slot -> slot)
+                  : LongStream.range(0, chain.size()),
+              LongStream.rangeClosed(last + 1 - inHead, last));
+      SortedSet<Long> numbers = new TreeSet<>(pages.keySet());
+      slots.forEach(slot -> numbers.add(Math.floorDiv(slot - 1, PAGE_SLOTS)));
+      return numbers.stream().mapToLong(number -> number).toArray();
+    }
+
+    List<Supplier<Object>> ofPage(long number) {
+      long end = (number + 1) * PAGE_SLOTS;
+      Found stored = pages.get(number);
+      Map<?, ?> page = stored == null ? Map.of() : stored.fields();
       // The first page may still have elements that were removed.
-      bySlot.headMap((Long) requireNonNull(head.get("first"))).clear();
-    }
-    return List.copyOf(bySlot.values());
-  }
-
-  private void forEach(String part, BiConsumer<Long, Map<?, ?>> action) {
-    for (var entry : found.getOrDefault(part, Map.of()).entrySet()) {
-      if (entry.getValue().value instanceof Map<?, ?> fields) {
-        action.accept(entry.getKey(), fields);
+      long first = isList ? (Long) requireNonNull(head.get("first")) : Long.MIN_VALUE;
+      List<Supplier<Object>> elements = new ArrayList<>();
+      for (long slot = Math.max(first, end + 1 - PAGE_SLOTS); slot <= end; slot++) {
+        Object inHead = packed(head, last - slot);
+        Object packed = inHead != null ? inHead : packed(page, end - slot);
+        Found alone = packed == null ? looseAt(slot) : null;
+        if (packed != null) {
+          elements.add(() -> packed);
+        } else if (alone != null && unpacked(alone) != null) {
+          // A page of loose elements may be far larger than any entry.
+          elements.add(() -> requireNonNull(unpacked(alone)));
+        }
       }
+      return elements;
     }
-  }
 
-  private static void putPage(Map<?, ?> page, long lastSlot, Map<Long, Object> bySlot) {
-    if (page.get("value") instanceof List<?> values) {
-      for (int i = 0; i < values.size(); i++) {
-        Object mapKey = page.get("key") instanceof List<?> keys ? keys.get(i) : null;
-        put(lastSlot + 1 - values.size() + i, mapKey, values.get(i), bySlot);
+    private @Nullable Found looseAt(long slot) {
+      if (isList) {
+        return loose.get(slot);
       }
+      return slot >= 0 && slot < chain.size() ? chain.get((int) slot) : null;
+    }
+
+    private @Nullable Object unpacked(Found alone) {
+      Map<?, ?> fields = alone.fields();
+      return element(isList ? null : fields.get("key"), fields.get("value"));
     }
   }
 
-  private static void put(
-      long slot, @Nullable Object mapKey, @Nullable Object value, Map<Long, Object> bySlot) {
-    if (value != null) {
-      bySlot.put(
-          slot, mapKey == null ? value : new TreeMap<>(Map.of("key", mapKey, "value", value)));
+  /** The element that stands so many slots before a page's last. */
+  private static @Nullable Object packed(Map<?, ?> page, long beforeLast) {
+    if (beforeLast >= 0
+        && page.get("value") instanceof List<?> values
+        && beforeLast < values.size()) {
+      int index = values.size() - 1 - (int) beforeLast;
+      return element(
+          page.get("key") instanceof List<?> keys ? keys.get(index) : null, values.get(index));
     }
+    return null;
+  }
+
+  private static @Nullable Object element(@Nullable Object mapKey, @Nullable Object value) {
+    return mapKey == null || value == null
+        ? value
+        : new TreeMap<>(Map.of("key", mapKey, "value", value));
   }
 }

@@ -9,11 +9,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.client.DecideException;
 import takt.client.Decision;
+import takt.client.NoRoomException;
+import takt.client.Room;
 import takt.client.TaktClient;
 import takt.kafka.ingest.KeyedRequest;
 import takt.server.http.Call;
@@ -45,11 +48,14 @@ public final class Decide implements Call.Handler, AutoCloseable {
   private static final int MAX_DESKS = 1_024;
 
   private final TaktClient client;
+  private final Supplier<Room> rooms;
   private final Map<Desk.Name, Desk> desks = new ConcurrentHashMap<>();
   private final Semaphore room = new Semaphore(Math.min(MAX_BYTES, Call.MAX_WAITING * CALL_BYTES));
   private final CallCounts counts = new CallCounts();
 
-  public Decide(TaktClient client) {
+  /** The rooms are for making answers, and must never wait. */
+  public Decide(TaktClient client, Supplier<Room> rooms) {
+    this.rooms = rooms;
     this.client = client;
   }
 
@@ -64,7 +70,7 @@ public final class Decide implements Call.Handler, AutoCloseable {
       throw HttpError.notNow("this gateway serves " + MAX_DESKS + " sources already");
     }
     Desk desk = deskOf(name);
-    Runnable leave = enter(desk, CALL_BYTES + body.length);
+    Runnable leave = enter(desk, call.newRoom(), body.length);
     CompletableFuture<Decision> decision = new CompletableFuture<>();
     call.await(
         waitMs,
@@ -96,15 +102,19 @@ public final class Decide implements Call.Handler, AutoCloseable {
 
   private Desk deskOf(Desk.Name name) {
     return desks.computeIfAbsent(
-        name, its -> new Desk(client, its, desk -> desks.remove(its, desk)));
+        name, its -> new Desk(client, rooms.get(), its, desk -> desks.remove(its, desk)));
   }
 
   /**
    * The room is given back at the second run: once the call is answered, and its append is over.
    */
-  private Runnable enter(Desk desk, int sizeBytes) {
+  private Runnable enter(Desk desk, Room memory, int recordBytes) {
+    int sizeBytes = CALL_BYTES + recordBytes;
+    long memoryBytes = (long) sizeBytes + recordBytes; // The append has a copy.
+    memory.reserve(memoryBytes);
     if (desk.heldBytes.addAndGet(sizeBytes) > MAX_BYTES_A_JOB || !room.tryAcquire(sizeBytes)) {
       desk.heldBytes.addAndGet(-sizeBytes);
+      memory.reserve(-memoryBytes);
       throw HttpError.notNow("too many calls wait at this gateway");
     }
     AtomicBoolean isHalfDone = new AtomicBoolean();
@@ -112,18 +122,23 @@ public final class Decide implements Call.Handler, AutoCloseable {
       if (isHalfDone.getAndSet(true)) {
         desk.heldBytes.addAndGet(-sizeBytes);
         room.release(sizeBytes);
+        memory.reserve(-memoryBytes);
       }
     };
   }
 
   private static void answer(Call call, @Nullable Decision decision, @Nullable Throwable failure) {
     if (decision != null) {
-      call.reply(
-          decision.json(),
-          Map.of(
-              Decision.BATCH_HEADER, decision.batch(),
-              Decision.PARTITION_HEADER, (long) decision.partition(),
-              Decision.OFFSET_HEADER, decision.offset()));
+      try {
+        call.reply(
+            decision.json(),
+            Map.of(
+                Decision.BATCH_HEADER, decision.batch(),
+                Decision.PARTITION_HEADER, (long) decision.partition(),
+                Decision.OFFSET_HEADER, decision.offset()));
+      } catch (NoRoomException e) {
+        call.refuse(errorOf(DecideException.ofRows(decision.batch(), e)));
+      }
     } else if (!(failure instanceof CancellationException)) {
       call.refuse(errorOf(Objects.requireNonNull(failure)));
     }

@@ -9,12 +9,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.client.Decision;
+import takt.client.Room;
 import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.engine.job.JobRecord;
 import takt.kafka.ingest.KeyedRequest;
 import takt.platform.Daemons;
 import takt.server.http.HttpError;
+import takt.server.http.Vital;
 
 /**
  * Takes the calls for one name of a job and a source, whichever job has that name. While its {@link
@@ -39,6 +41,7 @@ final class Desk {
   final AtomicLong heldBytes = new AtomicLong();
 
   private final TaktClient client;
+  private final Room room;
   private final Name name;
   private final Consumer<Desk> unlist;
   private final List<Waiting> waiting = new ArrayList<>();
@@ -49,8 +52,9 @@ final class Desk {
   /**
    * @param unlist is called once it has no job, and takes no more calls
    */
-  Desk(TaktClient client, Name name, Consumer<Desk> unlist) {
+  Desk(TaktClient client, Room room, Name name, Consumer<Desk> unlist) {
     this.client = client;
+    this.room = room;
     this.name = name;
     this.unlist = unlist;
   }
@@ -87,7 +91,7 @@ final class Desk {
   private synchronized void lookAgain() {
     if (!isLooking && !closed) {
       isLooking = true;
-      Daemons.start("gateway-lookup", this::serveWaiting);
+      Daemons.start("gateway-lookup", Vital.task(this::serveWaiting));
     }
   }
 
@@ -132,7 +136,7 @@ final class Desk {
     Inlet open = inlet;
     if (open == null || !open.isFor(job)) {
       closeInlet();
-      open = Inlet.open(client, job, name.source, this::lookAgain);
+      open = Inlet.open(client, room, job, name.source, this::lookAgain);
       inlet = open;
     }
     open.catchUp(calls.stream().map(Waiting::request).toList());

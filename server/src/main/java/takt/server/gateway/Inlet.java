@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import takt.client.Decision;
 import takt.client.Decisions;
+import takt.client.Room;
 import takt.client.TaktClient;
 import takt.connectors.format.Format;
 import takt.engine.job.Endpoint;
@@ -71,7 +72,7 @@ final class Inlet {
    *
    * @param deleted is run once the job is gone, and must not block
    */
-  static Inlet open(TaktClient client, JobRecord job, String source, Runnable deleted)
+  static Inlet open(TaktClient client, Room room, JobRecord job, String source, Runnable deleted)
       throws IOException {
     String name = job.spec().name();
     int index = InputRules.kafkaSource(job, source);
@@ -89,7 +90,7 @@ final class Inlet {
           415, "job '%s' reads %s records, and a call's record is JSON".formatted(name, format));
     }
     TopicIngest topic = new TopicIngest(pinned, Endpoint.partName(name, source), job.id());
-    return new Inlet(job, index, topic, client.decisions(job, deleted));
+    return new Inlet(job, index, topic, client.decisions(job, room, deleted));
   }
 
   boolean isFor(JobRecord job) {

@@ -2,12 +2,12 @@ package takt.server.http;
 
 import com.sun.net.httpserver.Headers;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -24,9 +24,7 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +57,7 @@ final class BlockingExchange implements Connection.Receiver {
   private final OutputStream out = new BufferedOutputStream(new ResponseBody());
   private ChannelFuture lastWrite;
   private int status = -1;
+  private ByteBudget.Share.@Nullable Lease room;
 
   BlockingExchange(Connection connection, HttpRequest head) throws URISyntaxException {
     this.connection = connection;
@@ -87,7 +86,12 @@ final class BlockingExchange implements Connection.Receiver {
 
   @Override
   public void receive(ByteBuf body, boolean isLast) {
-    requestBody.add(ByteBufUtil.getBytes(body), isLast);
+    requestBody.add(body, isLast);
+  }
+
+  @Override
+  public int bufferedBytes() {
+    return requestBody.capacityBytes();
   }
 
   @Override
@@ -161,6 +165,11 @@ final class BlockingExchange implements Connection.Receiver {
     return status;
   }
 
+  /** Tells of the memory that the handler holds while it sends. */
+  void holds(ByteBudget.Share.Lease lease) {
+    room = lease;
+  }
+
   /** Puts back the start of the body. */
   void unread(byte[] start) {
     in = new SequenceInputStream(new ByteArrayInputStream(start), in);
@@ -173,16 +182,18 @@ final class BlockingExchange implements Connection.Receiver {
   }
 
   private final class RequestBody extends InputStream {
-    private final Deque<ByteBuffer> parts = new ArrayDeque<>();
-    private int sizeBytes;
+    /** One buffer, since a body may come in chunks of a byte. */
+    private final ByteBuf unread = Unpooled.buffer(0);
+
     private boolean isWhole;
     private boolean isBroken;
 
-    synchronized void add(byte[] part, boolean isLast) {
-      if (part.length > 0) {
-        parts.add(ByteBuffer.wrap(part));
-      }
-      sizeBytes += part.length;
+    synchronized int capacityBytes() {
+      return unread.capacity();
+    }
+
+    synchronized void add(ByteBuf part, boolean isLast) {
+      unread.discardSomeReadBytes().writeBytes(part, part.readerIndex(), part.readableBytes());
       isWhole = isLast;
       notifyAll();
     }
@@ -194,7 +205,7 @@ final class BlockingExchange implements Connection.Receiver {
 
     @Override
     public synchronized int available() {
-      return sizeBytes;
+      return unread.readableBytes();
     }
 
     @Override
@@ -205,7 +216,7 @@ final class BlockingExchange implements Connection.Receiver {
 
     @Override
     public synchronized int read(byte[] into, int start, int most) throws IOException {
-      while (most > 0 && parts.isEmpty() && !isWhole) {
+      while (most > 0 && !unread.isReadable() && !isWhole) {
         if (isBroken) {
           throw new IOException("the connection has ended before the request's body");
         }
@@ -215,15 +226,12 @@ final class BlockingExchange implements Connection.Receiver {
           throw interrupted();
         }
       }
-      if (parts.isEmpty()) {
+      if (!unread.isReadable()) {
         return most > 0 ? -1 : 0;
       }
-      int count = Math.min(most, parts.element().remaining());
-      if (!parts.element().get(into, start, count).hasRemaining()) {
-        parts.remove();
-      }
-      sizeBytes -= count;
-      if (sizeBytes < UNREAD_BYTES && sizeBytes + count >= UNREAD_BYTES) {
+      int count = Math.min(most, available());
+      unread.readBytes(into, start, count);
+      if (available() < UNREAD_BYTES && available() + count >= UNREAD_BYTES) {
         channel.eventLoop().execute(connection::serve);
       }
       return count;
@@ -245,7 +253,9 @@ final class BlockingExchange implements Connection.Receiver {
           }
           ByteBuf part =
               Unpooled.copiedBuffer(bytes, start + done, Math.min(WRITE_BYTES, count - done));
-          lastWrite = channel.writeAndFlush(new DefaultHttpContent(part));
+          HttpContent content = new DefaultHttpContent(part);
+          lastWrite =
+              room == null ? channel.writeAndFlush(content) : connection.send(content, room);
         }
       } catch (InterruptedException e) {
         throw interrupted();

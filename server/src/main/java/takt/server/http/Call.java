@@ -23,6 +23,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import takt.client.Api;
 import takt.client.Json;
+import takt.client.NoRoomException;
+import takt.client.Room;
 
 /**
  * A request with a small body, which takes no thread while it waits. Any thread may answer it, and
@@ -38,8 +40,11 @@ public final class Call implements Connection.Receiver {
   /** What a proxy may send before the path. */
   private static final Pattern ORIGIN = Pattern.compile("^(?:[a-zA-Z]+:)?//[^/]*");
 
-  /** Calls get 429 while bodies that have not come whole take this much. */
-  private static final long MAX_ARRIVING_BYTES = 64 << 20;
+  /** A buffer that doubles, and the copy that the handler gets. */
+  private static final int COPIES_OF_A_BODY = 3;
+
+  /** The text, its UTF-8, and the socket's copy of that. */
+  private static final int COPIES_OF_AN_ANSWER = 4;
 
   /** Gets a call once its body has come. It must not block, and may throw {@link HttpError}. */
   public interface Handler {
@@ -54,7 +59,7 @@ public final class Call implements Connection.Receiver {
   private final Handler handler;
   private final long sinceNanos = System.nanoTime();
   private ByteArrayOutputStream arrived = new ByteArrayOutputStream(0);
-  private int arrivedBytes;
+  private final ByteBudget.Share.Lease bodyRoom;
   private @Nullable Future<?> timer;
   private Runnable onAnswer = () -> {};
   private boolean isAnswered;
@@ -63,6 +68,7 @@ public final class Call implements Connection.Receiver {
     this.connection = connection;
     this.head = head;
     this.handler = handler;
+    bodyRoom = connection.server.ofCalls.lease();
   }
 
   /** As it was sent, without its query. */
@@ -90,18 +96,30 @@ public final class Call implements Connection.Receiver {
             .schedule(() -> refuse(otherwise.get()), limitMs, TimeUnit.MILLISECONDS);
   }
 
-  /** Answers with 200. */
+  /** A room for the handler, which must give back all that it reserves. It never waits. */
+  public Room newRoom() {
+    return connection.server.ofCalls.lease();
+  }
+
+  /**
+   * Answers with 200. The answer has its room until the client has taken it.
+   *
+   * @throws NoRoomException and then it has not answered
+   */
   public void reply(String json, Map<String, Long> headers) {
+    ByteBudget.Share.Lease room = connection.server.ofCalls.lease();
+    room.reserve((long) COPIES_OF_AN_ANSWER * ByteBufUtil.utf8Bytes(json));
     onItsThread(
         () -> {
           FullHttpResponse answer = answerOf(200, json);
           headers.forEach(answer.headers()::add);
           return answer;
-        });
+        },
+        room);
   }
 
   public void refuse(HttpError error) {
-    onItsThread(() -> answerOf(error));
+    onItsThread(() -> answerOf(error), connection.server.ofCalls.lease());
   }
 
   static String pathOf(HttpRequest head) {
@@ -136,17 +154,22 @@ public final class Call implements Connection.Receiver {
 
   @Override
   public void receive(ByteBuf part, boolean isLast) {
-    arrivedBytes += part.readableBytes();
-    long allBytes = connection.server.arrivingBytes.addAndGet(part.readableBytes());
-    if (arrivedBytes > MAX_BODY_BYTES) {
+    if (arrived.size() + part.readableBytes() > MAX_BODY_BYTES) {
       refuse(Request.tooLong(MAX_BODY_BYTES));
-    } else if (!isLast && allBytes > MAX_ARRIVING_BYTES) {
-      refuse(HttpError.notNow("too many large bodies are on their way"));
-    } else {
+      return;
+    }
+    try {
+      bodyRoom.reserve((long) COPIES_OF_A_BODY * part.readableBytes());
       arrived.writeBytes(ByteBufUtil.getBytes(part));
       if (isLast) {
-        handle(arrived.toByteArray());
+        byte[] body = arrived.toByteArray();
+        dropBody();
+        handler.handle(this, body);
       }
+    } catch (HttpError e) {
+      refuse(e);
+    } catch (NoRoomException e) {
+      refuse(HttpError.ofInput(e));
     }
   }
 
@@ -155,31 +178,23 @@ public final class Call implements Connection.Receiver {
     dropBody();
   }
 
-  private void handle(byte[] body) {
-    dropBody();
-    try {
-      handler.handle(this, body);
-    } catch (HttpError e) {
-      refuse(e);
-    }
-  }
-
   private void dropBody() {
-    if (arrivedBytes > 0) {
-      connection.server.arrivingBytes.addAndGet(-arrivedBytes);
-      arrivedBytes = 0;
+    if (arrived.size() > 0) {
+      bodyRoom.close();
       arrived = new ByteArrayOutputStream(0);
     }
   }
 
-  private void onItsThread(Supplier<FullHttpResponse> answer) {
+  private void onItsThread(Supplier<FullHttpResponse> answer, ByteBudget.Share.Lease room) {
     if (!connection.channel.eventLoop().inEventLoop()) {
       try {
-        connection.channel.eventLoop().execute(() -> onItsThread(answer));
+        connection.channel.eventLoop().execute(() -> onItsThread(answer, room));
       } catch (RejectedExecutionException closed) {
         return; // The connection has ended with the server.
       }
-    } else if (!isAnswered) {
+    } else if (isAnswered) {
+      room.close();
+    } else {
       isAnswered = true;
       dropBody();
       if (timer != null) {
@@ -190,7 +205,7 @@ public final class Call implements Connection.Receiver {
       handler.answered(made.status().code(), System.nanoTime() - sinceNanos);
       boolean staysOpen = Connection.mayStayOpen(head) && !connection.server.isCrowded();
       HttpUtil.setKeepAlive(made, staysOpen);
-      connection.channel.writeAndFlush(made);
+      connection.send(made, room).addListener(sent -> room.close());
       connection.answered(staysOpen);
     }
   }

@@ -3,6 +3,7 @@ package takt.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,6 +13,7 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -30,6 +32,8 @@ import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.client.NoRoomException;
+import takt.client.Room;
 
 /**
  * One client's requests, which are served one after another. At any time the client has a deadline
@@ -46,6 +50,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Callers keep spare connections for a stall, when it would be too late to open them. */
   private static final Duration IDLE_AFTER_A_CALL = Duration.ofMinutes(10);
 
+  /** A usual request takes less, and the bound on connections covers that. */
+  private static final int UNRESERVED_BYTES = 6 << 10;
+
+  /** What a header, or a part of a request, takes beside its text. */
+  private static final int OVERHEAD_BYTES = 128;
+
+  /** An answer that is in the way of others is cut once its client is this far behind 1 MB/s. */
+  private static final Duration FOR_A_WRITE = Duration.ofSeconds(5);
+
+  private record Write(
+      ChannelFuture done, int sizeBytes, long sinceNanos, ByteBudget.Share.Lease room) {
+    boolean mustGiveWay() {
+      return !done.isDone()
+          && System.nanoTime() - sinceNanos > FOR_A_WRITE.toNanos() + 1000L * sizeBytes
+          && room.isInTheWay(sinceNanos);
+    }
+  }
+
   /** A request that is being served. */
   interface Receiver {
     /** The bytes are only lent. */
@@ -54,6 +76,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Whether it wants no more of the body for now. */
     default boolean isFull() {
       return false;
+    }
+
+    /** What it holds of the body, and has not reserved itself. */
+    default int bufferedBytes() {
+      return 0;
     }
 
     /** Hears that the connection has ended. */
@@ -67,6 +94,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** What has come of later requests. Nothing more is read while there is any. */
   private final Deque<HttpObject> later = new ArrayDeque<>();
 
+  private final ByteBudget.Share.Lease lease;
+  private final Room.Part room;
+  private long laterBytes;
+
+  /** The decoder keeps a buffer for the longest line that it has met. */
+  private long largestHeadBytes;
+
+  /** What has come since the decoder last gave anything. */
+  private long undecodedBytes;
+
   private @Nullable Receiver current;
   private boolean hasBody;
   private boolean isAnswered;
@@ -76,11 +113,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean hasInputEnded;
   private boolean isServing;
   private volatile long deadlineNanos;
+  private volatile @Nullable Write lastWrite;
 
   Connection(WebServer server, WebServer.Handlers handlers, Channel channel) {
     this.server = server;
     this.handlers = handlers;
     this.channel = channel;
+    lease = server.ofConnections.lease();
+    room = lease.part();
     allow(IDLE);
   }
 
@@ -93,7 +133,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
           hasBegun = true;
           allow(FOR_HEADERS);
         }
+        undecodedBytes += bytes instanceof ByteBuf read ? read.readableBytes() : 0;
         context.fireChannelRead(bytes);
+        reserveOrCut();
         if (hasBegun && !isListed && channel.isOpen()) {
           isListed = true;
           server.awaitsHeaders(Connection.this);
@@ -130,6 +172,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         break;
       }
       HttpObject next = later.remove();
+      laterBytes -= weightBytes(next);
       try {
         take(next);
       } finally {
@@ -137,6 +180,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     isServing = false;
+    reserveOrCut();
     boolean isOver =
         current == null ? hasInputEnded && later.isEmpty() : hasBody ? isAnswered : hasInputEnded;
     if (isOver) {
@@ -158,15 +202,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** On any thread. */
   void cutIfOverdue() {
-    if (System.nanoTime() - deadlineNanos > 0) {
+    Write write = lastWrite;
+    if (System.nanoTime() - deadlineNanos > 0 || (write != null && write.mustGiveWay())) {
       cut();
     }
+  }
+
+  /** Sends some of an answer that holds this room. On any thread. */
+  ChannelFuture send(HttpContent part, ByteBudget.Share.Lease itsRoom) {
+    int sizeBytes = part.content().readableBytes();
+    ChannelFuture done = channel.writeAndFlush(part);
+    lastWrite = new Write(done, sizeBytes, System.nanoTime(), itsRoom);
+    return done;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (message instanceof HttpObject part && channel.isOpen()) {
       later.add(part);
+      long weightBytes = weightBytes(part);
+      laterBytes += weightBytes;
+      if (part instanceof HttpContent content) {
+        weightBytes -= content.content().readableBytes();
+      }
+      largestHeadBytes = Math.max(largestHeadBytes, weightBytes);
+      undecodedBytes = 0;
       serve();
     } else {
       ReferenceCountUtil.release(message);
@@ -190,6 +250,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     later.forEach(ReferenceCountUtil::release);
     later.clear();
+    lease.close();
     if (current != null) {
       current.broken();
     }
@@ -203,6 +264,38 @@ final class Connection extends ChannelInboundHandlerAdapter {
       LOG.error("A request from {} has failed", channel.remoteAddress(), cause);
     }
     cut();
+  }
+
+  /** Bytes come unasked, so they are reserved once they are here, one read at a time. */
+  private void reserveOrCut() {
+    long headBytes = Math.max(largestHeadBytes, Math.min(undecodedBytes, WebServer.MAX_HEAD_BYTES));
+    long heldBytes = 3 * headBytes + laterBytes + (current == null ? 0 : current.bufferedBytes());
+    try {
+      room.resize(Math.max(0, heldBytes - UNRESERVED_BYTES));
+    } catch (NoRoomException e) {
+      LOG.debug("The connection from {} is cut: {}", channel.remoteAddress(), e.getMessage());
+      cut();
+    }
+  }
+
+  private static long weightBytes(HttpObject part) {
+    long bytes = 2 * OVERHEAD_BYTES;
+    if (part instanceof HttpRequest head) {
+      bytes += head.uri().length() + weightBytes(head.headers());
+    }
+    if (part instanceof LastHttpContent last) {
+      bytes += weightBytes(last.trailingHeaders());
+    }
+    return bytes + (part instanceof HttpContent content ? content.content().readableBytes() : 0);
+  }
+
+  private static long weightBytes(HttpHeaders headers) {
+    long bytes = 0;
+    for (var all = headers.iteratorCharSequence(); all.hasNext(); ) {
+      var header = all.next();
+      bytes += OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return bytes;
   }
 
   private void take(HttpObject part) {

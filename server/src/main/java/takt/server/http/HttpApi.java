@@ -10,6 +10,7 @@ import takt.engine.coordinator.Admin;
 import takt.engine.meta.Leader;
 import takt.platform.Access;
 import takt.platform.HostAndPort;
+import takt.platform.RealWorld;
 import takt.platform.SetupException;
 import takt.platform.Tls;
 import takt.server.gateway.Decide;
@@ -17,7 +18,7 @@ import takt.server.ingest.Ingest;
 
 /**
  * A coordinator's HTTP server. It has its own threads, and reads the cluster through a client of
- * its own, so no request holds up the coordinator's loop.
+ * its own, so no request holds up the coordinator's loop. The node ends if that client's loop does.
  */
 public final class HttpApi implements AutoCloseable {
   private final Access access;
@@ -36,8 +37,8 @@ public final class HttpApi implements AutoCloseable {
     this.server = server;
     String scheme = access.tls().isPresent() ? "https://" : "http://";
     url = scheme + new HostAndPort(advertisedHost, server.port());
-    client = new TaktClient(access);
-    decide = new Decide(client);
+    client = new TaktClient(access, RealWorld::halt);
+    decide = new Decide(client, server.ofCalls::lease);
     pulse = new MetastorePulse(() -> client.catalog().latestLeader().map(Leader::epoch).orElse(0L));
   }
 
@@ -95,7 +96,7 @@ public final class HttpApi implements AutoCloseable {
     server.start(
         new WebServer.Handlers(
             head -> isCall(head, signIn) ? Optional.of(decide) : Optional.empty(),
-            new RequestFilter(signIn, routes, threads, this::otherLeader),
+            new RequestFilter(signIn, routes, threads, server.budget, this::otherLeader),
             threads));
   }
 

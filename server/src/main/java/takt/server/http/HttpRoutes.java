@@ -53,13 +53,13 @@ public final class HttpRoutes {
     routes.add(new Route(method, segments(pattern), List.of(query), handler));
   }
 
-  void dispatch(BlockingExchange exchange) throws IOException {
+  void dispatch(BlockingExchange exchange, ByteBudget.Share.Lease room) throws IOException {
     List<String> segments = segments(String.valueOf(exchange.getRequestURI().getRawPath()));
     List<String> methods = new ArrayList<>();
     for (Route route : routes) {
       Optional<Map<String, String>> variables = route.match(segments);
       if (variables.isPresent() && route.method().equals(exchange.getRequestMethod())) {
-        route.handler().handle(new Request(exchange, variables.get(), route.query()));
+        route.handler().handle(new Request(exchange, room, variables.get(), route.query()));
         return;
       }
       variables.ifPresent(unused -> methods.add(route.method()));

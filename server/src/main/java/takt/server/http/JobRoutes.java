@@ -138,9 +138,11 @@ final class JobRoutes {
   }
 
   private void setParameter(Request request) throws IOException {
+    byte[] body = request.body(MAX_JSON_BYTES);
+    request.room().reserve(4L * body.length); // As characters, twice.
     String json;
     try {
-      json = UTF_8.newDecoder().decode(ByteBuffer.wrap(request.body(MAX_JSON_BYTES))).toString();
+      json = UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
     } catch (CharacterCodingException e) {
       throw new HttpError(400, "the value is not UTF-8; save it as that");
     }
@@ -165,9 +167,9 @@ final class JobRoutes {
     JobResult result = request.json(JobResult.class, MAX_JSON_BYTES);
     var unused = Api.required(result.job(), "job");
     if (result.asFile()) {
-      setFile(request, result.json(client).getBytes(UTF_8));
+      setFile(request, result.json(client, request.room()).getBytes(UTF_8));
     } else {
-      set(request, request.path("parameter"), result.json(client));
+      set(request, request.path("parameter"), result.json(client, request.room()));
     }
   }
 
@@ -179,7 +181,7 @@ final class JobRoutes {
 
   private void weights(Request request) throws IOException {
     String refit = Api.required(request.json(Api.Weights.class, MAX_JSON_BYTES).refit(), "refit");
-    set(request, FraudJob.WEIGHTS, RefitWeights.of(client, refit));
+    set(request, FraudJob.WEIGHTS, RefitWeights.of(client, refit, request.room()));
   }
 
   private void set(Request request, String parameter, String json) throws IOException {

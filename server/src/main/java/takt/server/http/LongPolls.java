@@ -69,7 +69,7 @@ final class LongPolls {
     news.release();
     if (!looking) {
       looking = true;
-      Daemons.start("long-polls", this::lookWhileNeeded);
+      Daemons.start("long-polls", Vital.task(this::lookWhileNeeded));
     }
   }
 

@@ -21,6 +21,7 @@ import takt.client.JsonRows;
 import takt.client.MetastoreReads;
 import takt.client.NotFoundException;
 import takt.client.Reading;
+import takt.client.ReservedRows;
 import takt.client.RowExport;
 import takt.client.TaktClient;
 import takt.engine.job.JobRecord;
@@ -34,7 +35,13 @@ import takt.runtime.OutputSchema;
  * again, and can take up exactly where it left off, on any coordinator.
  */
 final class ReadRoutes {
-  /** Each holds some prefetched blocks in the coordinator's heap. */
+  /** For the text that is on its way to the client. */
+  private static final int TEXT_BYTES = 12 << 20;
+
+  /** For a column of one block of rows, unpacked. */
+  private static final long COLUMN_BYTES = 64 << 10;
+
+  /** Each keeps a core busy with making text. */
   private static final int MAX_READERS = 4;
 
   /** Each makes several calls to the metastore, where commits must not queue behind them. */
@@ -81,7 +88,7 @@ final class ReadRoutes {
   }
 
   void addTo(HttpRoutes routes) {
-    routes.add("GET", "/v1/status", request -> request.reply(200, client.status()));
+    routes.add("GET", "/v1/status", Survey.asJson(client::status));
     routes.add(
         "GET",
         "/v1/jobs/{name}",
@@ -94,7 +101,7 @@ final class ReadRoutes {
   private void explain(Request request) throws IOException {
     long last = request.number("last", Explanation.USUAL_BATCHES, Long.MAX_VALUE);
     long lateMs = request.number("late_ms", Explanation.USUAL_LATE_MS, Long.MAX_VALUE);
-    request.reply(200, client.explain(existing(request).name(), last, lateMs));
+    request.reply(200, client.explain(existing(request).name(), last, lateMs, request.room()));
   }
 
   private void batches(Request request) throws IOException {
@@ -133,6 +140,7 @@ final class ReadRoutes {
     try (Turns.Turn turn = readers.take();
         JobReader reader = open(request, reading)) {
       OutputSchema output = reader.output(request.path("output"));
+      request.room().reserve(TEXT_BYTES + COLUMN_BYTES * output.columns().size());
       // The header is held back, so that a failure before the first rows can still be told.
       OutputStream out =
           new BufferedOutputStream(turn.watch(request.stream(json ? JSON_LINES : CSV)));
@@ -142,14 +150,22 @@ final class ReadRoutes {
         header.writeTo(out);
       }
       new RowExport(
-              reader, output, to -> json ? new JsonRows(output, to) : new CsvRows(output, to), out)
+              reader,
+              output,
+              to ->
+                  new ReservedRows(
+                      output,
+                      json ? new JsonRows(output, to) : new CsvRows(output, to),
+                      request.room()),
+              out)
           .run(1);
       out.flush();
     }
   }
 
   private JobReader open(Request request, Reading reading) {
-    JobReader reader = lookUp(() -> client.read(recentJob(request.path("name")), reading));
+    JobReader reader =
+        client.read(lookUp(() -> recentJob(request.path("name"))), reading, request.room());
     reader.giveUpAfter(STALL_LIMIT);
     return reader;
   }

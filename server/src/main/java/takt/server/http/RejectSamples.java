@@ -1,5 +1,7 @@
 package takt.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import takt.client.Batch;
 import takt.client.JobReader;
 import takt.client.Reading;
+import takt.client.Room;
 import takt.client.TaktClient;
 import takt.runtime.RowReader;
 
@@ -45,17 +48,18 @@ final class RejectSamples {
     long from = Math.max(request.number("from_batch", 0, through), through - MAX_BATCHES);
     List<Reject> rejects = new ArrayList<>();
     try (Turns.Turn unused = readers.take()) {
-      Deque<Long> batches = lastWithRejects(job, Reading.from(from).through(through));
+      Deque<Long> batches =
+          lastWithRejects(job, Reading.from(from).through(through), request.room());
       while (!batches.isEmpty() && rejects.size() < ROWS) {
-        addRows(job, batches.removeLast(), rejects);
+        addRows(job, batches.removeLast(), rejects, request.room());
       }
     }
     request.reply(200, new Sample(from, rejects));
   }
 
-  private Deque<Long> lastWithRejects(String job, Reading range) {
+  private Deque<Long> lastWithRejects(String job, Reading range, Room room) {
     Deque<Long> batches = new ArrayDeque<>();
-    try (JobReader reader = open(job, range.withoutRows())) {
+    try (JobReader reader = open(job, range.withoutRows(), room)) {
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
         if (batch.rejects() > 0 && batches.add(batch.number()) && batches.size() > ROWS) {
           batches.removeFirst();
@@ -65,8 +69,9 @@ final class RejectSamples {
     return batches;
   }
 
-  private void addRows(String job, long batch, List<Reject> rejects) {
-    try (JobReader reader = open(job, Reading.from(batch).through(batch))) {
+  private void addRows(String job, long batch, List<Reject> rejects, Room room) {
+    try (Room.Part own = room.part();
+        JobReader reader = open(job, Reading.from(batch).through(batch), own)) {
       RowReader row = new RowReader(reader.output("rejects"));
       byte[] rows = reader.next() == null ? null : reader.nextRows();
       for (; rows != null && rejects.size() < ROWS; rows = reader.nextRows()) {
@@ -79,16 +84,18 @@ final class RejectSamples {
     }
   }
 
-  private JobReader open(String job, Reading reading) {
-    JobReader reader = client.read(job, reading);
+  private JobReader open(String job, Reading reading, Room room) {
+    JobReader reader = client.read(client.catalog().jobOrThrow(job), reading, room);
     reader.giveUpAfter(STALL_LIMIT);
     return reader;
   }
 
   private static @Nullable String start(RowReader row, int column) {
-    String text = row.isNull(column) ? null : row.getText(column);
-    return text == null || text.length() <= MAX_CHARACTERS
-        ? text
-        : text.substring(0, MAX_CHARACTERS) + "…";
+    if (row.isNull(column)) {
+      return null;
+    }
+    byte[] utf8 = row.getUtf8(column);
+    String text = new String(utf8, 0, Math.min(utf8.length, 4 * MAX_CHARACTERS), UTF_8);
+    return text.length() <= MAX_CHARACTERS ? text : text.substring(0, MAX_CHARACTERS) + "…";
   }
 }

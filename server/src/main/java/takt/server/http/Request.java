@@ -2,11 +2,14 @@ package takt.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.Base64Variant;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,22 +20,53 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.output.ProxyOutputStream;
+import org.apache.commons.io.output.ThresholdingOutputStream;
 import takt.client.Json;
+import takt.client.NoRoomException;
+import takt.client.Room;
 
 /** One request, and its answer. Bad input throws {@link HttpError}. */
 public final class Request {
   /** For a route that ignores its query, since links to a page pick up parameters on their way. */
   static final String ANY_QUERY = "*";
 
+  static final String JSON = "application/json";
+
+  /** What a body takes as its parts and their sum, or as the bytes of its Base64. */
+  private static final int BYTES_A_PLAIN_BYTE = 2;
+
+  /** What JSON takes at worst, as a map of short strings. */
+  private static final int BYTES_A_PARSED_BYTE = 24;
+
+  private static final int WHOLE_ANSWER_BYTES = 256 << 10;
+
   private final BlockingExchange exchange;
+  private final ByteBudget.Share.Lease room;
   private final Map<String, String> variables;
   private final Query query;
 
-  Request(BlockingExchange exchange, Map<String, String> variables, Collection<String> knownQuery) {
+  /** What is reserved for each byte of the body that is read now. */
+  private int bytesAByte = BYTES_A_PLAIN_BYTE;
+
+  Request(
+      BlockingExchange exchange,
+      ByteBudget.Share.Lease room,
+      Map<String, String> variables,
+      Collection<String> knownQuery) {
     this.exchange = exchange;
+    this.room = room;
     this.variables = variables;
     String raw = knownQuery.contains(ANY_QUERY) ? null : exchange.getRequestURI().getRawQuery();
     query = new Query(raw, knownQuery);
+  }
+
+  /** All that it reserves is given back when the handler ends. */
+  public Room room() {
+    return room;
+  }
+
+  long mostRoomBytes() {
+    return room.mostBytes();
   }
 
   /** What stands in the path for the route's {@code {name}}. */
@@ -80,12 +114,8 @@ public final class Request {
   /** The body as JSON. Errors do not quote it, since it may hold passwords. */
   public <T> T json(Class<T> type, int maxBytes) throws IOException {
     InputStream body = bounded(maxBytes);
-    try {
-      return Optional.ofNullable(
-              Json.MAPPER
-                  .readerFor(type)
-                  .without(JsonParser.Feature.AUTO_CLOSE_SOURCE)
-                  .<T>readValue(body))
+    try (JsonParser parser = parserOf(body)) {
+      return Optional.ofNullable(Json.MAPPER.readValue(parser, type))
           .orElseThrow(() -> new HttpError(400, "the body is null; send a JSON object"));
     } catch (UnrecognizedPropertyException e) {
       throw new HttpError(
@@ -94,6 +124,8 @@ public final class Request {
     } catch (JsonProcessingException e) {
       if (e.getCause() instanceof HttpError tooLong) {
         throw tooLong;
+      } else if (e.getCause() instanceof NoRoomException noRoom) {
+        throw noRoom;
       }
       throw new HttpError(400, describe(e) + "; see docs/http-api.md");
     } finally {
@@ -103,6 +135,20 @@ public final class Request {
     }
   }
 
+  private JsonParser parserOf(InputStream body) throws IOException {
+    bytesAByte = BYTES_A_PARSED_BYTE;
+    return new JsonParserDelegate(
+        Json.MAPPER.createParser(body).disable(JsonParser.Feature.AUTO_CLOSE_SOURCE)) {
+      @Override
+      public byte[] getBinaryValue(Base64Variant variant) throws IOException {
+        bytesAByte = BYTES_A_PLAIN_BYTE;
+        byte[] bytes = super.getBinaryValue(variant);
+        bytesAByte = BYTES_A_PARSED_BYTE;
+        return bytes;
+      }
+    };
+  }
+
   public void setHeader(String name, String value) {
     exchange.getResponseHeaders().set(name, value);
   }
@@ -110,6 +156,32 @@ public final class Request {
   /** Answers with a value as JSON. */
   public void reply(int status, Object value) throws IOException {
     reply(exchange, status, value);
+  }
+
+  /**
+   * Answers with a value whose JSON may be of any size. A long one is sent as a {@link #stream}.
+   */
+  void replyAtLength(Object value, Turns.Turn turn) throws IOException {
+    ByteArrayOutputStream start = new ByteArrayOutputStream();
+    OutputStream out =
+        new ThresholdingOutputStream(WHOLE_ANSWER_BYTES) {
+          private OutputStream to = start;
+
+          @Override
+          protected OutputStream getOutputStream() {
+            return to;
+          }
+
+          @Override
+          protected void thresholdReached() throws IOException {
+            to = turn.watch(stream(JSON));
+            start.writeTo(to);
+          }
+        };
+    Json.writeLine(value, out);
+    if (exchange.getResponseCode() == -1) {
+      reply(200, JSON, start.toByteArray());
+    }
   }
 
   public void reply(int status, String contentType, byte[] body) throws IOException {
@@ -145,7 +217,7 @@ public final class Request {
   }
 
   static void reply(BlockingExchange exchange, int status, Object value) throws IOException {
-    reply(exchange, status, "application/json", (Json.text(value) + "\n").getBytes(UTF_8));
+    reply(exchange, status, JSON, (Json.text(value) + "\n").getBytes(UTF_8));
   }
 
   private static void reply(BlockingExchange exchange, int status, String contentType, byte[] body)
@@ -176,6 +248,7 @@ public final class Request {
         if (sizeBytes > maxBytes) {
           throw refuseBody(maxBytes);
         }
+        room.reserve((long) bytesAByte * Math.max(0, count));
       }
     };
   }

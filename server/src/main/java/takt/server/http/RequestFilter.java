@@ -31,7 +31,7 @@ final class RequestFilter implements BlockingExchange.Handler {
   private final SignIn signIn;
   private final HttpRoutes routes;
   private final Strangers strangers;
-  private final RequestShares shares = new RequestShares();
+  private final RequestShares shares;
   private final Supplier<Optional<String>> otherLeader;
 
   /** The supplier gives the leader's URL, unless that is unknown or this coordinator's own. */
@@ -39,8 +39,10 @@ final class RequestFilter implements BlockingExchange.Handler {
       SignIn signIn,
       HttpRoutes routes,
       Strangers strangers,
+      ByteBudget budget,
       Supplier<Optional<String>> otherLeader) {
     this.strangers = strangers;
+    shares = new RequestShares(budget);
     this.signIn = signIn;
     this.routes = routes;
     this.otherLeader = otherLeader;
@@ -82,7 +84,7 @@ final class RequestFilter implements BlockingExchange.Handler {
 
   private void serve(BlockingExchange exchange) throws IOException {
     if (OPEN_PATHS.contains(String.valueOf(exchange.getRequestURI().getRawPath()))) {
-      dispatch(exchange);
+      shares.serveWithoutAPlace(exchange, room -> dispatch(exchange, room));
     } else if (exchange.getRequestMethod().equals("OPTIONS")
         && exchange.getRequestHeaders().containsKey("Access-Control-Request-Method")) {
       exchange.getResponseHeaders().set("Access-Control-Allow-Headers", "Authorization");
@@ -99,12 +101,7 @@ final class RequestFilter implements BlockingExchange.Handler {
     } else if (!strangers.leave()) {
       throw new IOException("the request's headers took too long");
     } else {
-      Runnable leave = shares.enter(exchange);
-      try {
-        dispatch(exchange);
-      } finally {
-        leave.run();
-      }
+      shares.serve(exchange, room -> dispatch(exchange, room));
     }
   }
 
@@ -114,9 +111,9 @@ final class RequestFilter implements BlockingExchange.Handler {
         "connect-src 'self'", "connect-src 'self' " + String.join(" ", coordinators));
   }
 
-  private void dispatch(BlockingExchange exchange) throws IOException {
+  private void dispatch(BlockingExchange exchange, ByteBudget.Share.Lease room) throws IOException {
     try {
-      routes.dispatch(exchange);
+      routes.dispatch(exchange, room);
     } catch (NotLeaderException e) {
       String leader =
           otherLeader

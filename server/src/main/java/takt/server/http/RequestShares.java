@@ -1,15 +1,19 @@
 package takt.server.http;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOConsumer;
+import takt.client.NoRoomException;
 import takt.server.gateway.Decide;
 
 /**
- * Gives each kind of request its own share of the server's threads, so that requests which wait,
- * for a batch or through an outage, leave the other kinds and the health checks theirs.
+ * Gives each kind of request its own share of the server's threads and memory, so that requests
+ * which wait, for a batch or through an outage, leave the other kinds and the health checks theirs.
  */
 final class RequestShares {
   private enum Kind {
@@ -29,23 +33,54 @@ final class RequestShares {
 
   static final int REQUESTS = Stream.of(Kind.values()).mapToInt(kind -> kind.limit).sum();
 
-  private final Map<Kind, Semaphore> places = new EnumMap<>(Kind.class);
+  private static final Duration WAIT_FOR_MEMORY = Duration.ofSeconds(10);
 
-  RequestShares() {
-    Stream.of(Kind.values()).forEach(kind -> places.put(kind, new Semaphore(kind.limit)));
+  private record Share(Semaphore places, ByteBudget.Share memory) {}
+
+  private final Map<Kind, Share> shares = new EnumMap<>(Kind.class);
+
+  RequestShares(ByteBudget budget) {
+    for (Kind kind : Kind.values()) {
+      shares.put(kind, new Share(new Semaphore(kind.limit), budget.share(WAIT_FOR_MEMORY)));
+    }
   }
 
-  /** Takes a place or throws {@link HttpError}, and returns what gives the place back. */
-  Runnable enter(BlockingExchange exchange) {
+  /** Serves a request with a place and a lease of memory, or throws {@link HttpError}. */
+  void serve(BlockingExchange exchange, IOConsumer<ByteBudget.Share.Lease> handler)
+      throws IOException {
     Kind kind = kindOf(exchange);
-    Semaphore free = Objects.requireNonNull(places.get(kind));
+    Semaphore free = Objects.requireNonNull(shares.get(kind)).places;
     if (!free.tryAcquire()) {
       throw notBegun(
           exchange,
           "%d requests %s are under way, so this one was not begun; try again"
               .formatted(kind.limit, kind.words));
     }
-    return free::release;
+    try {
+      serveWithoutAPlace(exchange, handler);
+    } finally {
+      free.release();
+    }
+  }
+
+  void serveWithoutAPlace(BlockingExchange exchange, IOConsumer<ByteBudget.Share.Lease> handler)
+      throws IOException {
+    Kind kind = kindOf(exchange);
+    try (ByteBudget.Share.Lease lease = Objects.requireNonNull(shares.get(kind)).memory.lease()) {
+      exchange.holds(lease);
+      handler.accept(lease);
+    } catch (NoRoomException e) {
+      if (kind == Kind.INGEST) {
+        throw HttpError.ofInput(e);
+      } else if (!e.isLasting()) {
+        throw new HttpError(503, e.getMessage() + "; try again");
+      }
+      throw kind == Kind.CHANGE
+          ? new HttpError(413, String.valueOf(e.getMessage()))
+          : new HttpError(
+              507,
+              e.getMessage() + "; 'takt read', 'takt state' and 'takt status' need no coordinator");
+    }
   }
 
   /** Refuses a request for now. To a sender of input, 503 would mean that it may be stored. */

@@ -28,12 +28,12 @@ final class StateRoutes {
         waiting -> {
           throw new HttpError(503, waiting);
         };
-    try (Turns.Turn unused = lookups.take()) {
-      request.reply(
-          200,
-          request.number("checkpoint", 0, 1) == 1
-              ? KeyState.readCheckpoint(client, request.path("name"), state, key, giveUp)
-              : KeyState.read(client, request.path("name"), state, key, giveUp));
+    boolean ofCheckpoint = request.number("checkpoint", 0, 1) == 1;
+    try (Turns.Turn turn = lookups.take()) {
+      request.replyAtLength(
+          KeyState.read(
+              client, request.path("name"), state, key, ofCheckpoint, request.room(), giveUp),
+          turn);
     }
   }
 }

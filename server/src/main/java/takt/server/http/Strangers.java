@@ -47,7 +47,7 @@ final class Strangers implements Executor, AutoCloseable {
             new SynchronousQueue<>(),
             Daemons.named(name));
     clock = Executors.newSingleThreadScheduledExecutor(Daemons.named(name + "-deadlines"));
-    var unused = clock.scheduleWithFixedDelay(this::cutOldest, 1, 1, TimeUnit.SECONDS);
+    var unused = clock.scheduleWithFixedDelay(Vital.task(this::cutOldest), 1, 1, TimeUnit.SECONDS);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package takt.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +13,7 @@ import takt.client.Batch;
 import takt.client.JobReader;
 import takt.client.JobStatus;
 import takt.client.Reading;
+import takt.client.Room;
 import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.engine.coordinator.Admin;
@@ -42,17 +41,17 @@ final class WatchRoutes {
   void addTo(HttpRoutes routes) {
     routes.add("GET", "/health", request -> health(request, 200));
     routes.add("GET", "/health/leader", request -> health(request, 503));
-    routes.add("GET", "/metrics", this::metrics);
-    routes.add("GET", "/v1/overview", this::overview);
+    routes.add("GET", "/metrics", new Survey(Metrics.CONTENT_TYPE, this::metrics));
+    routes.add("GET", "/v1/overview", Survey.asJson(this::overview));
   }
 
-  private void overview(Request request) throws IOException {
+  private Overview overview() {
     long epoch = pulse.require();
     ClusterView view = clusterView();
     if (view.epoch() < epoch) {
       throw new NotLeaderException();
     }
-    request.reply(200, Overview.of(view, client.catalog()));
+    return Overview.of(view, client.catalog());
   }
 
   /**
@@ -67,12 +66,12 @@ final class WatchRoutes {
     request.reply(leads ? 200 : standbyStatus, Map.of("leader", leads));
   }
 
-  private void metrics(Request request) throws IOException {
-    String text = insightIfLeading().map(this::leaderMetrics).orElseGet(Metrics::ofStandby);
-    request.reply(200, Metrics.CONTENT_TYPE, (text + gatewayMetrics.get()).getBytes(UTF_8));
+  private String metrics(Room room) {
+    return insightIfLeading().map(view -> leaderMetrics(view, room)).orElseGet(Metrics::ofStandby)
+        + gatewayMetrics.get();
   }
 
-  private String leaderMetrics(ClusterView clusterView) {
+  private String leaderMetrics(ClusterView clusterView, Room room) {
     OptionalLong epoch = pulse.epoch();
     if (epoch.isEmpty()) {
       return Metrics.withoutMetastore(
@@ -89,17 +88,18 @@ final class WatchRoutes {
     Map<String, long[]> delaysMs = new TreeMap<>();
     for (Overview.Job job : overview.jobs()) {
       if (job.status().state().isActive()) {
-        delaysMs.put(job.status().name(), latestDelaysMs(job.status()));
+        delaysMs.put(job.status().name(), latestDelaysMs(job.status(), room));
       }
     }
     return Metrics.ofLeader(overview, delaysMs);
   }
 
-  private long[] latestDelaysMs(JobStatus job) {
+  private long[] latestDelaysMs(JobStatus job, Room room) {
     long from = Math.max(job.firstKeptBatch(), job.committedBatch() + 1 - DELAY_BATCHES);
     LongStream.Builder delays = LongStream.builder();
     Reading reading = Reading.from(from).through(job.committedBatch()).withoutRows();
-    try (JobReader reader = client.read(job.name(), reading)) {
+    try (Room.Part own = room.part();
+        JobReader reader = client.read(client.catalog().jobOrThrow(job.name()), reading, own)) {
       // The other metrics matter most just when the log is out of reach.
       CompletableFuture.delayedExecutor(DELAYS_LIMIT_MS, TimeUnit.MILLISECONDS, Runnable::run)
           .execute(reader::close);

@@ -12,9 +12,11 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,10 +24,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import takt.platform.HostAndPort;
+import takt.platform.RealWorld;
 import takt.platform.Transports;
 
 /**
@@ -33,17 +35,24 @@ import takt.platform.Transports;
  * can wait. Any other request gets a thread once its headers have come.
  */
 final class WebServer implements AutoCloseable {
-  /** Further ones are closed at once, since the rest of the node needs to open files too. */
+  /**
+   * Further ones are closed at once, since the rest of the node needs to open files too, and each
+   * takes a few KiB of the heap.
+   */
   static final int MAX_CONNECTIONS =
-      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-          ? (int) Math.min(1 << 17, unix.getMaxFileDescriptorCount() / 4 * 3)
-          : 1 << 17;
+      (int)
+          Math.min(
+              Math.min(1 << 17, Runtime.getRuntime().maxMemory() / (16 << 10)),
+              ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                  ? unix.getMaxFileDescriptorCount() / 4 * 3
+                  : Long.MAX_VALUE);
 
   /** Callers open a connection for each call that waits, so a short stall brings thousands. */
   private static final int BACKLOG = 8192;
 
   private static final int MAX_LINE_BYTES = 16 << 10;
   private static final int MAX_HEADER_BYTES = 32 << 10;
+  static final int MAX_HEAD_BYTES = MAX_LINE_BYTES + MAX_HEADER_BYTES;
 
   /**
    * Beyond this the oldest is cut, so requests that lack their headers never keep a new one out.
@@ -56,8 +65,12 @@ final class WebServer implements AutoCloseable {
       BlockingExchange.Handler ofOthers,
       Executor threads) {}
 
-  /** What the bodies of calls take that have not come whole. */
-  final AtomicLong arrivingBytes = new AtomicLong();
+  final ByteBudget budget;
+
+  /** These two reserve on the sockets' threads, and so never wait. */
+  final ByteBudget.Share ofCalls;
+
+  final ByteBudget.Share ofConnections;
 
   private final EventLoopGroup loops;
   private final Channel listener;
@@ -67,9 +80,18 @@ final class WebServer implements AutoCloseable {
   private final Set<Connection> unfinished = new LinkedHashSet<>();
 
   private volatile @Nullable Handlers handlers;
+  private volatile boolean isClosed;
 
   /** Takes the port. Connections wait there until it is started. */
   WebServer(String name, HostAndPort listen, Optional<SslContext> tls) throws IOException {
+    this(name, listen, tls, ByteBudget.ofHeap());
+  }
+
+  WebServer(String name, HostAndPort listen, Optional<SslContext> tls, ByteBudget budget)
+      throws IOException {
+    this.budget = budget;
+    ofCalls = budget.share(Duration.ZERO);
+    ofConnections = budget.shareOfConnections();
     loops = Transports.loops(name + "-sockets");
     ChannelFuture bound =
         new ServerBootstrap()
@@ -105,11 +127,27 @@ final class WebServer implements AutoCloseable {
         listener
             .eventLoop()
             .scheduleWithFixedDelay(
-                () -> connections.forEach(Connection::cutIfOverdue), 1, 1, TimeUnit.SECONDS);
+                Vital.task(() -> connections.forEach(Connection::cutIfOverdue)),
+                1,
+                1,
+                TimeUnit.SECONDS);
+    for (EventExecutor loop : loops) {
+      var unusedEnd =
+          loop.terminationFuture()
+              .addListener(
+                  ended -> {
+                    if (!isClosed) {
+                      RealWorld.halt(
+                          new IllegalStateException(
+                              "a thread that serves HTTP has ended", ended.cause()));
+                    }
+                  });
+    }
   }
 
   @Override
   public void close() {
+    isClosed = true;
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
   }
 
@@ -152,6 +190,8 @@ final class WebServer implements AutoCloseable {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setHeadersFactory(new FewHeaders())
+            .setTrailersFactory(new FewHeaders())
             .setMaxChunkSize(64 << 10);
     channel
         .pipeline()

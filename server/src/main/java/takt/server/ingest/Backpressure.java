@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +28,7 @@ import takt.kafka.KafkaAddress;
 import takt.platform.Daemons;
 import takt.server.http.Answers;
 import takt.server.http.HttpError;
+import takt.server.http.Vital;
 
 /**
  * Watches the backlog of every job that reads Kafka, while this coordinator leads. It needs no
@@ -75,7 +75,7 @@ final class Backpressure implements AutoCloseable {
     this.latestEpoch = latestEpoch;
     this.admin = admin;
     this.client = client;
-    threads.execute(this::watch);
+    threads.execute(Vital.task(this::watch));
   }
 
   /** Throws {@link NotLeaderException} on a standby, and {@link HttpError} if there is none. */
@@ -127,7 +127,7 @@ final class Backpressure implements AutoCloseable {
 
   private void watch() {
     try {
-      while (true) {
+      while (!threads.isShutdown()) {
         Thread.sleep(PERIOD_MS);
         try {
           refresh();
@@ -141,9 +141,13 @@ final class Backpressure implements AutoCloseable {
           standBy();
         } catch (IOException | HttpError e) {
           LOG.debug("The jobs could not be listed: {}", e.getMessage());
+        } catch (RuntimeException e) {
+          if (!threads.isShutdown() && failing.add("Watching the backlogs")) {
+            LOG.error("The backlogs could not be watched, which is tried again", e);
+          }
         }
       }
-    } catch (InterruptedException | RejectedExecutionException closed) {
+    } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
     }
   }

@@ -2,10 +2,13 @@ package takt.server.ingest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import takt.client.Json;
+import takt.client.Room;
 import takt.connectors.format.FieldNames;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
@@ -25,10 +28,20 @@ final class Bodies {
   private static final String SEND_AS_CSV =
       "send it with a header line and 'Content-Type: text/csv'";
 
+  /** What a record takes beside its bytes, here and while it is appended. */
+  static final long RECORD_BYTES = 96;
+
+  /** A body is read as a text, and as its lines. */
+  static final long COPIES_OF_TEXT = 3;
+
+  /** A parser keeps an object's keys, to find one that stands twice. */
+  private static final long BYTES_A_PARSED_BYTE = 16;
+
   private Bodies() {}
 
   /** Takes CSV with a header, or else JSON lines. Gives at least one record. */
-  static List<byte[]> split(boolean csv, byte[] body, Format topic, List<InputField> fields) {
+  static List<byte[]> split(
+      boolean csv, byte[] body, Format topic, List<InputField> fields, Room room) {
     if (topic == Format.BINARY || topic.isFramed()) {
       throw new HttpError(415, "the job reads " + topic + " records; send them through Kafka");
     }
@@ -38,8 +51,14 @@ final class Bodies {
     if (topic == Format.CSV && !csv) {
       throw new HttpError(415, "the job reads CSV; " + SEND_AS_CSV);
     }
-    List<byte[]> records =
-        csv ? new CsvBody(topic, fields).records(body, MAX_RECORDS + 1) : jsonLines(body, fields);
+    List<byte[]> records;
+    try (Room.Part text = room.part()) {
+      text.reserve(COPIES_OF_TEXT * body.length);
+      records =
+          csv
+              ? new CsvBody(topic, fields, room).records(body, MAX_RECORDS + 1)
+              : jsonLines(body, fields, room);
+    }
     if (records.isEmpty()) {
       throw new HttpError(400, "the body holds no record" + (csv ? " after its header" : ""));
     }
@@ -50,7 +69,7 @@ final class Bodies {
   }
 
   /** Latin-1 keeps every byte as it is, so the job can show a line that is not UTF-8. */
-  private static List<byte[]> jsonLines(byte[] body, List<InputField> fields) {
+  private static List<byte[]> jsonLines(byte[] body, List<InputField> fields, Room room) {
     List<String> lines =
         new String(body, ISO_8859_1)
             .replaceFirst("\\A\\xEF\\xBB\\xBF", "")
@@ -59,13 +78,15 @@ final class Bodies {
             .limit(MAX_RECORDS + 1)
             .toList();
     if (!lines.isEmpty()) {
-      refuseOtherForms(lines.get(0).strip(), body, fields);
+      refuseOtherForms(lines.get(0).strip(), body, fields, room);
     }
+    room.reserve(body.length + RECORD_BYTES * lines.size());
     return lines.stream().map(line -> line.getBytes(ISO_8859_1)).toList();
   }
 
   /** Each line of these would be acknowledged, and then rejected. */
-  private static void refuseOtherForms(String firstLine, byte[] body, List<InputField> fields) {
+  private static void refuseOtherForms(
+      String firstLine, byte[] body, List<InputField> fields, Room room) {
     if (firstLine.startsWith("{") && firstLine.endsWith("}")) {
       return;
     }
@@ -73,6 +94,7 @@ final class Bodies {
       throw new HttpError(
           400, "the body is not UTF-8 text, so nothing was stored; it may be UTF-16 or compressed");
     }
+    room.reserve(BYTES_A_PARSED_BYTE * body.length);
     if (isOneJsonDocument(body)) {
       throw new HttpError(
           400,
@@ -80,7 +102,8 @@ final class Bodies {
               + " send one object a line, as jq -c writes them");
     }
     FieldNames names = new FieldNames(fields);
-    if (Stream.of(firstLine.split("[,;|\t]"))
+    if (Pattern.compile("[,;|\t]")
+            .splitAsStream(firstLine)
             .filter(cell -> names.resembledBy(cell) != FieldNames.NONE)
             .count()
         > 1) {
@@ -90,8 +113,9 @@ final class Bodies {
 
   /** Whether the bytes are one array or one object. */
   static boolean isOneJsonDocument(byte[] body) {
-    try {
-      return Json.MAPPER.readTree(body).isContainerNode();
+    try (JsonParser parser = Json.MAPPER.createParser(body)) {
+      JsonToken first = parser.nextToken();
+      return first != null && first.isStructStart() && parser.skipChildren().nextToken() == null;
     } catch (IOException e) {
       return false;
     }

@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.client.Json;
+import takt.client.Room;
 import takt.connectors.files.CsvText;
 import takt.connectors.format.CsvSplitter.Cell;
 import takt.connectors.format.DecodeException;
@@ -36,8 +37,15 @@ import takt.server.http.HttpError;
  * also gets the columns that no field reads, which a later revision or another job may.
  *
  * @param fields of the revision that will read the records
+ * @param room keeps the records reserved
  */
-record CsvBody(Format topic, List<InputField> fields) {
+record CsvBody(Format topic, List<InputField> fields, Room room) {
+  /** What a cell takes beside its text, with that of the header. */
+  private static final long CELL_BYTES = 192;
+
+  /** A row is held as cells, and several times as JSON, where a byte may become six. */
+  private static final long BYTES_A_ROWS_BYTE = 24;
+
   /** A sign, the whole part without leading zeros, the fraction and the exponent. */
   private static final Pattern NUMBER =
       Pattern.compile("(?:\\+|(-))?(?=\\.?\\d)0*+(\\d*+)(?:\\.(\\d*+))?([eE][+-]?\\d++)?");
@@ -62,8 +70,8 @@ record CsvBody(Format topic, List<InputField> fields) {
 
   /** The body's first records, up to a limit. */
   List<byte[]> records(byte[] body, int limit) {
-    try {
-      CsvText text = new CsvText(body, delimiter(body));
+    try (Room.Part ofRow = room.part()) {
+      CsvText text = textOf(body, delimiter(body, ofRow), ofRow);
       try {
         return records(text, limit);
       } catch (DecodeException e) {
@@ -75,9 +83,10 @@ record CsvBody(Format topic, List<InputField> fields) {
   }
 
   /** How many rows follow the header, whatever the fields; 0 if the body cannot be split. */
-  static int rows(byte[] body) {
-    try {
-      CsvText text = new CsvText(body, delimiters(body).get(0));
+  static int rows(byte[] body, Room room) {
+    try (Room.Part own = room.part()) {
+      own.reserve(Bodies.COPIES_OF_TEXT * body.length);
+      CsvText text = textOf(body, delimiters(body).get(0), own.part());
       int rows = 0;
       while (!text.next().isEmpty()) {
         rows++;
@@ -86,6 +95,19 @@ record CsvBody(Format topic, List<InputField> fields) {
     } catch (IOException broken) {
       return 0;
     }
+  }
+
+  private static CsvText textOf(byte[] body, char delimiter, Room.Part ofRow) throws IOException {
+    return new CsvText(
+        body,
+        delimiter,
+        row -> {
+          int cells = 1;
+          for (byte each : row) {
+            cells += each == delimiter ? 1 : 0;
+          }
+          ofRow.growTo(CELL_BYTES * cells + BYTES_A_ROWS_BYTE * row.length);
+        });
   }
 
   private List<byte[]> records(CsvText text, int limit) throws IOException {
@@ -139,6 +161,7 @@ record CsvBody(Format topic, List<InputField> fields) {
             "with their columns' names the records take over %d MiB, so nothing was stored; split the request"
                 .formatted(Bodies.MAX_RECORDS_BYTES >> 20));
       }
+      room.reserve(Bodies.RECORD_BYTES + record.length);
       records.add(record);
     }
     return records;
@@ -149,11 +172,11 @@ record CsvBody(Format topic, List<InputField> fields) {
   }
 
   /** The one by which the header names the job's fields, or else the likeliest. */
-  private char delimiter(byte[] body) throws IOException {
+  private char delimiter(byte[] body, Room.Part ofRow) throws IOException {
     List<Character> all = delimiters(body);
     for (char each : all) {
       try {
-        new FieldNames(fields).columns(trimmed(new CsvText(body, each).next()));
+        new FieldNames(fields).columns(trimmed(textOf(body, each, ofRow).next()));
         return each;
       } catch (DecodeException notThisOne) {
         // The likeliest one's complaint is shown if none fits.

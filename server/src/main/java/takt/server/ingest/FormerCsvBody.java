@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
 import takt.client.Json;
+import takt.client.Room;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Delimiters;
 import takt.connectors.format.FieldNames;
@@ -32,7 +33,10 @@ import takt.connectors.format.InputField;
  * @param fields as they were at submit
  * @param upgraded whether the job had been upgraded when the request first came
  */
-record FormerCsvBody(Format topic, List<InputField> fields, boolean upgraded) {
+record FormerCsvBody(Format topic, List<InputField> fields, boolean upgraded, Room room) {
+  /** For the body as a text, and for a row that may be all of it. */
+  private static final long BYTES_A_BYTE = 24;
+
   /** Stands for a cell of only {@code ""}. No text that was UTF-8 has half a surrogate pair. */
   private static final String EMPTY_IN_QUOTES = "\uD800";
 
@@ -48,9 +52,15 @@ record FormerCsvBody(Format topic, List<InputField> fields, boolean upgraded) {
       };
 
   /** Nothing says whether the job had been upgraded then, so it gives the records for each case. */
-  static Stream<List<byte[]>> everyWay(Format topic, List<InputField> fields, byte[] body) {
+  static Stream<List<byte[]>> everyWay(
+      Format topic, List<InputField> fields, byte[] body, Room room) {
+    Room.Part own = room.part();
     return Stream.of(false, true)
-        .map(upgraded -> new FormerCsvBody(topic, fields, upgraded).records(body))
+        .map(
+            upgraded -> {
+              own.resize(BYTES_A_BYTE * body.length);
+              return new FormerCsvBody(topic, fields, upgraded, own).records(body);
+            })
         .filter(records -> !records.isEmpty());
   }
 
@@ -98,7 +108,9 @@ record FormerCsvBody(Format topic, List<InputField> fields, boolean upgraded) {
           topic == Format.CSV
               ? CsvBody.asCsv(values).stripTrailing()
               : asJson(values, row, header, columns);
-      records.add(record.getBytes(UTF_8));
+      byte[] bytes = record.getBytes(UTF_8);
+      room.reserve(Bodies.RECORD_BYTES + bytes.length);
+      records.add(bytes);
       sizeBytes += record.length();
     }
     return records;

@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import takt.client.Room;
 import takt.client.TaktClient;
 import takt.client.UnavailableException;
 import takt.connectors.format.Format;
@@ -30,7 +31,7 @@ import takt.server.http.Request;
 public final class Ingest implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 4 << 20;
 
-  /** With the limit on a body, this bounds the memory that ingest takes. */
+  /** Each takes a thread. Its memory comes from its room. */
   private static final int MAX_REQUESTS = 64;
 
   /** A job whose brokers are away leaves room for the others. */
@@ -105,7 +106,7 @@ public final class Ingest implements AutoCloseable {
       boolean csv = isCsv(request);
       List<byte[]> records;
       try {
-        records = records(csv, backlog, key, body);
+        records = records(csv, backlog, key, body, request.room());
         int largestBytes = records.stream().mapToInt(each -> each.length).max().orElse(0);
         Optional<HttpError> tooLarge = tooLarge(records, appender.maxRecordBytes(largestBytes));
         // A request that was begun under a higher limit may be stored, in part or whole.
@@ -116,7 +117,7 @@ public final class Ingest implements AutoCloseable {
         if (!csv || key.isEmpty()) {
           throw refusal;
         }
-        return firstAnswer(key.get(), body, backlog, refusal);
+        return firstAnswer(key.get(), body, backlog, refusal, request.room());
       }
       backlog.admit(records.size());
       int partition =
@@ -129,7 +130,8 @@ public final class Ingest implements AutoCloseable {
       }
       return appender.append(
           csv
-              ? keyedCsv(key.get(), records.size(), () -> records, body, backlog.layout)
+              ? keyedCsv(
+                  key.get(), records.size(), () -> records, body, backlog.layout, request.room())
               : new KeyedRequest(key.get(), records),
           partition);
     } catch (IOException e) {
@@ -139,7 +141,9 @@ public final class Ingest implements AutoCloseable {
 
   /** A request that was begun is finished and answered, whatever has become of the job since. */
   private static List<byte[]> records(
-      boolean csv, SourceBacklog backlog, Optional<String> key, byte[] body) throws IOException {
+      boolean csv, SourceBacklog backlog, Optional<String> key, byte[] body, Room room)
+      throws IOException {
+    Room.Part own = room.part();
     FieldsInForce inForce = backlog.fields();
     Format format = backlog.layout.format();
     try {
@@ -148,13 +152,18 @@ public final class Ingest implements AutoCloseable {
       if (refusal.isPresent()) {
         throw refusal.get();
       }
-      return Bodies.split(csv, body, format, inForce.fields());
+      return Bodies.split(csv, body, format, inForce.fields(), own);
     } catch (HttpError refusal) {
+      own.resize(0);
       if (key.isEmpty() || !wasBegun(key.get(), backlog, refusal)) {
         throw refusal;
       }
       return Bodies.split(
-          csv, body, format, inForce.fields().stream().map(InputField::perhapsDropped).toList());
+          csv,
+          body,
+          format,
+          inForce.fields().stream().map(InputField::perhapsDropped).toList(),
+          own);
     }
   }
 
@@ -169,10 +178,11 @@ public final class Ingest implements AutoCloseable {
    * Answers a repeat whose records are all stored, though no records can be made of it any more.
    */
   private static AppendedRecords firstAnswer(
-      String key, byte[] body, SourceBacklog backlog, HttpError refusal) throws IOException {
+      String key, byte[] body, SourceBacklog backlog, HttpError refusal, Room room)
+      throws IOException {
     RequestAppender appender = backlog.topicIngest.appender();
     boolean ofTheBody = refusal.status() == 400 || refusal.status() == 413;
-    int rows = ofTheBody && backlog.lost().isEmpty() ? CsvBody.rows(body) : 0;
+    int rows = ofTheBody && backlog.lost().isEmpty() ? CsvBody.rows(body, room) : 0;
     if (rows == 0 || !appender.knows(key)) {
       throw refusal;
     }
@@ -183,18 +193,23 @@ public final class Ingest implements AutoCloseable {
               "an earlier try may have stored the first of these records, and the job as it is now takes no more of them;"
                   + " look for them in its output before you send them under a new key");
         };
-    return appender.append(keyedCsv(key, rows, none, body, backlog.layout), 0);
+    return appender.append(keyedCsv(key, rows, none, body, backlog.layout, room), 0);
   }
 
   /** The records that are made of CSV change with the job's fields, so its body stands for them. */
   private static KeyedRequest keyedCsv(
-      String key, int count, Supplier<List<byte[]>> records, byte[] body, TopicLayout topic) {
+      String key,
+      int count,
+      Supplier<List<byte[]>> records,
+      byte[] body,
+      TopicLayout topic,
+      Room room) {
     return new KeyedRequest(
         key,
         count,
         records,
         List.of(body),
-        () -> FormerCsvBody.everyWay(topic.format(), topic.fieldsAtSubmit(), body));
+        () -> FormerCsvBody.everyWay(topic.format(), topic.fieldsAtSubmit(), body, room));
   }
 
   /** Why the job takes no new request now. */

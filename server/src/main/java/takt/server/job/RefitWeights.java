@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import takt.client.JobResult;
 import takt.client.Json;
+import takt.client.Room;
 import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.jobs.RefitJob;
@@ -16,9 +17,9 @@ public final class RefitWeights {
   private RefitWeights() {}
 
   /** The weights, as the parameter's JSON. */
-  public static String of(TaktClient client, String refit) throws IOException {
+  public static String of(TaktClient client, String refit, Room room) throws IOException {
     JsonNode model =
-        Json.MAPPER.readTree(new JobResult(refit, RefitJob.MODEL, null, false).json(client));
+        Json.MAPPER.readTree(new JobResult(refit, RefitJob.MODEL, null, false).json(client, room));
     double[] theta = new double[THETAS];
     for (int j = 0; j < theta.length; j++) {
       JsonNode column = model.path("theta" + j);

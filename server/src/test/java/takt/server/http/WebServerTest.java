@@ -2,10 +2,13 @@ package takt.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,18 +19,23 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import takt.client.NoRoomException;
 import takt.platform.Daemons;
 import takt.platform.HostAndPort;
 
 /** A path that starts with /call takes no thread. Both kinds answer with their body's length. */
 @Timeout(60)
 class WebServerTest {
+  private static final int BUDGET_BYTES = 256 << 20;
+
   private final BlockingQueue<Call> held = new LinkedBlockingQueue<>();
   private WebServer server;
 
   @BeforeEach
   void start() throws IOException {
-    server = new WebServer("test", HostAndPort.loopback(0), Optional.empty());
+    server =
+        new WebServer(
+            "test", HostAndPort.loopback(0), Optional.empty(), new ByteBudget(BUDGET_BYTES));
     Call.Handler calls =
         (call, body) -> {
           if (call.path().equals("/call/held")) {
@@ -76,7 +84,8 @@ class WebServerTest {
 
     assertThat(send(post("/call", 2 << 20) + chunked + post("/call", 4)))
         .containsSubsequence(" 413 ", " 413 ", "[4]");
-    assertThat(server.arrivingBytes).hasValue(0);
+    server.close();
+    assertThat(server.budget.usedBytes()).isZero();
   }
 
   @Test
@@ -129,5 +138,62 @@ class WebServerTest {
       socket.shutdownOutput();
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  @Test
+  void anAnswerHasItsRoomUntilTheClientHasTakenIt() throws Exception {
+    String large = "1".repeat(BUDGET_BYTES / 8);
+    try (Socket first = new Socket(InetAddress.getLoopbackAddress(), server.port());
+        Socket second = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      first.getOutputStream().write(post("/call/held", 1).getBytes(UTF_8));
+      held.take().reply(large, Map.of());
+      second.getOutputStream().write(post("/call/held", 1).getBytes(UTF_8));
+      Call waiting = held.take();
+      assertThatThrownBy(() -> waiting.reply(large, Map.of())).isInstanceOf(NoRoomException.class);
+
+      first.shutdownOutput();
+      assertThat(first.getInputStream().readAllBytes().length).isGreaterThan(large.length());
+      waiting.reply(large, Map.of());
+    }
+  }
+
+  @Test
+  void anAnswerThatNobodyReadsIsCutOnceOthersNeedItsRoom() throws Exception {
+    try (Socket deaf = new Socket()) {
+      deaf.setReceiveBufferSize(4096);
+      deaf.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
+      deaf.getOutputStream().write(post("/call/held", 1).getBytes(UTF_8));
+      held.take().reply("1".repeat(6 << 20), Map.of());
+
+      var other = server.budget.share(Duration.ofMinutes(1)).lease();
+      server.ofConnections.lease().reserve(50 << 20);
+      other.reserve(180 << 20);
+      assertThat(server.budget.usedBytes()).isEqualTo(230 << 20);
+    }
+  }
+
+  @Test
+  void tooManyHeadersAreRefused() throws IOException {
+    String request = "GET /other HTTP/1.1\r\n%s\r\n";
+    assertThat(send(request.replace("%s", "a:b\r\n".repeat(FewHeaders.MAX_HEADERS))))
+        .contains(" 200 ");
+    assertThat(send(request.replace("%s", "a:b\r\n".repeat(FewHeaders.MAX_HEADERS + 1))))
+        .contains(" 431 ");
+  }
+
+  @Test
+  void withoutRoomOnlyUsualHeadersAreRead() throws IOException {
+    for (long left = BUDGET_BYTES; left > 0; left -= ByteBudget.SMALL_BYTES) {
+      server.budget.share(Duration.ZERO).lease().reserve(ByteBudget.SMALL_BYTES);
+    }
+    assertThat(send("GET /other HTTP/1.1\r\nHost: a\r\n\r\n")).contains(" 200 ");
+    assertThat(send(post("/call", 2))).contains(" 429 ");
+    assertThat(send(post("/other", 600_000))).contains(" 200 ");
+
+    while (server.budget.usedBytes() > BUDGET_BYTES) {
+      Thread.onSpinWait(); // The server hears of that connection's end after its client.
+    }
+    server.ofConnections.lease().reserve(BUDGET_BYTES / 8);
+    assertThat(send("POST /call/held HTTP/1.1\r\n" + "a:b\r\n".repeat(200) + "\r\n")).isEmpty();
   }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import takt.api.Named;
 import takt.api.connector.SourceContext;
+import takt.client.Room;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
 import takt.fuzzer.Fuzzer;
@@ -42,7 +43,7 @@ class BodiesTest {
   private static List<Object> read(
       boolean csv, Format topic, String body, List<InputField> fields, Class<?> type) {
     List<Object> all = new ArrayList<>();
-    for (byte[] record : Bodies.split(csv, body.getBytes(UTF_8), topic, fields)) {
+    for (byte[] record : Bodies.split(csv, body.getBytes(UTF_8), topic, fields, Room.UNBOUNDED)) {
       try {
         all.add(topic.decoder(type, Set.of()).decode(record, 0, record.length));
       } catch (IOException e) {
@@ -207,11 +208,34 @@ class BodiesTest {
     List<InputField> fields = fields(Sale.class);
     Fuzzer fuzzer = new Fuzzer(Fuzzer.TEXT, 1 << 20, HttpError.class);
     Fuzzer.Decoder split =
-        bytes -> assertThat(Bodies.split(csv, bytes, topic, fields)).isNotEmpty();
+        bytes -> assertThat(Bodies.split(csv, bytes, topic, fields, Room.UNBOUNDED)).isNotEmpty();
     assertThat(fuzzer.refusals(body.getBytes(UTF_8), Fuzzer.ROUNDS, split)).isPositive();
   }
 
   private static void assertRefused(boolean csv, String body, String why) {
     assertThatThrownBy(() -> read(csv, Format.JSON, body)).hasMessageContaining(why);
+  }
+
+  private static long peakReservedFor(boolean csv, String body) {
+    long[] nowAndPeak = {0, 0};
+    Room room =
+        bytes -> {
+          nowAndPeak[0] += bytes;
+          nowAndPeak[1] = Math.max(nowAndPeak[0], nowAndPeak[1]);
+        };
+    List<byte[]> records =
+        Bodies.split(csv, body.getBytes(UTF_8), Format.JSON, fields(Note.class), room);
+    assertThat(nowAndPeak[0]).isGreaterThan(records.stream().mapToLong(each -> each.length).sum());
+    return nowAndPeak[1];
+  }
+
+  @Test
+  void whatABodyGrowsIntoIsReserved() {
+    String header = "title,text,size,isNew,";
+    assertThat(peakReservedFor(false, "{\"title\":\"a\"}\n".repeat(1000))).isLessThan(500_000);
+    assertThat(peakReservedFor(true, header + "x".repeat(5000) + "\na,,,,1".repeat(1000)))
+        .isBetween(5_000_000L, 6_000_000L);
+    assertThat(peakReservedFor(true, header + "x\na" + ",".repeat(100_000)))
+        .isGreaterThan(5_000_000);
   }
 }

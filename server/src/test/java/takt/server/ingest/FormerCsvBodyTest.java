@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.SourceContext;
+import takt.client.Room;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
 
@@ -17,7 +18,7 @@ class FormerCsvBodyTest {
 
   private static List<List<String>> everyWay(Format topic, String body) {
     var fields = InputField.of(new SourceContext("test", 1, 100, Sale.class, Set.of()));
-    return FormerCsvBody.everyWay(topic, fields, body.getBytes(UTF_8))
+    return FormerCsvBody.everyWay(topic, fields, body.getBytes(UTF_8), Room.UNBOUNDED)
         .map(records -> records.stream().map(record -> new String(record, UTF_8)).toList())
         .toList();
   }

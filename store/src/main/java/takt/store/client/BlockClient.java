@@ -103,6 +103,12 @@ public final class BlockClient implements Blocks {
   }
 
   @Override
+  public Request getSlice(
+      BlockRef ref, int offset, int sliceBytes, BiConsumer<BlockRef, ByteBuf> found) {
+    return downloads.start(ref, offset, sliceBytes, found);
+  }
+
+  @Override
   public Request getParts(List<BlockPart> parts, Consumer<List<byte[]>> found) {
     return partDownloads.start(parts, found);
   }

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -105,9 +106,17 @@ final class Downloads {
       loop.execute(handover);
       return handover;
     }
-    Download download = new Download(ref, found);
+    return start(ref, 0, 0, (served, whole) -> found.accept(whole));
+  }
+
+  /** Gets a slice, or the whole block if its size is 0. */
+  Blocks.Request start(
+      BlockRef ref, int offset, int sliceBytes, BiConsumer<BlockRef, ByteBuf> found) {
+    Download download = new Download(ref, offset, sliceBytes, found);
     byTicket.put(download.ticket, download);
-    byRef.computeIfAbsent(ref, unused -> new ArrayList<>(1)).add(download);
+    if (sliceBytes == 0) {
+      byRef.computeIfAbsent(ref, unused -> new ArrayList<>(1)).add(download);
+    }
     queue.add(download);
     admit();
     return download;
@@ -119,7 +128,7 @@ final class Downloads {
     for (List<Download> open = byRef.get(ref); open != null; open = byRef.get(ref)) {
       Download download = open.get(0);
       download.cancel();
-      download.found.accept(Unpooled.wrappedBuffer(bytes));
+      download.found.accept(ref, Unpooled.wrappedBuffer(bytes));
     }
   }
 
@@ -192,7 +201,9 @@ final class Downloads {
   private final class Download implements Blocks.Request {
     private final long ticket = nextTicket++;
     private final BlockRef ref;
-    private final Consumer<ByteBuf> found;
+    private final Fetch fetch;
+    private final int sizeBytes;
+    private final BiConsumer<BlockRef, ByteBuf> found;
     private final Deque<Route> sources = new ArrayDeque<>();
 
     /**
@@ -215,7 +226,9 @@ final class Downloads {
 
     private String remaking = "";
 
-    Download(BlockRef ref, Consumer<ByteBuf> found) {
+    Download(BlockRef ref, int offset, int sliceBytes, BiConsumer<BlockRef, ByteBuf> found) {
+      fetch = new Fetch(ticket, ref, offset, sliceBytes);
+      sizeBytes = sliceBytes == 0 ? ref.sizeBytes() : sliceBytes;
       this.ref = ref;
       this.found = found;
     }
@@ -249,9 +262,9 @@ final class Downloads {
     }
 
     void begin() {
-      costBytes = Math.max(LEAST_COST_BYTES, ref.sizeBytes());
+      costBytes = Math.max(LEAST_COST_BYTES, sizeBytes);
       windowBytes += costBytes;
-      movingBytes += ASSUMED_OVERHEAD_BYTES + (long) ref.sizeBytes();
+      movingBytes += ASSUMED_OVERHEAD_BYTES + (long) sizeBytes;
       listHolders();
       advanceIn(0);
     }
@@ -269,7 +282,8 @@ final class Downloads {
       ByteBuf bytes = answer.bytes();
       BlockRef substitute = answer.substitute();
       boolean isSubstitute = substitute != null && ref.isReplacedBy(substitute.id());
-      if (!Checksum.matches(substitute != null && isSubstitute ? substitute : ref, bytes)) {
+      BlockRef served = substitute != null && isSubstitute ? substitute : ref;
+      if (fetch.sliceBytes() == 0 && !Checksum.matches(served, bytes)) {
         notHere(from);
         return;
       }
@@ -277,7 +291,7 @@ final class Downloads {
       deliveredAtMs.put(from.address(), loop.millis());
       routes.heard(from, rounds > 0);
       cancel();
-      found.accept(bytes.retain());
+      found.accept(served, bytes.retain());
     }
 
     void notHere(Route from) {
@@ -314,9 +328,9 @@ final class Downloads {
     private void advance() {
       awaited = sources.poll();
       if (awaited != null) {
-        messenger.send(awaited, new Fetch(ticket, ref));
+        messenger.send(awaited, fetch);
         askedAtMs = loop.millis();
-        long hedgeMs = HEDGE_MS + Math.max(movingBytes, ref.sizeBytes()) / ASSUMED_BYTES_PER_MS;
+        long hedgeMs = HEDGE_MS + Math.max(movingBytes, sizeBytes) / ASSUMED_BYTES_PER_MS;
         advanceIn(hedgeMs << Math.min(rounds, 5));
         return;
       }
@@ -401,7 +415,7 @@ final class Downloads {
 
     private void leaveWindow() {
       windowBytes -= costBytes;
-      movingBytes -= costBytes == 0 ? 0 : ASSUMED_OVERHEAD_BYTES + (long) ref.sizeBytes();
+      movingBytes -= costBytes == 0 ? 0 : ASSUMED_OVERHEAD_BYTES + (long) sizeBytes;
       costBytes = 0;
       admit();
     }

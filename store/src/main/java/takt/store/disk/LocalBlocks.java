@@ -241,6 +241,35 @@ public final class LocalBlocks implements BlockAppender.Owner {
         });
   }
 
+  /**
+   * Reads what a copy has of a range, and lends it; null if it cannot be read. Only a suspect copy
+   * is checked.
+   */
+  public void readSlice(Place place, int offset, int mostBytes, Consumer<@Nullable ByteBuf> done) {
+    int from = Math.max(0, Math.min(offset, place.ref().sizeBytes()));
+    int length = Math.min(mostBytes, place.ref().sizeBytes() - from);
+    if (place.isSuspect()) {
+      read(
+          List.of(place),
+          false,
+          results -> {
+            ByteBuf whole = results.get(0);
+            done.accept(whole == null ? null : whole.slice(whole.readerIndex() + from, length));
+          });
+      return;
+    }
+    BlockSegment segment = place.run().segment;
+    segment.pins++;
+    var range = new SegmentFiles.Range(segment.name, (long) place.position() + from, length);
+    BitSet all = new BitSet();
+    all.set(0);
+    readRanges(
+        List.of(range),
+        List.of(segment),
+        all,
+        (found, bytes) -> done.accept(found.isEmpty() ? null : bytes));
+  }
+
   /** Reads those parts whose blocks are here and not suspect. The bytes are only lent. */
   public void readParts(List<BlockPart> parts, BiConsumer<BitSet, ByteBuf> done) {
     BitSet found = new BitSet();
@@ -263,6 +292,14 @@ public final class LocalBlocks implements BlockAppender.Owner {
                 segment.name, (long) place.position() + part.offset(), part.length()));
       }
     }
+    readRanges(ranges, pinned, found, done);
+  }
+
+  private void readRanges(
+      List<SegmentFiles.Range> ranges,
+      List<BlockSegment> pinned,
+      BitSet found,
+      BiConsumer<BitSet, ByteBuf> done) {
     partReads.execute(
         () -> {
           ByteBuf bytes = files.read(ranges);
