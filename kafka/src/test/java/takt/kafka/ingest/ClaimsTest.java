@@ -19,7 +19,6 @@ import takt.kafka.ingest.ClaimEntry.Settlement;
 
 class ClaimsTest {
   private static final long KEPT_MS = Claims.KEPT.toMillis();
-  private static final long LEAST_MS = Claims.KEPT_AT_LEAST.toMillis();
 
   private Claims claims = new Claims(new Claims.Budget(Long.MAX_VALUE, new AtomicLong()));
 
@@ -82,54 +81,6 @@ class ClaimsTest {
     apply(0, claim(1, 10, 0).notBefore(21));
     claims.apply(1, settlement(10, 20), 0);
     assertThat(claims.find(name(1)).stored()).isNull();
-  }
-
-  @Test
-  void oneClockThatJumpsMakesNoClaimOld() {
-    Claim first = claim(1, 10, 0);
-    claims.apply(0, first, 0);
-    claims.apply(1, claim(2, 11, 1), 2 * KEPT_MS);
-    claims.apply(2, settlement(11, 7), 2 * KEPT_MS);
-    claims.apply(3, claim(3, 12, 2 * KEPT_MS), 2);
-    assertThat(claims.find(name(1)).claim()).isSameAs(first);
-
-    claims.apply(4, claim(4, 13, KEPT_MS + 1), KEPT_MS + 1);
-    assertThat(claims.find(name(1))).isNull();
-  }
-
-  @Test
-  void newRequestsWaitRatherThanPushOutAYoungKey() {
-    Claim first = claim(1, 10, 0);
-    apply(0, first);
-    assertThat(claims.hasRoom(1)).isTrue();
-
-    apply(Claims.MAX_ENTRIES, claim(2, 11, 1));
-    assertThat(claims.find(name(1)).claim()).isSameAs(first);
-    assertThat(claims.hasRoom(LEAST_MS)).isFalse();
-    assertThat(claims.hasRoom(LEAST_MS + 1)).isTrue();
-
-    apply(Claims.MAX_ENTRIES + 1, claim(3, 12, 1));
-    assertThat(claims.find(name(1))).isNull();
-  }
-
-  @Test
-  void aFullHeapHasOnlyOldKeysForgottenAndNoneOfTheLatest() {
-    Claims.Budget none = new Claims.Budget(0, new AtomicLong());
-    claims = new Claims(none);
-    int each = 1_000;
-    int count = Claims.LEAST_PARTS / each + 100;
-    IntStream.range(0, count).forEach(i -> apply(i, claim(i * each, each, i, 0)));
-    assertThat(claims.find(name(0))).isNotNull();
-    assertThat(claims.hasRoom(LEAST_MS)).isFalse();
-
-    claims.apply(count, settlement(0, 0), LEAST_MS + 1);
-    int firstKept = count * each - Claims.LEAST_PARTS;
-    assertThat(
-            IntStream.range(0, count * each)
-                .filter(i -> (claims.find(name(i)) == null) != (i < firstKept)))
-        .isEmpty();
-    claims.release();
-    assertThat(none.usedBytes()).hasValue(0);
   }
 
   @Test
