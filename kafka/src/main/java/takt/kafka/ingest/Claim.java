@@ -9,7 +9,7 @@ import java.util.UUID;
  *
  * <p>Its arrays have an element for each part. They take far less memory than objects would.
  *
- * @param timeMs when the claim was made, by its writer's clock
+ * @param timeMs when the claim was made, by its writer's clock; it does not age the claim
  * @param names two elements for each part
  * @param digests of each request's {@link KeyedRequest#content}
  * @param counts how many records each part has

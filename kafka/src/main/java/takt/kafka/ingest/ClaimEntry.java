@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.UUID;
 
 /** What a record of a {@link ClaimLog} says. docs/formats/kafka.md has the bytes. */
-sealed interface ClaimEntry permits Claim, ClaimEntry.Settlement, ClaimEntry.Searched {
+sealed interface ClaimEntry
+    permits Claim, ClaimEntry.Settlement, ClaimEntry.Searched, ClaimEntry.Tick {
   byte VERSION = 2;
   byte CLAIM = 0;
   byte SETTLEMENT = 1;
@@ -25,7 +26,22 @@ sealed interface ClaimEntry permits Claim, ClaimEntry.Settlement, ClaimEntry.Sea
   /** Says that a claim's piece does not lie before an offset. */
   record Searched(Piece.Slot slot, long floor) implements ClaimEntry {}
 
+  /**
+   * Says that time has passed. It is written as a search for a slot that no claim has, which
+   * readers that know no ticks pass over.
+   *
+   * @param agedBefore its writer had read the entries before this offset {@link ClaimAges#PERIOD}
+   *     earlier
+   * @param floor the entries before this offset are forgotten from here on
+   */
+  record Tick(long agedBefore, long floor) implements ClaimEntry {
+    private static final int SEQUENCE = -1;
+  }
+
   default byte[] encode() {
+    if (this instanceof Tick tick) {
+      return new Searched(new Piece.Slot(tick.agedBefore, Tick.SEQUENCE), tick.floor).encode();
+    }
     if (this instanceof Searched searched) {
       return about(searched.slot, SEARCHED, 8).putLong(searched.floor).array();
     }
@@ -63,7 +79,7 @@ sealed interface ClaimEntry permits Claim, ClaimEntry.Settlement, ClaimEntry.Sea
       return switch (in.get()) {
         case CLAIM -> List.of(claim(in));
         case SETTLEMENT -> List.of(settlement(in));
-        case SEARCHED -> List.of(new Searched(slot(in), in.getLong()));
+        case SEARCHED -> List.of(searchOrTick(slot(in), in.getLong()));
         default -> throw new IOException("its kind is unknown");
       };
     } catch (BufferUnderflowException e) {
@@ -98,6 +114,12 @@ sealed interface ClaimEntry permits Claim, ClaimEntry.Settlement, ClaimEntry.Sea
       throw new IOException("the parts of its claim do not add up");
     }
     return Claim.of(piece, timeMs, parts);
+  }
+
+  private static ClaimEntry searchOrTick(Piece.Slot slot, long floor) {
+    return slot.sequence() == Tick.SEQUENCE
+        ? new Tick(slot.producerId(), floor)
+        : new Searched(slot, floor);
   }
 
   private static Settlement settlement(ByteBuffer in) {

@@ -3,12 +3,14 @@ package takt.kafka.ingest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -34,37 +36,55 @@ final class ClaimLog implements Closeable {
   /** A settlement waits this long for a claim whose write it can share. */
   private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
+  /** So the index is swept four times while its keys are replaced once. */
+  private static final int SWEEP_ROWS_A_PART = 4;
+
+  private static final int IDLE_SWEEP_ROWS = 5_000;
+
+  private interface Question<T> {
+    T askOf(Claims claims) throws IOException;
+  }
+
   private final ClaimTopic topic;
+  private final Path folder;
+  private final KeyRoom room;
 
   /** Each with what is run once it is durable. There is at most one for each claim. */
   private final Map<Settlement, Runnable> unwritten = new LinkedHashMap<>();
 
-  private Claims claims = new Claims(Claims.Budget.OF_PROCESS);
+  /** Only the thread that follows the log opens, changes and closes it. */
+  private @Nullable Claims claims;
 
-  /** The offset to read next, or -1 if the log is yet to be read from its start. */
-  private long position = -1;
+  /** The offset to read next, or -1 if the claims are yet to be opened. */
+  private volatile long position = -1;
 
-  /** Where the log ended when that reading began. */
-  private long firstEnd;
+  /** Where the log ended when they were opened. */
+  private volatile long firstEnd;
 
   /** The furthest that anybody has waited for since. */
   private long wanted;
-
-  /** The time of the last entry that was read, less this process's running time then. */
-  private long clockOffsetMs;
 
   private volatile String trouble = "";
   private volatile boolean closed;
 
   /** Does not wait for the network. */
-  ClaimLog(KafkaConnection connection, String inputTopicId, Uuid id) {
-    topic = new ClaimTopic(connection, inputTopicId, id);
-    KafkaConnection.daemon("claims", this::follow).start();
+  ClaimLog(KafkaConnection connection, String inputTopicId, Uuid id) throws NotStoredException {
+    this(connection, inputTopicId, id, folderFor(inputTopicId));
   }
 
-  /** What a name is tied to, as far as the log has been read. Does not wait. */
-  synchronized @Nullable Share find(UUID name) {
-    return position < firstEnd ? null : claims.find(name);
+  ClaimLog(KafkaConnection connection, String inputTopicId, Uuid id, Path folder) {
+    this.folder = folder;
+    topic = new ClaimTopic(connection, inputTopicId, id);
+    room = new KeyRoom(connection, topic.name, folder);
+    KafkaConnection.daemon("claims", this::follow).start();
+    KafkaConnection.daemon("claims-upkeep", () -> new ClaimUpkeep(this).run(room)).start();
+  }
+
+  /** What a name is tied to, as far as the log has been read. Does not wait for the network. */
+  @Nullable Share find(UUID name) throws IOException {
+    return position < firstEnd
+        ? null
+        : ask(open -> Optional.ofNullable(open.find(name))).orElse(null);
   }
 
   /** The same, after reading all that the log had at the call. */
@@ -80,8 +100,28 @@ final class ClaimLog implements Closeable {
     return topic.seemsGone();
   }
 
-  synchronized boolean hasRoom() {
-    return claims.hasRoom(runningMs() + clockOffsetMs);
+  /** Why no new key can be taken. */
+  Optional<String> whyNoNewKey() throws IOException {
+    if (ask(Claims::lacksClaims)) {
+      return Optional.of(
+          ("records of topic '%s' have been deleted with their idempotency keys, so a request that"
+                  + " is sent again would be stored twice. Once no client sends an earlier request"
+                  + " again, delete that topic")
+              .formatted(topic.name));
+    }
+    return room.lack(rememberedBytes());
+  }
+
+  long rememberedBytes() throws IOException {
+    return ask(Claims::rememberedBytes);
+  }
+
+  ClaimEntry.@Nullable Tick nextTick() throws IOException {
+    return ask(open -> Optional.ofNullable(open.nextTick())).orElse(null);
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   /** Waits until the entries before an offset are read, and all that the log had at first. */
@@ -91,7 +131,11 @@ final class ClaimLog implements Closeable {
       if (closed || deadline.hasPassed()) {
         throw new NotStoredException(
             "cannot read the keys in topic '%s': %s"
-                .formatted(topic.name, trouble.isEmpty() ? "that takes too long" : trouble));
+                .formatted(
+                    topic.name,
+                    trouble.isEmpty()
+                        ? "it is at offset %d of %d".formatted(position, Math.max(firstEnd, end))
+                        : trouble));
       }
       await(deadline.left().toNanos());
     }
@@ -104,7 +148,7 @@ final class ClaimLog implements Closeable {
       awaitRead(end, deadline);
       BitSet lost = new BitSet();
       for (int part = 0; part < claim.parts(); part++) {
-        Share share = claims.find(claim.name(part));
+        Share share = find(claim.name(part));
         lost.set(
             part,
             share == null
@@ -117,21 +161,23 @@ final class ClaimLog implements Closeable {
 
   /** Waits for a claim's settlement, until it has been known for so long. False if none came. */
   synchronized boolean awaitSettled(Piece.Slot slot, Duration grace) throws IOException {
-    for (OptionalLong since = claims.unsettledSinceNanos(slot);
-        since.isPresent();
-        since = claims.unsettledSinceNanos(slot)) {
+    while (true) {
+      awaitRead(0, Deadline.after(TRY));
+      OptionalLong since = ask(open -> open.unsettledSinceNanos(slot));
+      if (since.isEmpty()) {
+        return true;
+      }
       long leftNanos = since.getAsLong() + grace.toNanos() - System.nanoTime();
       if (leftNanos <= 0) {
         return false;
       }
       await(leftNanos);
     }
-    return true;
   }
 
-  /** Returns once {@link #find} goes by a settlement. */
-  void settle(Settlement settlement, Deadline deadline) throws IOException {
-    awaitRead(write(List.of(settlement), deadline), deadline);
+  /** Returns once {@link #find} goes by an entry. */
+  void add(ClaimEntry entry, Deadline deadline) throws IOException {
+    awaitRead(write(List.of(entry), deadline), deadline);
   }
 
   /**
@@ -203,53 +249,123 @@ final class ClaimLog implements Closeable {
         }
       }
     } finally {
-      startOver();
+      try {
+        closeClaims();
+        IndexFolders.giveBack(folder);
+      } catch (IOException e) {
+        LOG.warn("Cannot clean {} up: {}", folder, e.toString());
+      }
     }
   }
 
   private void readMore(Deadline deadline) throws IOException {
     long from;
+    Claims open;
     synchronized (this) {
       from = position;
+      open = claims;
     }
-    if (from < 0 || !trouble.isEmpty()) {
-      long end = topic.end(deadline);
-      long start = topic.firstRemembered(end, deadline);
-      if (from < start || from > end) {
-        from = start;
-        beginAt(start, end);
-      }
-    }
-    apply(from, topic.read(from, deadline));
-  }
-
-  private synchronized void beginAt(long start, long end) {
-    startOver();
-    position = start;
-    firstEnd = end;
-    notifyAll();
-  }
-
-  private synchronized void apply(long from, List<ClaimTopic.Read> entries) {
-    if (position != from) {
+    if (open == null || from < 0 || (!trouble.isEmpty() && !reaches(from, deadline))) {
+      openClaims(deadline);
       return;
     }
-    if (entries.isEmpty() && wanted > position) {
-      topic.doubtLeader();
+    apply(topic.read(from, deadline), open);
+  }
+
+  private boolean reaches(long offset, Deadline deadline) throws IOException {
+    return offset <= topic.end(deadline) && offset >= topic.start(deadline);
+  }
+
+  /** Goes on from what is on disk if the log still has the last entry of that, and else anew. */
+  private void openClaims(Deadline deadline) throws IOException {
+    closeClaims();
+    long end = topic.end(deadline);
+    long start = topic.start(deadline);
+    Claims open = new Claims(folder);
+    synchronized (this) {
+      claims = open;
     }
+    long last = open.lastEntry();
+    if (last >= 0 && (last < start || last >= end || !hasLastEntryOf(open))) {
+      open.discard();
+      return;
+    }
+    if (last < 0) {
+      open.beginAfterGap(
+          start == 0 || topic.hasAgedOut(start, end, Deadline.after(TRY)) ? 0 : start);
+    }
+    synchronized (this) {
+      firstEnd = end;
+      position = Math.max(start, last + 1);
+      notifyAll();
+    }
+  }
+
+  private boolean hasLastEntryOf(Claims open) throws IOException {
+    return topic.readSome(open.lastEntry(), Deadline.after(TRY)).stream().anyMatch(open::endsWith);
+  }
+
+  private void apply(List<ClaimTopic.Read> entries, Claims open) throws IOException {
+    int parts = 0;
     for (ClaimTopic.Read read : entries) {
-      claims.apply(read.offset(), read.entry(), read.timeMs());
-      clockOffsetMs = read.timeMs() - runningMs();
-      position = read.offset() + 1;
+      synchronized (this) {
+        if (position < 0) {
+          return;
+        }
+        try {
+          open.apply(read);
+        } catch (IOException e) {
+          startOver();
+          throw e;
+        }
+        position = read.offset() + 1;
+      }
+      parts += read.entry() instanceof Claim claim ? claim.parts() : 0;
     }
-    notifyAll();
+    synchronized (this) {
+      if (entries.isEmpty() && wanted > position) {
+        topic.doubtLeader();
+      }
+      notifyAll();
+    }
+    boolean unused = open.sweep(entries.isEmpty() ? IDLE_SWEEP_ROWS : SWEEP_ROWS_A_PART * parts);
+  }
+
+  private synchronized <T> T ask(Question<T> question) throws NotStoredException {
+    if (claims == null || position < firstEnd) {
+      throw new NotStoredException("the keys in topic '" + topic.name + "' are being read anew");
+    }
+    try {
+      return question.askOf(claims);
+    } catch (IOException e) {
+      startOver();
+      throw new NotStoredException(String.valueOf(e.getMessage()));
+    }
   }
 
   private synchronized void startOver() {
-    claims.release();
-    claims = new Claims(Claims.Budget.OF_PROCESS);
     position = -1;
     wanted = 0;
+  }
+
+  private void closeClaims() throws IOException {
+    Claims open;
+    synchronized (this) {
+      startOver();
+      open = claims;
+      claims = null;
+    }
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  private static Path folderFor(String inputTopicId) throws NotStoredException {
+    try {
+      return IndexFolders.take(ClaimTopic.nameFor(inputTopicId) + Claims.LAYOUT);
+    } catch (IOException e) {
+      throw new NotStoredException("cannot make a folder for idempotency keys: " + e);
+    }
   }
 
   private void await(long nanos) throws InterruptedIOException {
@@ -259,9 +375,5 @@ final class ClaimLog implements Closeable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while reading topic '" + topic.name + "'");
     }
-  }
-
-  private static long runningMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
@@ -21,22 +20,13 @@ import takt.kafka.Topics;
 
 /** The topic of one partition that holds the {@link Claim}s for an input topic. Thread-safe. */
 final class ClaimTopic implements Closeable {
-  /** Claims age by the broker's clock too, since a writer's may be wrong. */
+  /** Where the brokers delete by age, a writer's clock is to have no say in that. */
   private static final ConfigEntry BROKERS_TIME =
       new ConfigEntry("message.timestamp.type", "LogAppendTime");
 
-  /** More than all that {@link Claims} remembers. */
-  private static final ConfigEntry KEPT_BYTES = new ConfigEntry("retention.bytes", "512000000");
-
-  /** A broker with a wrong clock would delete by age too soon, so only the topic's size counts. */
-  private static final List<ConfigEntry> KEPT_BY_SIZE =
-      List.of(
-          new ConfigEntry("segment.bytes", "" + (64 << 20)),
-          new ConfigEntry("retention.ms", "-1"),
-          KEPT_BYTES);
-
   private static final Logger LOG = LoggerFactory.getLogger(ClaimLog.class);
 
+  /** They stay if {@link KeyRoom} may not change them. */
   private static final Map<String, String> SETTINGS =
       Map.of(
           BROKERS_TIME.name(),
@@ -44,9 +34,9 @@ final class ClaimTopic implements Closeable {
           "cleanup.policy",
           "delete",
           "retention.ms",
-          String.valueOf(2 * Claims.KEPT.toMillis()),
-          KEPT_BYTES.name(),
-          KEPT_BYTES.value());
+          String.valueOf(2 * ClaimAges.KEPT.toMillis()),
+          "retention.bytes",
+          "-1");
 
   private static final int FETCH_WAIT_MS = 500;
 
@@ -58,6 +48,7 @@ final class ClaimTopic implements Closeable {
   record Read(long offset, ClaimEntry entry, long timeMs) {}
 
   final String name;
+  private final KafkaConnection connection;
   private final PieceSender sender;
   private final AtomicBoolean doubtsLeader = new AtomicBoolean();
 
@@ -68,6 +59,7 @@ final class ClaimTopic implements Closeable {
 
   /** Only the topic with this id. Does not wait for the network. */
   ClaimTopic(KafkaConnection connection, String inputTopicId, Uuid id) {
+    this.connection = connection;
     name = nameFor(inputTopicId);
     sender = new PieceSender(connection, name, id.toString());
   }
@@ -76,9 +68,8 @@ final class ClaimTopic implements Closeable {
     return sender.end(0, deadline);
   }
 
-  /** The first offset that may still count, in a log with this end. */
-  long firstRemembered(long end, Deadline deadline) throws IOException {
-    return Math.max(sender.start(0, deadline), end - Claims.MAX_ENTRIES - 1);
+  long start(Deadline deadline) throws IOException {
+    return sender.start(0, deadline);
   }
 
   /** Gives the first one's offset once they are durable. They are never written twice. */
@@ -110,6 +101,27 @@ final class ClaimTopic implements Closeable {
     return all;
   }
 
+  /** The first entries from an offset on, which lies before the end. */
+  List<Read> readSome(long from, Deadline deadline) throws IOException {
+    List<Read> entries = read(from, deadline);
+    if (entries.isEmpty()) {
+      throw new IOException("the brokers hold back offset " + from);
+    }
+    return entries;
+  }
+
+  /** Whether the entries before its start were old when they went, by the brokers' account. */
+  boolean hasAgedOut(long start, long end, Deadline deadline) throws IOException {
+    long keptMs = ClaimAges.KEPT.toMillis();
+    if (start < end
+        && System.currentTimeMillis() - readSome(start, deadline).get(0).timeMs > keptMs) {
+      return true;
+    }
+    try (Topics topics = new Topics(connection)) {
+      return Long.parseLong(topics.settings(name).getOrDefault("retention.ms", "-1")) >= keptMs;
+    }
+  }
+
   /** Hears that a read has missed entries which are there. */
   void doubtLeader() {
     doubtsLeader.set(true);
@@ -127,40 +139,26 @@ final class ClaimTopic implements Closeable {
 
   /** Returns its id. */
   static Uuid createIfMissing(Topics topics, String inputTopicId) throws IOException {
-    Uuid id = topics.createIfMissing(nameFor(inputTopicId), 1, SETTINGS).topicId();
-    setIfAllowed(topics, nameFor(inputTopicId), List.of(BROKERS_TIME));
-    setIfAllowed(topics, nameFor(inputTopicId), KEPT_BY_SIZE);
+    String topic = nameFor(inputTopicId);
+    Uuid id = topics.createIfMissing(topic, 1, SETTINGS).topicId();
+    try {
+      // Earlier releases made the topic without this setting.
+      if (!BROKERS_TIME.value().equals(topics.settings(topic).get(BROKERS_TIME.name()))) {
+        set(topics, topic, List.of(BROKERS_TIME));
+      }
+    } catch (IOException e) {
+      LOG.warn("{} lacks the timestamps of {}: {}", topic, BROKERS_TIME.value(), e.getMessage());
+    }
     return id;
   }
 
-  /** Earlier releases made the topic without these settings, and a service may refuse them. */
-  private static void setIfAllowed(Topics topics, String topic, List<ConfigEntry> wanted) {
+  static void set(Topics topics, String topic, List<ConfigEntry> wanted) throws IOException {
     ConfigResource its = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    try {
-      Config now =
-          topics.askAnyBroker(
-              "read the settings of '" + topic + "'",
-              any -> Objects.requireNonNull(any.describeConfigs(List.of(its)).values().get(its)));
-      List<AlterConfigOp> change =
-          wanted.stream()
-              .filter(
-                  each ->
-                      now.get(each.name()) == null
-                          || !each.value().equals(now.get(each.name()).value()))
-              .map(each -> new AlterConfigOp(each, AlterConfigOp.OpType.SET))
-              .toList();
-      if (!change.isEmpty()) {
-        topics.askAnyBroker(
-            "change a setting of '" + topic + "'",
-            any -> any.incrementalAlterConfigs(Map.of(its, change)).all());
-      }
-    } catch (IOException e) {
-      LOG.warn(
-          "One wrong clock can have keys forgotten until {} has {}: {}",
-          topic,
-          wanted.stream().map(each -> each.name() + "=" + each.value()).toList(),
-          e.getMessage());
-    }
+    List<AlterConfigOp> change =
+        wanted.stream().map(each -> new AlterConfigOp(each, AlterConfigOp.OpType.SET)).toList();
+    topics.askAnyBroker(
+        "change a setting of '" + topic + "'",
+        any -> any.incrementalAlterConfigs(Map.of(its, change)).all());
   }
 
   static String nameFor(String inputTopicId) {

@@ -120,7 +120,7 @@ final class ClaimedPieces {
       for (Map.Entry<Integer, KeyedCall> each : calls.entrySet()) {
         pass(claim, each.getKey(), each.getValue(), stored);
       }
-      log.settle(new Settlement(claim.piece().slot(), stored), deadline);
+      log.add(new Settlement(claim.piece().slot(), stored), deadline);
     } catch (TooLargeException e) {
       return; // The one call that is to blame has failed.
     } catch (IOException | RuntimeException e) {

@@ -1,226 +1,347 @@
 package takt.kafka.ingest;
 
-import java.time.Duration;
-import java.util.HashMap;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import takt.kafka.ingest.ClaimEntry.Searched;
+import takt.kafka.ingest.ClaimEntry.Settlement;
+import takt.kafka.ingest.ClaimEntry.Tick;
 
 /**
- * The content of a {@link ClaimLog}, in memory. A name is tied to the first claim that has it,
- * until that is settled without the name's part, or is forgotten.
+ * The content of a {@link ClaimLog}, on disk. A name is tied to the first claim that has it, until
+ * that is settled without the name's part, or a {@link Tick} has it forgotten. So all readers of a
+ * log agree. After an exception it must be opened anew. docs/formats/kafka.md has the rows.
  */
-final class Claims {
-  static final Duration KEPT = Duration.ofHours(12);
+final class Claims implements Closeable {
+  /** The end of its folder's name. Another layout of the rows needs another. */
+  static final String LAYOUT = ".v1";
 
-  /** A claim is forgotten sooner once the log has this many later entries. A piece takes two. */
-  static final int MAX_ENTRIES = 1_000_000;
+  private static final byte[] AGES = {'A'};
+  private static final byte ENTRY = 'E';
+  private static final byte[] GAP = {'G'};
+  private static final byte[] LAST_READ = {'L'};
 
-  /** Or this many later parts. */
-  static final int MAX_PARTS = 10_000_000;
+  /** The rows from here on start with the offset of a claim, and are spent with it. */
+  private static final byte NAME = 'N';
 
-  /** Or this many, while the claims of all topics take too much of the heap. */
-  static final int LEAST_PARTS = 500_000;
+  private static final byte UNSETTLED = 'U';
 
-  /** No new request is taken that would have a claim forgotten sooner than this. */
-  static final Duration KEPT_AT_LEAST = Duration.ofMinutes(5);
+  /** The most that Kafka adds to an entry, which may be alone in its batch. */
+  private static final int OVERHEAD_BYTES = 61 + Piece.RECORD_OVERHEAD_BYTES;
 
-  /** Room for the entries of the requests that are under way. */
-  private static final int SPARE_ENTRIES = 1_000;
+  /** Older unsettled claims count as read at the start. */
+  private static final int MAX_RECENT = 1024;
 
-  /** About what each takes of the heap, with its place in the index. */
-  private static final int CLAIM_BYTES = 240;
-
-  private static final int PART_BYTES = 45;
-
-  /** The heap that the claims of several topics share. */
-  record Budget(long bytes, AtomicLong usedBytes) {
-    static final Budget OF_PROCESS =
-        new Budget(Runtime.getRuntime().maxMemory() / 3, new AtomicLong());
-  }
-
-  private static final class Held {
-    final long entry;
-    final long brokersTimeMs;
-    final long readAtNanos = System.nanoTime();
-
-    /** Its index in the ring, whatever that has grown to. */
-    final int serial;
-
-    Claim claim;
-    Piece.@Nullable Stored stored;
-
-    Held(Claim claim, long entry, long brokersTimeMs, int serial) {
-      this.claim = claim;
-      this.entry = entry;
-      this.brokersTimeMs = brokersTimeMs;
-      this.serial = serial;
-    }
-
-    long valueOf(int part) {
-      return Integer.toUnsignedLong(serial * Claim.MAX_PARTS + part);
-    }
-  }
-
-  private final Budget budget;
-  private final NameIndex index = new NameIndex();
-  private final Map<Piece.Slot, Held> unsettled = new HashMap<>();
-  private @Nullable Held[] ring = new Held[16];
-  private int oldestSerial;
-  private int size;
-  private long parts;
-  private long lastEntry;
-
-  Claims(Budget budget) {
-    this.budget = budget;
-  }
+  /** With more, all are dropped. */
+  private static final int MAX_KNOWN_FREE = 16_384;
 
   /**
-   * Takes the log's entries in order, each with its offset. A claim is old only if it is so by the
-   * writers' clocks and by the brokers', since a takeover of either may bring a wrong one.
+   * An unsettled claim.
+   *
+   * @param lost its parts whose names were tied to others
    */
-  void apply(long entry, ClaimEntry written, long brokersTimeMs) {
-    lastEntry = entry;
-    while (size > 0 && isForgottenBy(written, brokersTimeMs)) {
-      forgetOldest();
-    }
-    if (written instanceof Claim claim) {
-      add(claim, entry, brokersTimeMs);
-    } else if (written instanceof ClaimEntry.Settlement settlement) {
-      settle(settlement);
-    } else if (written instanceof ClaimEntry.Searched searched) {
-      raiseFloor(searched.slot(), searched.floor());
+  private record Open(long entry, BitSet lost) {}
+
+  private record Held(long entry, Claim claim, Piece.@Nullable Stored stored) {}
+
+  /**
+   * The entries before an offset were gone too early when the log was first read.
+   *
+   * @param trimmedAtBytes if the log has as many, an earlier release's limit has taken them
+   */
+  private record Gap(long end, long trimmedAtBytes) {}
+
+  private final DiskTable table;
+  private final ClaimAges ages = new ClaimAges();
+  private final Map<Piece.Slot, Long> readAtNanos = new LinkedHashMap<>();
+  private final long openedAtNanos = System.nanoTime();
+
+  /** Some names that are tied to nothing. A new key is looked up three times before it is tied. */
+  private final Set<UUID> knownFree = new HashSet<>();
+
+  /** The claim that was last looked at, since its parts are asked for in a row. */
+  private @Nullable Held atHand;
+
+  private long lastEntry = -1;
+  private long lastDigest;
+  private long lastClaim = -1;
+  private long readBytes;
+  private Gap gap = new Gap(0, 0);
+  private long sweptFloor;
+  private byte @Nullable [] sweepFrom;
+
+  /** Goes on from what the folder has. */
+  Claims(Path folder) throws IOException {
+    table = new DiskTable(folder);
+    try {
+      ByteBuffer last = row(LAST_READ);
+      if (last != null) {
+        lastEntry = last.getLong();
+        lastDigest = last.getLong();
+        lastClaim = last.getLong();
+        readBytes = last.getLong();
+      }
+      ByteBuffer missing = row(GAP);
+      if (missing != null) {
+        gap = new Gap(missing.getLong(), missing.getLong());
+      }
+      ByteBuffer aged = row(AGES);
+      if (aged != null) {
+        ages.restore(aged);
+      }
+    } catch (IOException e) {
+      table.close();
+      throw e;
     }
   }
 
-  @Nullable Share find(UUID name) {
-    long value = index.find(name, its -> heldOf(its).claim.name(partOf(its)).equals(name));
-    if (value == NameIndex.ABSENT) {
+  /** The offset of the last entry that it has taken, or -1. */
+  long lastEntry() {
+    return lastEntry;
+  }
+
+  boolean endsWith(ClaimTopic.Read read) {
+    return read.offset() == lastEntry && digestOf(read.entry().encode(), read) == lastDigest;
+  }
+
+  /** Hears, before its first entry, that those before an offset may have gone too early. */
+  void beginAfterGap(long end) throws IOException {
+    table.write(batch -> note(new Gap(end, 2 * KeyRoom.STEP_BYTES), batch));
+  }
+
+  /** Whether it has missed claims that no tick has had forgotten yet. */
+  boolean lacksClaims() {
+    return ages.floor() < gap.end && readBytes < gap.trimmedAtBytes;
+  }
+
+  /** Takes the log's entries in order. */
+  void apply(ClaimTopic.Read read) throws IOException {
+    byte[] bytes = read.entry().encode();
+    table.write(
+        batch -> {
+          if (read.entry() instanceof Claim claim) {
+            add(claim, read.offset(), bytes, batch);
+          } else if (read.entry() instanceof Settlement settlement) {
+            settle(settlement, bytes, batch);
+          } else if (read.entry() instanceof Searched searched) {
+            raiseFloor(searched.slot(), searched.floor(), batch);
+          } else if (read.entry() instanceof Tick tick) {
+            age(tick, read.offset(), batch);
+          }
+          lastEntry = read.offset();
+          lastDigest = digestOf(bytes, read);
+          readBytes += bytes.length + OVERHEAD_BYTES;
+          ByteBuffer last = ByteBuffer.allocate(32).putLong(lastEntry).putLong(lastDigest);
+          batch.put(LAST_READ, last.putLong(lastClaim).putLong(readBytes).array());
+        });
+    atHand = null;
+  }
+
+  @Nullable Share find(UUID name) throws IOException {
+    ByteBuffer tie = knownFree.contains(name) ? null : remembered(key(name));
+    if (tie == null) {
+      if (knownFree.add(name) && knownFree.size() > MAX_KNOWN_FREE) {
+        knownFree.clear();
+      }
       return null;
     }
-    Held held = heldOf(value);
-    int part = partOf(value);
+    Held held = held(tie.getLong());
+    int part = tie.getShort();
     return new Share(
         held.claim, part, held.stored == null ? null : held.claim.placeOf(part, held.stored));
   }
 
   /** When a claim was read, by {@link System#nanoTime}; empty unless it is unsettled. */
-  OptionalLong unsettledSinceNanos(Piece.Slot slot) {
-    Held held = unsettled.get(slot);
-    return held == null ? OptionalLong.empty() : OptionalLong.of(held.readAtNanos);
+  OptionalLong unsettledSinceNanos(Piece.Slot slot) throws IOException {
+    return open(slot) == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(readAtNanos.getOrDefault(slot, openedAtNanos));
   }
 
-  boolean hasRoom(long nowMs) {
-    return size == 0
-        || (lastEntry - oldest().entry < MAX_ENTRIES - SPARE_ENTRIES && !hasTooManyParts())
-        || nowMs - oldest().brokersTimeMs > KEPT_AT_LEAST.toMillis();
+  /** The tick that will be true a period from now, if any claim is left to be forgotten. */
+  @Nullable Tick nextTick() {
+    return lastClaim < ages.floor() && !lacksClaims() ? null : ages.next();
   }
 
-  /** Gives its share of the budget back. It is not used after that. */
-  void release() {
-    budget.usedBytes.addAndGet(-((long) CLAIM_BYTES * size + PART_BYTES * parts));
+  /** No less than the log takes on a broker, from its first entry that is not forgotten. */
+  long rememberedBytes() {
+    return readBytes - ages.forgottenBytes();
   }
 
-  private boolean isForgottenBy(ClaimEntry written, long brokersTimeMs) {
-    Held oldest = oldest();
-    long brokersAgeMs = brokersTimeMs - oldest.brokersTimeMs;
-    long ageMs =
-        written instanceof Claim claim
-            ? Math.min(brokersAgeMs, claim.timeMs() - oldest.claim.timeMs())
-            : 0;
-    return lastEntry - oldest.entry > MAX_ENTRIES
-        || ageMs > KEPT.toMillis()
-        || (hasTooManyParts() && brokersAgeMs > KEPT_AT_LEAST.toMillis());
+  /**
+   * Looks at so many rows, and frees those of forgotten claims. It is for the thread that applies
+   * entries, and others may look names up meanwhile. False if nothing is left to do.
+   */
+  boolean sweep(int rows) throws IOException {
+    if (sweepFrom == null && sweptFloor < ages.floor()) {
+      sweptFloor = ages.floor();
+      sweepFrom = new byte[] {NAME};
+    }
+    if (sweepFrom != null) {
+      sweepFrom = table.sweep(sweepFrom, rows, value -> isForgotten(ByteBuffer.wrap(value)));
+    }
+    return sweepFrom != null;
   }
 
-  private boolean hasTooManyParts() {
-    long later = parts - oldest().claim.parts();
-    return later >= (budget.usedBytes.get() > budget.bytes ? LEAST_PARTS : MAX_PARTS);
+  /** Has its files deleted when it is closed. */
+  void discard() {
+    table.discard();
   }
 
-  private void add(Claim claim, long entry, long brokersTimeMs) {
-    if (unsettled.containsKey(claim.piece().slot())) {
-      raiseFloor(claim.piece().slot(), claim.piece().floor()); // Version 1 noted a search so.
+  @Override
+  public void close() throws IOException {
+    table.close();
+  }
+
+  private void add(Claim claim, long entry, byte[] bytes, WriteBatch batch)
+      throws IOException, RocksDBException {
+    Piece.Slot slot = claim.piece().slot();
+    if (open(slot) != null) {
+      raiseFloor(slot, claim.piece().floor(), batch); // Version 1 noted a search so.
       return;
     }
-    if (size == ring.length) {
-      grow();
-    }
-    Held held = new Held(claim, entry, brokersTimeMs, oldestSerial + size);
-    ring[held.serial & (ring.length - 1)] = held;
-    boolean hasAny = false;
+    BitSet lost = new BitSet();
+    Set<UUID> names = new HashSet<>();
     for (int part = 0; part < claim.parts(); part++) {
-      if (find(claim.name(part)) == null) {
-        index.add(claim.name(part), held.valueOf(part));
-        hasAny = true;
+      UUID name = claim.name(part);
+      if (names.add(name) && (knownFree.remove(name) || remembered(key(name)) == null)) {
+        batch.put(key(name), tie(entry, part));
+      } else {
+        lost.set(part);
       }
     }
-    if (hasAny) {
-      unsettled.put(claim.piece().slot(), held);
-      count(held, 1);
+    byte[] bits = lost.toByteArray();
+    batch.put(key(slot), ByteBuffer.allocate(8 + bits.length).putLong(entry).put(bits).array());
+    batch.put(key(entry, ClaimEntry.CLAIM), bytes);
+    lastClaim = entry;
+    readAtNanos.put(slot, System.nanoTime());
+    if (readAtNanos.size() > MAX_RECENT) {
+      readAtNanos.remove(readAtNanos.keySet().iterator().next());
     }
   }
 
-  private void raiseFloor(Piece.Slot slot, long floor) {
-    Held held = unsettled.get(slot);
-    if (held != null) {
-      held.claim = held.claim.notBefore(floor);
+  private void raiseFloor(Piece.Slot slot, long floor, WriteBatch batch)
+      throws IOException, RocksDBException {
+    Open open = open(slot);
+    if (open != null) {
+      Claim raised = held(open.entry).claim.notBefore(floor);
+      batch.put(key(open.entry, ClaimEntry.CLAIM), raised.encode());
     }
   }
 
-  private void settle(ClaimEntry.Settlement settlement) {
-    Held held = unsettled.get(settlement.slot());
-    Piece.Stored stored = settlement.stored();
-    if (held == null || (stored.records() > 0 && stored.offset() < held.claim.piece().floor())) {
+  /**
+   * A part that is stored gets its name in any case. Its writer may have been of a release that
+   * forgot an earlier claim without a tick.
+   */
+  private void settle(Settlement settlement, byte[] bytes, WriteBatch batch)
+      throws IOException, RocksDBException {
+    Open open = open(settlement.slot());
+    if (open == null) {
       return;
     }
-    unsettled.remove(settlement.slot());
-    held.stored = stored;
-    if (stored.records() < held.claim.piece().records()) {
-      for (int part = 0; part < held.claim.parts(); part++) {
-        if (held.claim.placeOf(part, stored).records() == 0) {
-          index.remove(held.claim.name(part), held.valueOf(part));
-        }
+    Claim claim = held(open.entry).claim;
+    Piece.Stored stored = settlement.stored();
+    if (stored.records() > 0 && stored.offset() < claim.piece().floor()) {
+      return;
+    }
+    boolean isWhole = stored.records() >= claim.piece().records();
+    for (int part = 0; part < claim.parts(); part++) {
+      boolean isStored = isWhole || claim.placeOf(part, stored).records() > 0;
+      if (isStored && open.lost.get(part)) {
+        knownFree.remove(claim.name(part));
+        batch.put(key(claim.name(part)), tie(open.entry, part));
+      } else if (!isStored
+          && ByteBuffer.wrap(tie(open.entry, part)).equals(row(key(claim.name(part))))) {
+        batch.delete(key(claim.name(part)));
       }
     }
+    batch.put(key(open.entry, ClaimEntry.SETTLEMENT), bytes);
+    batch.delete(key(settlement.slot()));
+    readAtNanos.remove(settlement.slot());
   }
 
-  private void forgetOldest() {
-    Held oldest = oldest();
-    for (int part = 0; part < oldest.claim.parts(); part++) {
-      index.remove(oldest.claim.name(part), oldest.valueOf(part));
+  private void age(Tick tick, long entry, WriteBatch batch) throws RocksDBException {
+    if (ages.next().agedBefore() == 0 && tick.agedBefore() > 0) {
+      note(new Gap(gap.end, Long.MAX_VALUE), batch); // The gap had ticks, so it is not that old.
     }
-    unsettled.remove(oldest.claim.piece().slot(), oldest);
-    ring[oldestSerial++ & (ring.length - 1)] = null;
-    count(oldest, -1);
-  }
-
-  private void count(Held held, int sign) {
-    size += sign;
-    parts += (long) sign * held.claim.parts();
-    budget.usedBytes.addAndGet(sign * (CLAIM_BYTES + (long) PART_BYTES * held.claim.parts()));
-  }
-
-  private void grow() {
-    @Nullable Held[] larger = new Held[2 * ring.length];
-    for (Held held : ring) {
-      larger[Objects.requireNonNull(held).serial & (larger.length - 1)] = held;
+    long before = ages.floor();
+    ages.apply(entry, tick, readBytes);
+    batch.put(AGES, ages.encode());
+    if (ages.floor() > before) {
+      batch.deleteRange(key(before, ClaimEntry.CLAIM), key(ages.floor(), ClaimEntry.CLAIM));
     }
-    ring = larger;
   }
 
-  private Held oldest() {
-    return Objects.requireNonNull(ring[oldestSerial & (ring.length - 1)]);
+  private void note(Gap found, WriteBatch batch) throws RocksDBException {
+    gap = found;
+    batch.put(GAP, ByteBuffer.allocate(16).putLong(gap.end).putLong(gap.trimmedAtBytes).array());
   }
 
-  private Held heldOf(long value) {
-    return Objects.requireNonNull(ring[(int) (value / Claim.MAX_PARTS) & (ring.length - 1)]);
+  private @Nullable Open open(Piece.Slot slot) throws IOException {
+    ByteBuffer row = remembered(key(slot));
+    return row == null ? null : new Open(row.getLong(), BitSet.valueOf(row));
   }
 
-  private static int partOf(long value) {
-    return (int) (value % Claim.MAX_PARTS);
+  private Held held(long entry) throws IOException {
+    if (atHand == null || atHand.entry != entry) {
+      ByteBuffer claim = row(key(entry, ClaimEntry.CLAIM));
+      ByteBuffer settlement = row(key(entry, ClaimEntry.SETTLEMENT));
+      if (claim == null) {
+        discard();
+        throw new IOException("the index of keys lacks the claim at offset " + entry);
+      }
+      Piece.Stored stored =
+          settlement == null ? null : ((Settlement) ClaimEntry.decode(settlement).get(0)).stored();
+      atHand = new Held(entry, (Claim) ClaimEntry.decode(claim).get(0), stored);
+    }
+    return atHand;
+  }
+
+  private @Nullable ByteBuffer remembered(byte[] key) throws IOException {
+    ByteBuffer row = row(key);
+    return row == null || isForgotten(row) ? null : row;
+  }
+
+  private boolean isForgotten(ByteBuffer row) {
+    return row.getLong(0) < ages.floor();
+  }
+
+  private @Nullable ByteBuffer row(byte[] key) throws IOException {
+    byte[] value = table.get(key);
+    return value == null ? null : ByteBuffer.wrap(value);
+  }
+
+  private static long digestOf(byte[] entry, ClaimTopic.Read read) {
+    return KeyedCall.digestOf(List.of(entry)) ^ read.timeMs();
+  }
+
+  private static byte[] tie(long entry, int part) {
+    return ByteBuffer.allocate(10).putLong(entry).putShort((short) part).array();
+  }
+
+  private static byte[] key(UUID name) {
+    ByteBuffer key = ByteBuffer.allocate(17).put(NAME).putLong(name.getMostSignificantBits());
+    return key.putLong(name.getLeastSignificantBits()).array();
+  }
+
+  private static byte[] key(Piece.Slot slot) {
+    ByteBuffer key = ByteBuffer.allocate(13).put(UNSETTLED);
+    return key.putLong(slot.producerId()).putInt(slot.sequence()).array();
+  }
+
+  private static byte[] key(long entry, byte kind) {
+    return ByteBuffer.allocate(10).put(ENTRY).putLong(entry).put(kind).array();
   }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -94,7 +95,11 @@ final class KeyedAppends implements Closeable {
   }
 
   boolean hasSeen(String key) {
-    return log.find(KeyedCall.nameOf(key)) != null;
+    try {
+      return log.find(KeyedCall.nameOf(key)) != null;
+    } catch (IOException e) {
+      return false; // A miss is allowed, and the append looks again.
+    }
   }
 
   /** A request that was begun before stays in the partition that it had. */
@@ -188,10 +193,10 @@ final class KeyedAppends implements Closeable {
     }
   }
 
-  private void beginRound(List<KeyedCall> taken) {
+  private void beginRound(List<KeyedCall> taken) throws IOException {
     Map<Integer, List<KeyedCall>> free = new LinkedHashMap<>();
     Map<Piece.Slot, Waiters> tied = new LinkedHashMap<>();
-    boolean hasRoom = log.hasRoom();
+    Optional<String> refusal = log.whyNoNewKey();
     for (KeyedCall call : taken) {
       Share share = passStoredParts(call);
       if (call.answer.isDone()) {
@@ -208,14 +213,11 @@ final class KeyedAppends implements Closeable {
                 slot -> new Waiters(share.claim(), new TreeMap<>(), new ArrayList<>()));
         its.byPart.putIfAbsent(share.part(), call);
         its.all.add(call);
-      } else if (hasRoom || call.isBegun()) {
+      } else if (refusal.isEmpty() || call.isBegun()) {
         int partition = (call.mayMove ? taken.get(0) : call).partition;
         free.computeIfAbsent(partition, unused -> new ArrayList<>()).add(call);
       } else {
-        call.fail(
-            new NotStoredException(
-                "the topic has had as many new keys in %d minutes as can be remembered"
-                    .formatted(Claims.KEPT_AT_LEAST.toMinutes())));
+        call.fail(new NotStoredException(refusal.get()));
       }
     }
     List<CompletableFuture<Void>> begun = new ArrayList<>();
@@ -228,7 +230,7 @@ final class KeyedAppends implements Closeable {
   }
 
   /** Gives the unsettled claim at which a call comes to stand, if there is one. */
-  private @Nullable Share passStoredParts(KeyedCall call) {
+  private @Nullable Share passStoredParts(KeyedCall call) throws IOException {
     while (!call.answer.isDone()) {
       Share share = log.find(call.name);
       if (share != null && share.digest() != call.digest) {

@@ -16,11 +16,11 @@ import takt.kafka.Topics;
  */
 public final class OpenClaims implements Closeable {
   /** Input that is kept this long outlasts the keys of its requests. */
-  public static final Duration MATTER_FOR = Claims.KEPT;
+  public static final Duration MATTER_FOR = ClaimAges.KEPT;
 
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  private record Open(Piece piece, long entry, long timeMs) {}
+  private record Open(Piece piece, long entry) {}
 
   private final Topics topics;
   private final PieceSender sender;
@@ -30,7 +30,6 @@ public final class OpenClaims implements Closeable {
   private final Map<Piece.Slot, Open> unsettled = new LinkedHashMap<>();
 
   private long position = -1;
-  private long latestMs;
   private boolean closed;
 
   /** Does not wait for the network. */
@@ -65,29 +64,31 @@ public final class OpenClaims implements Closeable {
   /** It keeps no names, so a claim that got none of its own counts until it is withdrawn. */
   private void readToEnd(Deadline deadline) throws IOException {
     long end = log.end(deadline);
-    long start = log.firstRemembered(end, deadline);
-    position = position < start || position > end ? start : position;
+    long start = log.start(deadline);
+    if (position < start || position > end) {
+      position = start;
+    }
+    forgetBefore(start);
     while (position < end) {
       for (ClaimTopic.Read read : log.read(position, deadline)) {
         position = read.offset() + 1;
         if (read.entry() instanceof Claim claim) {
-          unsettled.put(
-              claim.piece().slot(), new Open(claim.piece(), read.offset(), read.timeMs()));
+          unsettled.put(claim.piece().slot(), new Open(claim.piece(), read.offset()));
         } else if (read.entry() instanceof ClaimEntry.Searched searched) {
           unsettled.computeIfPresent(
               searched.slot(),
-              (slot, open) ->
-                  new Open(open.piece.notBefore(searched.floor()), open.entry, open.timeMs));
+              (slot, open) -> new Open(open.piece.notBefore(searched.floor()), open.entry));
         } else if (read.entry() instanceof ClaimEntry.Settlement settlement) {
           unsettled.remove(settlement.slot());
+        } else if (read.entry() instanceof ClaimEntry.Tick tick) {
+          forgetBefore(tick.floor());
         }
-        latestMs = read.timeMs();
       }
     }
-    unsettled
-        .values()
-        .removeIf(
-            open -> open.entry < start || latestMs - open.timeMs > 2 * Claims.KEPT.toMillis());
+  }
+
+  private void forgetBefore(long offset) {
+    unsettled.values().removeIf(open -> open.entry < offset);
   }
 
   private void note(List<Piece> pieces) throws IOException {

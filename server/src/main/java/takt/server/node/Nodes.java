@@ -21,6 +21,7 @@ import takt.engine.protocol.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.kafka.Detours;
+import takt.kafka.ingest.IndexFolders;
 import takt.platform.Access;
 import takt.platform.Cores;
 import takt.platform.HostAndPort;
@@ -182,6 +183,7 @@ public final class Nodes {
     boolean hasServed = new NodeFolder(place.dir).isOfAnEarlierRelease();
     RealWorld world = place.open();
     world.rememberKeysIn(place.dir);
+    IndexFolders.keepIn(place.dir.resolve("request-keys"));
     HttpApi http =
         HttpApi.bind(
             place.access,

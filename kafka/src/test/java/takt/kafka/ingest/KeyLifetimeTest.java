@@ -1,0 +1,204 @@
+package takt.kafka.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static takt.kafka.SharedBroker.TOPICS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
+
+/** How long keys last in a real log, and what a process makes of the index that it finds. */
+@Timeout(240)
+class KeyLifetimeTest {
+  private String topic;
+  private String topicId;
+  private String keys;
+  private Uuid keysId;
+  private Path folder;
+
+  @BeforeEach
+  void createTopics() throws Exception {
+    topic = SharedBroker.createTopic(SharedBroker.newName(), 1, Map.of());
+    topicId = TOPICS.describe(topic).orElseThrow().topicId().toString();
+    keys = ClaimTopic.nameFor(topicId);
+    keysId = ClaimTopic.createIfMissing(TOPICS, topicId);
+    folder = IndexFolders.take(keys);
+  }
+
+  @Test
+  void allReadersForgetAKeyOnceOneHasRunForTwelveHoursAndNoJumpOfItsClockCounts() throws Exception {
+    ClaimLog log = log();
+    try (KeyedAppends appends = appends(log);
+        RequestAppender other = appender()) {
+      appends.append(request("a"), 0);
+      assertThat(other.knows("a")).isTrue();
+      ClaimUpkeep upkeep = new ClaimUpkeep(log);
+      Duration run = Duration.ZERO;
+      while (appends.hasSeen("a")) {
+        upkeep.pass(Duration.ofDays(1).toNanos());
+        run = run.plus(ClaimUpkeep.LONGEST_STEP);
+      }
+
+      assertThat(run).isBetween(Duration.ofHours(12), Duration.ofHours(13));
+      assertThat(other.knows("a")).isFalse();
+      assertThat(log.nextTick()).isNull();
+    }
+    try (RequestAppender fresh = appender()) {
+      assertThat(fresh.knows("a")).isFalse();
+    }
+    deleteEntriesBefore(1);
+    try (RequestAppender fresh = appender()) {
+      assertThat(fresh.append(request("b"), 0).firstOffset()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, -1})
+  void noUnknownKeyIsTakenForTwelveHoursOnceYoungOnesArePurged(long offset) throws Exception {
+    storeAndReadSecondEntry("a");
+    while (!"-1".equals(TOPICS.settings(keys).get("retention.ms"))) {
+      new KeyRoom(TOPICS.connection(), keys, folder).provide(0);
+    }
+    deleteEntriesBefore(offset);
+    ClaimLog log = log();
+    try (KeyedAppends restarted = appends(log)) {
+      assertThatThrownBy(() -> restarted.append(request("a"), 0))
+          .isInstanceOf(NotStoredException.class)
+          .hasMessageContainingAll(keys, "have been deleted");
+      assertThat(SharedBroker.values(topic)).containsExactly("a");
+
+      ClaimUpkeep upkeep = new ClaimUpkeep(log);
+      while (log.whyNoNewKey().isPresent()) {
+        upkeep.pass(Long.MAX_VALUE);
+      }
+      assertThat(restarted.append(request("b"), 0).firstOffset()).isOne();
+    }
+  }
+
+  /** The topic has its first settings, as if Takt were not allowed to alter it. */
+  @Test
+  @KnownBug(id = "R4-T18", failsWith = "a refusal of unknown keys")
+  void aPurgeIsNoticedAlsoWhereTheBrokersDeleteByAge() throws Exception {
+    Deadline deadline = Deadline.after(KeyedCall.PATIENCE);
+    var part = new Claim.Part(KeyedCall.nameOf("a"), 0, 1);
+    try (ClaimTopic entries = new ClaimTopic(TOPICS.connection(), topicId)) {
+      entries.write(List.of(Claim.of(new Piece(0, 1, 4, 0, 0), 0, List.of(part))), deadline);
+    }
+    deleteEntriesBefore(-1);
+    try (ClaimLog log = log()) {
+      log.awaitRead(0, deadline);
+      assertThat(log.whyNoNewKey()).as("a refusal of unknown keys").isPresent();
+    }
+  }
+
+  /** The index has a key that the log lacks, which shows whether it was read anew. */
+  @Test
+  void anIndexThatEndsWithAnEntryOfTheLogIsUsedAgain() throws IOException {
+    ClaimTopic.Read last = storeAndReadSecondEntry("a");
+    fillIndex(last);
+    try (KeyedAppends restarted = appends(log())) {
+      assertThat(restarted.knows("only in the index")).isTrue();
+    }
+  }
+
+  @Test
+  void anIndexOfAnotherLogIsMadeAnew() throws IOException {
+    ClaimTopic.Read last = storeAndReadSecondEntry("a");
+    fillIndex(new ClaimTopic.Read(last.offset(), last.entry(), last.timeMs() + 1));
+    assertReadAnew();
+  }
+
+  @Test
+  void aDamagedIndexIsMadeAnew() throws IOException {
+    fillIndex(storeAndReadSecondEntry("a"));
+    new DiskTable(folder).close(); // This moves the rows into sorted files.
+    try (var files = Files.newDirectoryStream(folder, "*.sst")) {
+      for (Path file : files) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[20] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+    assertReadAnew();
+  }
+
+  @Test
+  void theTopicGrowsAheadOfItsKeysAndNewOnesAreRefusedAtItsLimit() throws IOException {
+    long rememberedBytes = 30_000_000_000L;
+    KeyRoom room = new KeyRoom(TOPICS.connection(), keys, folder);
+    room.provide(rememberedBytes);
+    long keptBytes;
+    do {
+      keptBytes = Long.parseLong(TOPICS.settings(keys).get("retention.bytes"));
+    } while (keptBytes < 0);
+    IndexFolders.giveBack(folder);
+
+    assertThat(keptBytes).isGreaterThan(rememberedBytes + KeyRoom.STEP_BYTES);
+    assertThat(room.lack(rememberedBytes)).isEmpty();
+    assertThat(room.lack(keptBytes).orElseThrow()).contains(keys, "raise its retention.bytes");
+  }
+
+  /** The offset -1 stands for the end. */
+  private void deleteEntriesBefore(long offset) throws Exception {
+    var spent = Map.of(new TopicPartition(keys, 0), RecordsToDelete.beforeOffset(offset));
+    SharedBroker.ADMIN.deleteRecords(spent).all().get();
+  }
+
+  private void assertReadAnew() throws IOException {
+    try (KeyedAppends restarted = appends(log())) {
+      assertThat(restarted.knows("only in the index")).isFalse();
+      assertThat(restarted.append(request("a"), 0).firstOffset()).isZero();
+    }
+  }
+
+  private ClaimTopic.Read storeAndReadSecondEntry(String key) throws IOException {
+    try (RequestAppender first = appender();
+        ClaimTopic entries = new ClaimTopic(TOPICS.connection(), topicId)) {
+      first.append(request(key), 0);
+      List<ClaimTopic.Read> read;
+      do {
+        read = entries.read(1, Deadline.after(KeyedCall.PATIENCE));
+      } while (read.isEmpty());
+      return read.get(0);
+    }
+  }
+
+  private void fillIndex(ClaimTopic.Read last) throws IOException {
+    var part = new Claim.Part(KeyedCall.nameOf("only in the index"), 0, 1);
+    try (Claims claims = new Claims(folder)) {
+      claims.apply(new ClaimTopic.Read(0, Claim.of(new Piece(0, 1, 4, 0, 0), 0, List.of(part)), 0));
+      claims.apply(last);
+    }
+  }
+
+  private ClaimLog log() {
+    return new ClaimLog(TOPICS.connection(), topicId, keysId, folder);
+  }
+
+  private KeyedAppends appends(ClaimLog log) {
+    return new KeyedAppends(log, new PieceSender(TOPICS.connection(), topic, topicId), 1_000);
+  }
+
+  private RequestAppender appender() {
+    return new RequestAppender(TOPICS.connection(), topic, topicId);
+  }
+
+  private static KeyedRequest request(String key) {
+    return new KeyedRequest(key, List.of(key.getBytes(UTF_8)));
+  }
+}
