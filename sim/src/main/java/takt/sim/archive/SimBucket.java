@@ -37,6 +37,7 @@ public final class SimBucket implements ArchiveStore {
   private long troubleUntilMs;
   private boolean isAway;
   private boolean refusesPacks;
+  private boolean dropsPacks;
   private long takeoverMs;
   private long describedAtMs;
 
@@ -58,6 +59,11 @@ public final class SimBucket implements ArchiveStore {
   /** Workers then cannot write, and the leader can. */
   public void setRefusesPacks(boolean refuses) {
     refusesPacks = refuses;
+  }
+
+  /** Workers' writes then succeed and leave nothing, as if they went to another store. */
+  public void setDropsPacks(boolean drops) {
+    dropsPacks = drops;
   }
 
   /** An heir's takeover then wins only if the description has stayed as it is for so long. */
@@ -131,7 +137,7 @@ public final class SimBucket implements ArchiveStore {
     if (refusesPacks) {
       throw new IOException(address + " is out of reach");
     }
-    var unused = call(() -> put(name, bytes));
+    var unused = call(() -> dropsPacks ? "" : put(name, bytes));
   }
 
   @Override

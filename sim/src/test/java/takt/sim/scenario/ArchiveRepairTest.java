@@ -65,6 +65,17 @@ class ArchiveRepairTest {
     assertGivesAnHeirWithout(heir);
   }
 
+  @Test
+  void packsThatWorkersWriteToAnotherStoreAreNeverDescribedAndTheStatusSaysSo() {
+    run.bucket.setDropsPacks(true);
+    run.until(run.trial, 200);
+
+    assertThat(run.archived().trouble()).contains("give all nodes the same store");
+    assertThat(run.archived().checkpointBatch()).isLessThan(101);
+    run.bucket.setDropsPacks(false);
+    assertGivesAnHeirWithout(run.trial);
+  }
+
   /** Its forebear writes a description every few seconds. */
   @Test
   void anHeirWhoseWritesAreSlowTakesOverFromARunningJob() {

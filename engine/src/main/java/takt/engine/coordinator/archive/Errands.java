@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import takt.base.Roster;
 import takt.engine.archive.PackCarrier;
+import takt.engine.archive.StoreCall;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.Pack;
 import takt.engine.meta.Scope;
@@ -17,6 +18,12 @@ import takt.engine.policy.ArchiveTuning;
 /** Hands a job's packs to the workers' {@link PackCarrier}s, until each has been carried. */
 final class Errands {
   private static final int NOBODY = -1;
+
+  /** In the place of a seat, while the leader looks for a pack that a worker has written. */
+  private static final int LEADER = -2;
+
+  private static final String ASTRAY =
+      "a pack was written that the leader does not find; give all nodes the same store, as by AWS_ENDPOINT_URL";
 
   private static final class Errand {
     final PackCarrier.Order order;
@@ -82,28 +89,62 @@ final class Errands {
   void heard(PackCarrier.Report report) {
     Errand errand =
         open.values().stream().filter(one -> one.order.id() == report.id()).findAny().orElse(null);
-    if (errand == null) {
+    if (errand == null || errand.seat < 0) {
       return;
     }
     errand.heardAtMs = scope.millis();
-    if (report.isOver() && report.trouble().isEmpty()) {
-      open.remove(errand.order.pack().name());
-      errand.done.run();
-      handOut();
-    } else if (report.isOver() && errand.seat != NOBODY) {
-      errand.trouble = "on " + term.roster().member(errand.seat).id() + ", " + report.trouble();
-      resting.set(errand.seat);
-      errand.seat = NOBODY;
-      handOut();
+    if (!report.isOver()) {
+      return;
     }
+    if (!report.trouble().isEmpty()) {
+      failed(errand, errand.seat, report.trouble());
+    } else if (errand.order.lost().isEmpty()) {
+      lookForPack(errand);
+    } else {
+      finish(errand);
+    }
+  }
+
+  /** A worker may have written to another store than the one that gets the description. */
+  private void lookForPack(Errand errand) {
+    int seat = errand.seat;
+    Pack pack = errand.order.pack();
+    errand.seat = LEADER;
+    StoreCall.run(
+        scope,
+        () -> term.context().loader().archive(address).sizeOf(pack.name()),
+        size -> {
+          if (size.orElse(-1) == pack.sizeBytes()) {
+            finish(errand);
+          } else {
+            failed(errand, seat, ASTRAY);
+          }
+        },
+        why -> failed(errand, seat, "a pack was written that the leader cannot look for: " + why));
+    handOut();
+  }
+
+  private void finish(Errand errand) {
+    if (open.remove(errand.order.pack().name(), errand)) {
+      errand.done.run();
+    }
+    handOut();
+  }
+
+  private void failed(Errand errand, int seat, String why) {
+    errand.trouble = "on " + term.roster().member(seat).id() + ", " + why;
+    resting.set(seat);
+    errand.seat = NOBODY;
+    handOut();
   }
 
   private void repeat() {
     resting.clear();
     for (Errand errand : open.values()) {
-      if (scope.millis() - errand.heardAtMs > ArchiveTuning.CARRIER_SILENCE_MS) {
+      if (errand.seat >= 0
+          && scope.millis() - errand.heardAtMs > ArchiveTuning.CARRIER_SILENCE_MS) {
         errand.seat = NOBODY;
-      } else if (errand.seat != NOBODY) {
+      } else if (errand.seat >= 0) {
         term.send(errand.seat, errand.order);
       }
     }
@@ -112,7 +153,7 @@ final class Errands {
 
   private void handOut() {
     BitSet busy = (BitSet) resting.clone();
-    open.values().stream().filter(one -> one.seat != NOBODY).forEach(one -> busy.set(one.seat));
+    open.values().stream().filter(one -> one.seat >= 0).forEach(one -> busy.set(one.seat));
     Iterator<Errand> waiting = open.values().stream().filter(one -> one.seat == NOBODY).iterator();
     int[] up = term.roster().seats(standing -> standing == Roster.Standing.UP);
     for (int i = 0;
