@@ -5,7 +5,10 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import takt.engine.job.Code;
 import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
@@ -77,6 +80,9 @@ final class PackWriter {
       }
       parameters.add(new Parameter(each.name(), value, each.fromBatch()));
     }
+    UnaryOperator<String> shortest = shortestAmong(parameters);
+    parameters.replaceAll(p -> new Parameter(p.name(), shortest.apply(p.json()), p.fromBatch()));
+    packs.replaceAll(p -> new Pack(p.name(), shortest.apply(p.file()), p.blocks(), p.passedOver()));
     Export.Point point =
         Export.Point.after(
             batch, last, connectors.landmarks(job.spec().source(), last.cuts(), notices));
@@ -84,6 +90,19 @@ final class PackWriter {
         new Export.Contents(
             Export.sumOf(jar), parameters, List.copyOf(packs), connectors.of(job, jar));
     return Export.of(job, head, point, contents, history.isSettled(), System.currentTimeMillis());
+  }
+
+  /** Shortens each reference that no other file shares, so that any cluster takes the export. */
+  private static UnaryOperator<String> shortestAmong(List<Parameter> values) {
+    Map<String, Long> files =
+        values.stream()
+            .map(Parameter::json)
+            .distinct()
+            .collect(Collectors.groupingBy(Export::shortReference, Collectors.counting()));
+    return value ->
+        files.getOrDefault(Export.shortReference(value), 0L) == 1
+            ? Export.shortReference(value)
+            : value;
   }
 
   private void addFile(String file, List<BlockRef> blocks, byte[] bytes) throws IOException {

@@ -78,6 +78,15 @@ class HeirsTest {
   }
 
   @Test
+  void twoFilesOfOneSizeAndChecksumStayApart() throws IOException {
+    submit("alike");
+    setFile("plumless");
+    setFile("buckeroo");
+    goOnFromExport();
+    on("cancel").ok();
+  }
+
+  @Test
   void whatAStoppedJobHasDroppedStaysGoneForItsHeirAndItsReplay() throws IOException {
     submit("gone");
     on("set", "factor", "7").ok();

@@ -1,6 +1,9 @@
 package takt.engine.job;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -298,11 +301,20 @@ public record Export(
    * Stands for a file parameter's value in an export, and in the new job until the file is stored.
    */
   public static String fileReference(byte[] file) {
-    return fileReference(sumOf(file));
+    try {
+      String hash = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(file));
+      return ParameterFiles.PREFIX + file.length + ":" + checksum(file) + ":" + hash;
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java has SHA-256", e);
+    }
   }
 
-  public static String fileReference(Code.Piece sum) {
-    return ParameterFiles.PREFIX + sum.sizeBytes() + ":" + sum.checksum();
+  /**
+   * A reference without its hash, which is all that a node of protocol 4 takes. Files of one size
+   * that end in their own CRC-32 all have the same.
+   */
+  public static String shortReference(String reference) {
+    return reference.replaceFirst("^(" + ParameterFiles.PREFIX + "[^:]*:[^:]*):.*", "$1");
   }
 
   public static Code.Piece sumOf(byte[] file) {

@@ -54,14 +54,16 @@ public final class ParameterChange {
   }
 
   public void setFile(byte[] file) {
+    String[] standIn = {""};
     check(
-        program -> program.checkFile(name, file.clone()),
+        program -> {
+          program.checkFile(name, file.clone());
+          standIn[0] = Export.fileReference(file); // Here, since it would hold the loop up.
+        },
         () ->
             new FileDelivery(term, job, name)
                 .deliver(
-                    file,
-                    reference -> store(reference, Export.fileReference(file)),
-                    done::completeExceptionally));
+                    file, reference -> store(reference, standIn[0]), done::completeExceptionally));
   }
 
   private void store(String value, String standIn) {

@@ -74,6 +74,7 @@ final class Drafter {
   private final Lookups<BlockRef, Checkpoint.Index> indexes;
   private final Lookups<Long, Export.Point> points;
   private final Lookups<List<BlockRef>, Code.Piece> sums;
+  private final Lookups<List<BlockRef>, String> references;
   private final Lookups<Occasion, Export.Connectors> facts;
   private final Lookups<Map<String, String>, String> fingerprints;
 
@@ -103,6 +104,7 @@ final class Drafter {
     indexes = new Lookups<>(scope, changed);
     points = new Lookups<>(scope, changed);
     sums = new Lookups<>(scope, changed);
+    references = new Lookups<>(scope, changed);
     facts = new Lookups<>(scope, changed);
     fingerprints = new Lookups<>(scope, changed);
   }
@@ -154,7 +156,7 @@ final class Drafter {
     Stream.of(state, coming).filter(Objects::nonNull).forEach(its -> wanted.addAll(its.packs()));
     wanted.removeIf(pack -> !uploads.isStored(pack) && !pack.isMadeOf(job.id()));
     uploads.want(wanted, described == null ? List.of() : described.packs());
-    Stream.of(indexes, points, sums, facts, fingerprints).forEach(Lookups::endRound);
+    Stream.of(indexes, points, sums, references, facts, fingerprints).forEach(Lookups::endRound);
     Export outdated = described != null && hasOlderCode(described, job) ? described : null;
     if (state == null
         || jar == null
@@ -376,9 +378,11 @@ final class Drafter {
       String json = value.json();
       List<BlockRef> pieces = StoredFile.blocksOf(value).toList();
       if (!pieces.isEmpty() || json.equals(StoredFile.EMPTY)) {
-        Code.Piece sum = sumOf(pieces);
-        isWhole &= sum != null;
-        json = sum == null ? json : Export.fileReference(sum);
+        String reference = referenceOf(pieces);
+        isWhole &= reference != null;
+        if (reference != null) {
+          json = term.roster().hasLevel(5) ? reference : Export.shortReference(reference);
+        }
         files.put(json, Pack.of(json, pieces));
       }
       history.add(new Parameter(value.name(), json, value.fromBatch()));
@@ -423,6 +427,18 @@ final class Drafter {
         .filter(page -> page.level() == 0 && page.lastBatch() >= batch)
         .flatMap(page -> Pack.of(Pack.LINEAGE, List.of(page.block())).stream())
         .toList();
+  }
+
+  private @Nullable String referenceOf(List<BlockRef> pieces) {
+    return references.get(
+        pieces,
+        (scope, done) ->
+            new JarBlocks(scope, blocks)
+                .fetch(
+                    pieces,
+                    bytes ->
+                        StoreCall.run(
+                            scope, () -> Export.fileReference(bytes), done, why -> scope.close())));
   }
 
   private Code.@Nullable Piece sumOf(List<BlockRef> pieces) {

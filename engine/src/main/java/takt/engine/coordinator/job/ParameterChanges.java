@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import takt.engine.job.Archiving;
 import takt.engine.job.ChangeToken;
+import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
@@ -149,7 +150,8 @@ public final class ParameterChanges {
     boolean standsIn =
         !value.drops()
             && value.name().equals(change.name())
-            && value.json().equals(change.standIn());
+            && (value.json().equals(change.standIn())
+                || value.json().equals(Export.shortReference(change.standIn())));
     return standsIn ? new Parameter(value.name(), change.json(), value.fromBatch()) : value;
   }
 }
