@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
@@ -18,6 +19,7 @@ public final class SimCuts implements HeritableCuts {
   /** By job, how far the cuts were decided when a deed first named it as a forebear. */
   private final Map<Long, Long> fencedAtMs = new HashMap<>();
 
+  private Consumer<Deed> beforeFiling = deed -> {};
   private long decidedMs;
   private boolean acceptsOtherAnswers;
 
@@ -31,6 +33,7 @@ public final class SimCuts implements HeritableCuts {
 
   @Override
   public void file(Deed deed, long timeMs) {
+    beforeFiling.accept(deed);
     deeds.add(deed);
     deed.forebears().forEach(job -> fencedAtMs.putIfAbsent(job, decidedMs));
   }
@@ -52,5 +55,10 @@ public final class SimCuts implements HeritableCuts {
 
   public void acceptOtherAnswers() {
     acceptsOtherAnswers = true;
+  }
+
+  /** Has a step run before each deed is stored. If it throws, the deed is not. */
+  public void beforeFiling(Consumer<Deed> step) {
+    beforeFiling = step;
   }
 }

@@ -290,14 +290,23 @@ public final class Archiver {
     long nowMs = term.context().clock().millis();
     call(
         () -> Deeds.fence(loader, heir, Title.taken(loader, heir.spec()), nowMs),
-        batch ->
-            probation.begin(
-                heir,
-                () -> {
-                  hasNews = true;
-                  note(before.withFenceAt(batch));
-                },
-                this::giveUp));
+        batch -> {
+          if (batch.isEmpty()) {
+            judge(
+                new Title.Verdict(
+                    null,
+                    "another job has taken over first, from another copy of the archive; delete this one, which has written nothing"),
+                before);
+            return;
+          }
+          probation.begin(
+              heir,
+              () -> {
+                hasNews = true;
+                note(before.withFenceAt(batch.getAsLong()));
+              },
+              this::giveUp);
+        });
   }
 
   /** Gives why an heir takes no change, or an empty text. */

@@ -3,6 +3,9 @@ package takt.engine.coordinator.archive;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.HeritableCuts.Deed;
@@ -42,21 +45,39 @@ public final class Deeds {
   }
 
   private static boolean outdates(Deed deed, Growth growth) {
+    List<Long> line =
+        LongStream.concat(LongStream.of(growth.owner()), LongStream.of(growth.formerOwners()))
+            .boxed()
+            .toList();
     return deed.job() == growth.owner()
         ? deed.serial() > growth.serial() && deed.terms() != growth.terms()
-        : deed.forebears().contains(growth.owner());
+        : supplants(deed, line);
+  }
+
+  /**
+   * Whether a deed is of a job that has taken the place of the latest of a line of owners. If it
+   * follows an earlier one, it must have written a description, which only the first heir of that
+   * one does.
+   *
+   * @param line latest first
+   */
+  private static boolean supplants(Deed deed, List<Long> line) {
+    return !line.contains(deed.job())
+        && (deed.forebears().contains(line.get(0))
+            || (deed.serial() > 0 && !Collections.disjoint(deed.forebears(), line)));
   }
 
   /**
    * Keeps an heir's forebears from all cuts that are not yet decided.
    *
    * @param taken the description as the heir has taken it over
-   * @return see {@link Archived#fencedAt}
+   * @return see {@link Archived#fencedAt}; empty if another heir's deed came first
    */
-  static long fence(JobLoader loader, JobRecord heir, Export taken, long nowMs) throws IOException {
+  static OptionalLong fence(JobLoader loader, JobRecord heir, Export taken, long nowMs)
+      throws IOException {
     JobLoader.InputCuts input = loader.cutsOf(heir.spec().source());
     if (input == null) {
-      return Archived.UNFENCED;
+      return OptionalLong.of(Archived.UNFENCED);
     }
     Deed deed = deedOf(heir.spec(), requireNonNull(taken.growth()));
     input.cuts().file(deed, Math.max(nowMs, openMs(taken)));
@@ -64,9 +85,14 @@ public final class Deeds {
     if (!tail.deeds().contains(deed)) {
       throw new IOException("the source's cuts end before this job's deed, so their reads lag");
     }
+    if (tail.deeds().stream()
+        .takeWhile(one -> !one.equals(deed))
+        .anyMatch(one -> supplants(one, deed.forebears()))) {
+      return OptionalLong.empty();
+    }
     // Where the forebear has left no cuts, as in a mirror, only the submit tells how far it came.
     long reachedMs = tail.decidedMs() == 0 ? heir.traits().submittedAtMs() : tail.decidedMs();
-    return heir.batchesClosedBy(Math.max(reachedMs, openMs(taken)));
+    return OptionalLong.of(heir.batchesClosedBy(Math.max(reachedMs, openMs(taken))));
   }
 
   /** Files the deed of a description that the job has written. */
