@@ -36,6 +36,7 @@ class SameJobTest {
       """
       pipeline.parameter("note", Long.class, 0L);
       int fee = options.integer("fee", 1, 1, 99) * options.integer("secret_fee", 1, 1, 99);
+      if (fee == 50) pipeline.parameter("more", Long.class, 0L);
       pipeline.source(In.class).map(In.class, it -> new In(fee * it.id())).output("out");
       """;
 
@@ -101,17 +102,34 @@ class SameJobTest {
     awaitBatch(job, client.job(job).committedBatch() + 25);
     client.setParameter(job, "note", "1");
     client.cancel(job);
+    Export.CodeNote code = description().code();
 
     assertThat(heir("--option=secret_fee=50", sink)).startsWith("0");
     BenchCluster.await("its end", () -> client.job("hidden-heir").state() == JobState.FAILED);
     assertThat(client.job("hidden-heir").failure()).contains("has come out otherwise");
     assertThat(client.job("hidden-heir").records()).isZero();
+    assertThat(description().code()).isEqualTo(code);
     client.delete("hidden-heir");
 
     assertThat(heir("--option=secret_fee=5", sink)).startsWith("0");
     send();
     BenchCluster.await("both records", () -> client.job("hidden-heir").records() == 2);
     client.cancel("hidden-heir");
+  }
+
+  @Test
+  void anHeirThatAddsAnEndIsRefused() throws Exception {
+    job = "ended";
+    assertThat(submit(job, jar)).startsWith("0");
+    send();
+    BenchCluster.await("the record", () -> client.job(job).records() == 1);
+
+    String range = "--source=kafka://" + cluster.kafka() + "/ended?end=latest";
+    assertThat(takt("ended-heir", Stream.of("--from=" + archive(), range)))
+        .startsWith("1")
+        .contains("had no end");
+    assertThat(heir()).startsWith("0");
+    client.cancel("ended-heir");
   }
 
   @Test

@@ -260,6 +260,10 @@ public record Export(
         : with(code.with(all, code.fingerprint), growth, connectors);
   }
 
+  public Export withCode(CodeNote note) {
+    return with(note, growth, connectors);
+  }
+
   public Export withFingerprint(String fingerprint) {
     return with(code.with(code.outputs, fingerprint), growth, connectors);
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
@@ -110,7 +111,15 @@ final class ArchiveChoice {
       throw new IllegalArgumentException(
           "this source does not follow the archived job's cuts, so the job cannot take over its sink or its archive; give the source's address as it was");
     }
-    Export.CodeNote code = requireNonNull(submission.from()).code();
+    Export from = requireNonNull(submission.from());
+    Set<String> added = new TreeSet<>(tried.traits().input().keySet());
+    added.removeAll(from.source().identity().keySet());
+    if (!added.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the archived job's source had no %s, and its heir must read all that it would have; give the address as it was, or make a copy, with another sink and no such --archive"
+              .formatted(String.join(" or ", added)));
+    }
+    Export.CodeNote code = from.code();
     List<String> unknown =
         code.fingerprint().isEmpty() ? code.options() : Fingerprint.leftOut(submission.options());
     if (!unknown.isEmpty()) {

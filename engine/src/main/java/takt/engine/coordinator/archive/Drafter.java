@@ -176,7 +176,10 @@ final class Drafter {
             .with(growth(now, described, serial))
             .withFingerprint(fingerprint);
     return new Draft(
-        description,
+        // A wrong option may give the code another shape, which the right heir would not fit.
+        probation.lasts() && described != null
+            ? description.withCode(described.code())
+            : description,
         state.packs().stream().allMatch(uploads::isStored) ? state.asOf() : null,
         job.upgrade() != null);
   }
