@@ -16,7 +16,12 @@ A job's code looped with a parameter's first value, or on a record that had been
 A warm-up makes only calls that the job makes too. It runs stage 0, with each batch's own number and values. It reads those from the job's record *after* the log, so they cover every batch that it has.
 Sending them with the order to load was the first idea, but a skip can come between that order and the reading of the log. A joining worker leaves out batches of earlier revisions.
 
-The order to stop now has a hash of the parameters. A stuck worker restarts if that differs from its last attempt's, so each `set` or `skip` costs at most one restart of it. An old leader sends 0, and gets the old behaviour.
+The order to stop now has a hash of the skips. A stuck worker restarts if that differs from its last attempt's, so each `skip` costs at most one restart of it. An old leader sends 0, and gets the old behaviour.
+
+The independent test of this fix found two mistakes in its first form:
+
+- The hash covered values too. A `set` while a service stalled for 12 s then restarted every worker, since a socket's read ignores an interrupt. Only a skip says that a call will never return.
+- An upgrade's new code was warmed up with each batch's own values, among them one that the operator had replaced because that code cannot take it. A warm-up now leaves out the batches before the last `set`.
 
 | instead, for later stages | why not |
 | --- | --- |

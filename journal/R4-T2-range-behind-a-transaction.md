@@ -6,7 +6,8 @@ Found by the independent test of clients and connectors.
 
 **The cause.** `Beginning.rangeUntil` pinned the last stable offsets as the range's ends, whatever lay behind them.
 
-**The fix.** For an `end` that is a time, the submit waits until each partition's stable offset has passed what was written, or a record that ends the range. After 5 s it is refused, and names the offset.
+**The fix.** For an `end` that is a time, the submit waits until each partition's stable offset has passed what was written, or a committed record that ends the range. After 5 s it is refused, and names the offset.
+The first form believed Kafka's search by time. The independent test of the fix showed that this also finds a transaction's marker, which has the broker's time, so the record is now read.
 
 | instead | why not |
 | --- | --- |

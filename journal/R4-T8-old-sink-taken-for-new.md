@@ -17,6 +17,8 @@ Only a marker of the job's showed that a sink was the old one, so "unknown" coun
 For the old sink, the format and key must be the same. If it lists no batch of the job, the export must be of a job that had stopped with all its output published.
 Such an export is safe without markers: if the job was resumed since, it holds the claim for the next batch, and claims never expire.
 
+The first form looked only at the exported sink of the same name. The independent test of the fix passed it with `--sink out=ADDRESS` for `--sink ADDRESS`, so all exported sinks are now compared.
+
 Keeping the markers for good was the other option. It would not mend topics that exist, or those that users make.
 
 The tests are `KafkaJobsTest.theOldSinkIsNotTakenForANewOneOnceItsListOfBatchesHasExpired` and `SinkSuccessionTest.aTopicKeepsItsKeyAndFormat`.

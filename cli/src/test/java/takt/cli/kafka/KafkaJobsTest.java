@@ -293,6 +293,21 @@ class KafkaJobsTest {
 
     assertThatThrownBy(() -> cluster.client.submit(next, ExportFolder.open(export), notice -> {}))
         .hasMessageContaining("lists none of its batches");
+    for (var refusal :
+        Map.of("", "lists none of its batches", "?format=csv", "give the address as it was")
+            .entrySet()) {
+      assertThatThrownBy(
+              () ->
+                  KafkaCluster.takt(
+                      "submit",
+                      "--cluster=" + cluster.local.folder(),
+                      "--name=x2",
+                      "--from=" + export,
+                      "--source=" + source,
+                      "--sink=decisions=" + sink + refusal.getKey(),
+                      "--sink=store"))
+          .hasMessageContaining(refusal.getValue());
+    }
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,14 @@ final class Listing extends SimpleFileVisitor<Path> {
           "(?is)(readme|licen[cs]e|notice|notes?|(md5|sha\\d+)sums)(\\.(txt|md|rst))?"
               + "|.*\\.(crc|md5|sha\\d+)");
 
-  /** Mostly notes too, but not where a pattern asks for the name, as for Maryland's payments.MD. */
-  private static final Pattern MARKUP = Pattern.compile("(?is).*\\.(md|rst)");
+  /** Mostly notes too, but not where a pattern asks for the name. Capitals may be Maryland's MD. */
+  private static final Pattern MARKUP = Pattern.compile("(?s).*\\.(md|rst)");
 
-  /** Any number of folders, outside braces. To the JDK that is at least one, unlike to a shell. */
-  private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|/)\\*\\*/(?![^{]*})");
+  /** Any number of folders. To the JDK that is at least one, unlike to a shell. */
+  private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|[/{,])\\*\\*/");
+
+  /** Each doubles the patterns that are tried. */
+  private static final int MOST_ANY_FOLDERS = 8;
 
   private final Path folder;
   private final @Nullable PathMatcher include;
@@ -58,16 +62,29 @@ final class Listing extends SimpleFileVisitor<Path> {
     this.asksByName = anyExtension && include != null && !include.matches("(.*/)?[*.]*");
     this.descends = include == null || include.contains("/") || include.contains("**");
     try {
-      this.include =
-          include == null
-              ? null
-              : folder
-                  .getFileSystem()
-                  .getPathMatcher("glob:" + ANY_FOLDERS.matcher(include).replaceAll("{,**/}"));
+      this.include = include == null ? null : matcher(folder, include, 0, 0);
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(
           "include is '" + include + "', which is not a pattern: " + e.getDescription(), e);
     }
+  }
+
+  /** Tries the glob with and without each "any folders" from this index on. */
+  private static PathMatcher matcher(Path folder, String glob, int from, int passed) {
+    Matcher any = ANY_FOLDERS.matcher(glob);
+    if (!any.find(from)) {
+      return folder.getFileSystem().getPathMatcher("glob:" + glob);
+    } else if (passed == MOST_ANY_FOLDERS) {
+      throw new PatternSyntaxException("it has over " + MOST_ANY_FOLDERS + " of **/", glob, from);
+    }
+    PathMatcher some = matcher(folder, glob, any.end(), passed + 1);
+    PathMatcher none =
+        matcher(
+            folder,
+            glob.substring(0, any.start()) + glob.substring(any.end()),
+            any.start(),
+            passed + 1);
+    return path -> some.matches(path) || none.matches(path);
   }
 
   /**

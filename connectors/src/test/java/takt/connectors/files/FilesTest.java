@@ -277,6 +277,7 @@ class FilesTest {
     write("old/er/c.csv", "sale_id,item\n3,c\n");
 
     assertThat(records(open("?include=**/*.csv"))).hasSize(3);
+    assertThat(records(open("?include={**/*.csv,**/*.tsv}"))).hasSize(3);
     assertThat(records(open("?include=old/**/*.csv"))).hasSize(2);
     assertThat(records(open("?include=*/**/*.csv"))).hasSize(2);
   }
@@ -288,6 +289,7 @@ class FilesTest {
     write("sales.md5", "d41d8cd9\n");
 
     assertThat(records(open("?include=sales.*&format=csv"))).hasSize(2).endsWith("0 1 0 2/b");
+    assertThat(records(open("?format=csv"))).hasSize(2);
   }
 
   @Test

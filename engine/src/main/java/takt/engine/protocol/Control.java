@@ -7,6 +7,8 @@ import takt.base.Fence;
 import takt.base.Message;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
+import takt.engine.job.Parameter;
+import takt.runtime.Skip;
 import takt.store.TrimMarks;
 
 /**
@@ -49,7 +51,7 @@ public final class Control {
    *     an earlier one than the log's last.
    * @param ranBy an attempt whose batches through that one are the committed ones
    * @param stopping whether the next attempt only takes a checkpoint
-   * @param parametersHash see {@link #hashOf}; 0 if it is not known
+   * @param skipsHash see {@link #hashOf}; 0 if it is not known
    */
   @Message(tag = 105)
   public record Stop(
@@ -59,13 +61,14 @@ public final class Control {
       long returnTo,
       Fence ranBy,
       boolean stopping,
-      @Added(5) int parametersHash) {
-    /** Tells whether the next attempt has other values or skips than an earlier one. Never 0. */
+      @Added(5) int skipsHash) {
+    /** Tells whether the next attempt has other skips than an earlier one. Never 0. */
     public static int hashOf(JobRecord job) {
-      return job.parameters().stream()
-              .map(one -> List.of(one.name(), one.json(), one.fromBatch()))
-              .toList()
-              .hashCode()
+      return Parameter.valuesAt(job.parameters(), Long.MAX_VALUE).keySet().stream()
+                  .filter(Skip::isParameter)
+                  .toList()
+                  .hashCode()
+              << 1
           | 1;
     }
   }

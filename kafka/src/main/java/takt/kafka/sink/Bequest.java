@@ -22,7 +22,8 @@ record Bequest(SinkFacts facts, LogSink.Opening reached) {
     if (was == null || !facts.base().equals(address.topic()) || !hasMarkers(connection)) {
       return false;
     }
-    was.requireKeptBy(address);
+    was.requireKept(
+        address.topic(), address.format().toString(), address.option("key").orElse(null));
     return true;
   }
 

@@ -19,7 +19,16 @@ public enum ExportedTopics {
     return facts.isEmpty() ? OTHERS : of(PinnedSink.read(sink), SinkFacts.read(facts));
   }
 
-  static ExportedTopics of(PinnedSink sink, SinkFacts exported) throws IOException {
+  /** Refuses another format or key than the exported job had, if the export says which. */
+  public static void requireSameWriting(String sink, String facts) throws IOException {
+    PinnedSink pinned = PinnedSink.read(sink);
+    SinkFacts.Writing writing = SinkFacts.read(facts).writing();
+    if (writing != null) {
+      writing.requireKept(pinned.base(), pinned.format(), pinned.key());
+    }
+  }
+
+  private static ExportedTopics of(PinnedSink sink, SinkFacts exported) throws IOException {
     if (!exported.base().equals(sink.base())) {
       return OTHERS;
     }

@@ -112,12 +112,6 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
             ? pin(address, exported.names(), job)
                 .after(exported.earlierJobs(), exported.earlierPage())
             : pin(address, namesWithoutFacts(address, job), job);
-    SinkFacts.Writing writing = exported == null ? null : exported.writing();
-    if (exported != null
-        && writing != null
-        && ExportedTopics.of(pinned, exported) == ExportedTopics.THE_SAME) {
-      writing.requireKeptBy(address);
-    }
     boolean isFilled = isFilled(pinned, job);
     if (isFilled && pinned.earlierJobs() == null && !address.accepted().contains(UNCHECKED)) {
       throw new IllegalArgumentException(

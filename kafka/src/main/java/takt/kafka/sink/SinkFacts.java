@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
-import takt.kafka.KafkaAddress;
 
 /**
  * What an export says of a sink. The first two are its {@link TopicNames}.
@@ -30,12 +29,11 @@ record SinkFacts(
       @Nullable String key,
       @Nullable Accepted accepted,
       @Nullable List<PinnedSink.EarlierSchema> earlierSchemas) {
-    void requireKeptBy(KafkaAddress address) {
-      if (!format.equals(address.format().toString())
-          || !Objects.equals(key, address.option("key").orElse(null))) {
+    void requireKept(String topic, String newFormat, @Nullable String newKey) {
+      if (!format.equals(newFormat) || !Objects.equals(key, newKey)) {
         throw new IllegalArgumentException(
             "the job wrote topic '%s' with format=%s and %s; give the address as it was"
-                .formatted(address.topic(), format, key == null ? "no key" : "key=" + key));
+                .formatted(topic, format, key == null ? "no key" : "key=" + key));
       }
     }
   }

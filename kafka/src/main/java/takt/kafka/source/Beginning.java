@@ -194,8 +194,7 @@ final class Beginning implements Fetches.Subject {
   }
 
   TopicRange rangeUntil(long endMs) throws IOException {
-    List<Long> ends = endMs == Long.MAX_VALUE ? stableEnds() : stableEndsPast(endMs);
-    return new TopicRange(ends, endMs, nowMs + CutRules.AHEAD_MS, null, false);
+    return rangeOf(endMs == Long.MAX_VALUE ? stableEnds() : stableEndsPast(endMs), endMs);
   }
 
   /** Waits until no open transaction hides a record from before this time. */
@@ -205,17 +204,15 @@ final class Beginning implements Fetches.Subject {
     List<Topics.Offset> later = List.of();
     long endNanos = System.nanoTime() + TRANSACTION_PATIENCE.toNanos();
     for (int partition = 0; partition < written.size(); partition++) {
-      while (stable.get(partition) < written.get(partition)) {
+      if (stable.get(partition) < written.get(partition)) {
         if (later.isEmpty()) {
           later = TimeSearch.firstFrom(topics, topic.name(), written.size(), gaps, endMs);
         }
-        Topics.Offset first = later.get(partition);
-        // A record with a timestamp from the future ends no range.
-        if (first.offset() >= 0
-            && first.offset() <= stable.get(partition)
-            && first.timeMs() <= nowMs + CutRules.AHEAD_MS) {
-          break;
+        if (endsBefore(stable.get(partition), partition, later.get(partition).offset(), endMs)) {
+          continue;
         }
+      }
+      while (stable.get(partition) < written.get(partition)) {
         if (System.nanoTime() > endNanos) {
           throw new IllegalArgumentException(
               "a transaction is open at offset %d of partition %d of topic '%s', and may hide records from before the end; submit again once it has ended, or give an earlier end"
@@ -226,6 +223,35 @@ final class Beginning implements Fetches.Subject {
       }
     }
     return stable;
+  }
+
+  /**
+   * Whether a committed record ends the range before this offset.
+   *
+   * @param from what a search by time has found, or -1. It may be a marker or an aborted record.
+   */
+  private boolean endsBefore(long stable, int partition, long from, long endMs) throws IOException {
+    if (from < 0) {
+      return false;
+    }
+    TopicRange range = rangeOf(List.of(), endMs);
+    Cursor cursor = new Cursor(partition, from, gaps, FETCH_BYTES);
+    try (BrokerRequests wire = new BrokerRequests(topics.connection(), topic.name());
+        Fetches fetches = new Fetches(wire, this, System::currentTimeMillis)) {
+      while (cursor.offset() < stable) {
+        List<TopicRecord> records = fetches.awaitRecords(cursor);
+        if (records.stream().anyMatch(one -> one.offset() < stable && range.endsAt(one))) {
+          return true;
+        } else if (records.isEmpty()) {
+          break;
+        }
+      }
+    }
+    return false;
+  }
+
+  private TopicRange rangeOf(List<Long> ends, long endMs) {
+    return new TopicRange(ends, endMs, nowMs + CutRules.AHEAD_MS, null, false);
   }
 
   /** Where the partitions end for a reader of committed records: before any open transaction. */

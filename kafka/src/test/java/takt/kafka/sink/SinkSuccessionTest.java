@@ -73,12 +73,15 @@ class SinkSuccessionTest {
     try (OpenSink sink = OpenSink.begin(topic, before)) {
       String facts = provider.facts(sink.pinned(), OpenSink.JOB, sink.opening());
 
+      String other = provider.pinFrom(address(topic, after), facts, OpenSink.JOB);
+      String elsewhere = provider.pinFrom(address(topic + "-new", after), facts, OpenSink.JOB);
+
+      assertThat(ExportedTopics.of(other, facts)).isEqualTo(ExportedTopics.THE_SAME);
+      assertThat(ExportedTopics.of(elsewhere, facts)).isEqualTo(ExportedTopics.OTHERS);
+      ExportedTopics.requireSameWriting(sink.pinned(), facts);
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> provider.pinFrom(address(topic, after), facts, OpenSink.JOB))
+          .isThrownBy(() -> ExportedTopics.requireSameWriting(other, facts))
           .withMessageContaining("give the address as it was");
-      assertThat(provider.pinFrom(address(topic, before), facts, OpenSink.JOB)).contains(topic);
-      assertThat(provider.pinFrom(address(topic + "2", after), facts, OpenSink.JOB))
-          .contains(topic + "2");
       if (!after.isEmpty()) {
         assertThatIllegalArgumentException()
             .isThrownBy(() -> provider.repin(sink.pinned(), address(topic, after), OpenSink.JOB))

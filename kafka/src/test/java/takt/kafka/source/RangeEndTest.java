@@ -22,20 +22,24 @@ class RangeEndTest {
     send(topic, 0, pastMs, "a");
     try (var producer = SharedBroker.producer(Map.of("transactional.id", topic))) {
       producer.initTransactions();
+      // Its marker is stamped now, and so after both ends.
+      producer.beginTransaction();
+      producer.send(SharedBroker.record(topic, 0, pastMs + 7, "c")).get();
+      producer.commitTransaction();
       producer.beginTransaction();
       producer.send(SharedBroker.record(topic, 0, pastMs + 10, "t")).get();
       send(topic, 0, pastMs + 20, "b");
 
       assertThatIllegalArgumentException()
           .isThrownBy(() -> new ReaderRun(topic, endAfter(30)).close())
-          .withMessageContaining("a transaction is open at offset 1 of partition 0");
+          .withMessageContaining("a transaction is open at offset 3 of partition 0");
       try (ReaderRun earlier = new ReaderRun(topic, endAfter(5)).until(1)) {
         assertThat(earlier.values()).containsExactly("a");
       }
       producer.commitTransaction();
     }
-    try (ReaderRun all = new ReaderRun(topic, endAfter(30)).until(3)) {
-      assertThat(all.values()).containsExactly("a", "t", "b");
+    try (ReaderRun all = new ReaderRun(topic, endAfter(30)).until(4)) {
+      assertThat(all.values()).containsExactly("a", "c", "t", "b");
     }
   }
 

@@ -70,7 +70,7 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
     Filled filled = filled(opener, name);
     ShardProgress own = filled.progress();
     requireSeam(sink, own);
-    if (own.equals(ShardProgress.START) && !isStill && hasExportedTopics(sink)) {
+    if (hasExportedTopics(sink) && own.equals(ShardProgress.START) && !isStill) {
       throw new IllegalArgumentException(
           ("%s is the sink of job '%s', and lists none of its batches, so rows could be repeated or lost;"
                   + " stop the job that fills it with 'takt stop' and export that, or give another sink")
@@ -101,13 +101,20 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
     return !own.equals(ShardProgress.START);
   }
 
+  /** Refuses a sink that has them, and would write them in another way. */
   private boolean hasExportedTopics(Endpoint.Member sink) throws IOException {
-    return sink.scheme().equals(KafkaAddress.SCHEME)
-        && switch (ExportedTopics.of(sink.pinned(), facts(sink.scheme()))) {
-          case THE_SAME -> true;
-          case OTHERS -> false;
-          case OF_THAT_NAME -> from.sink().contains(sink.label());
-        };
+    // The exported job may have given these topics another name.
+    for (ConnectorNote note : exported()) {
+      if (sink.scheme().equals(KafkaAddress.SCHEME) && note.scheme().equals(KafkaAddress.SCHEME)) {
+        ExportedTopics topics = ExportedTopics.of(sink.pinned(), note.facts());
+        if (topics == ExportedTopics.THE_SAME
+            || (topics == ExportedTopics.OF_THAT_NAME && from.sink().contains(sink.label()))) {
+          ExportedTopics.requireSameWriting(sink.pinned(), note.facts());
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** A frozen worker may still have a writer from before the export, and wake after a resume. */

@@ -107,6 +107,22 @@ class TrueCallsTest {
   }
 
   @Test
+  void anUpgradeIsNotWarmedUpWithAValueThatWasReplaced() {
+    Run run = submit(Traffic.steady(6, 120, 5)).until(50);
+    run.owner().setParameter("step", "2");
+    run.until(60);
+    job.seen().clear();
+    run.owner().upgrade();
+    run.finish();
+
+    assertThat(warmUps).isNotEmpty();
+    assertThat(job.seen().entrySet())
+        .filteredOn(record -> record.getKey().startsWith("stage 0"))
+        .flatMap(Map.Entry::getValue)
+        .allMatch(call -> call.toString().startsWith("2 in"));
+  }
+
+  @Test
   @KnownBug(id = "R4-T1", failsWith = "[calls of the trial]")
   void inTheTrialOfNewCode() {
     upgrade(Map.of("other", "yes"));

@@ -73,7 +73,7 @@ public final class JobHost {
   private @Nullable AttemptLayout layout;
   private Heartbeat.@Nullable Trouble trouble;
 
-  /** The {@linkplain Control.Stop#hashOf hash} of the last attempt's parameters, or 0. */
+  /** The {@linkplain Control.Stop#hashOf hash} of the last attempt's skips, or 0. */
   private int startedWith;
 
   /** A batch may be tried for days, and one stack trace tells as much as all. */
@@ -232,7 +232,7 @@ public final class JobHost {
     requireNonNull(watch)
         .nextAttempt(
             stop.stopping(),
-            stop.parametersHash() != 0 && startedWith != 0 && stop.parametersHash() != startedWith);
+            stop.skipsHash() != 0 && startedWith != 0 && stop.skipsHash() != startedWith);
     puts.cancelAfter(stop.committed());
     unfollowIfLeftOut(held);
     held.returnTo(

@@ -38,13 +38,13 @@ final class LaneWatch {
   }
 
   /**
-   * Hears whether the next attempt only takes a checkpoint, and whether it has another value or
-   * skip than the last. Only then may stuck code be ended by restarting the worker. Any other
-   * attempt would meet the same record again, and so restart one worker after another.
+   * Hears whether the next attempt only takes a checkpoint, and whether it has another skip than
+   * the last. Only then may stuck code be ended by restarting the worker. Any other attempt would
+   * meet the same record again, and so restart one worker after another.
    */
-  void nextAttempt(boolean stops, boolean hasOtherParameters) {
+  void nextAttempt(boolean stops, boolean hasOtherSkips) {
     stopping = stops;
-    mayRestart = stops || hasOtherParameters;
+    mayRestart = stops || hasOtherSkips;
   }
 
   /**

@@ -174,7 +174,8 @@ final class WarmUp {
                         sampling,
                         () ->
                             begin(
-                                WarmUpSamples.committed(manifests, oldestRevision),
+                                WarmUpSamples.committed(manifests, oldestRevision)
+                                    .withLatestValuesOf(parameters),
                                 isDispensable(),
                                 WarmUpTuning.LATE_LIMIT_MS)));
           }

@@ -9,8 +9,10 @@ import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
+import takt.engine.job.Parameter;
 import takt.engine.log.Manifest;
 import takt.engine.policy.WarmUpTuning;
+import takt.runtime.Skip;
 import takt.runtime.input.CombinedSource;
 import takt.runtime.input.PartitionSet;
 
@@ -47,6 +49,18 @@ record WarmUpSamples(List<Batch> batches, long recordsABatch) {
       }
     }
     return new WarmUpSamples(batches, records);
+  }
+
+  /** Leaves out the batches with a value that has been replaced, which new code need not take. */
+  WarmUpSamples withLatestValuesOf(List<Parameter> history) {
+    long first =
+        history.stream()
+            .filter(one -> !Skip.isParameter(one.name()))
+            .mapToLong(Parameter::fromBatch)
+            .max()
+            .orElse(0);
+    return new WarmUpSamples(
+        batches.stream().filter(one -> one.number() >= first).toList(), recordsABatch);
   }
 
   /**
