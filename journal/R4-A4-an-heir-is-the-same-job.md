@@ -36,4 +36,6 @@ An heir with the sink `store` can no longer bring new code; it is upgraded after
 **What is left.** A value without a fingerprint (a login, or any in an archive of c9991584) that changes no known batch goes unnoticed; the submit names those options. A weak secret under a harmless name can be tried against the digest by whoever knows all other values.
 Beyond 30,000 runs of batches, the commit compares a sample, and `Takeover` the rest from its mark. An heir that moves the archive does not copy the lineage. A cluster below level 5 has neither fingerprint nor precedents.
 
+`SameJobTest` once met the first of these on busy cores. It cancelled its job before the sink had listed a batch, and a sparse job fills no page of lineage, so the wrong heir ran on. It now waits for the listing.
+
 **Tests.** `SameJobTest`, `WrongHeirTest`, `FingerprintTest`, `PrecedentsTest`, and `RestoreTest.anOptionThatTheCodeAsksForIsNeededWhetherOrNotTheJarIsNamed`.

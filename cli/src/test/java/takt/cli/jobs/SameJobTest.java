@@ -18,11 +18,15 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import takt.cli.SeaweedFs;
 import takt.client.ExportFolder;
+import takt.client.JobStatus;
 import takt.client.TaktClient;
 import takt.console.cluster.LocalCluster;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Export;
+import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
+import takt.engine.job.SinkRoute;
+import takt.engine.publish.AppendProgress;
 import takt.s3.Bucket;
 import takt.s3.S3Address;
 import takt.tools.bench.BenchCluster;
@@ -91,17 +95,15 @@ class SameJobTest {
     client.cancel("priced-heir");
   }
 
-  /** The set has the archive note the sink's progress, which is then past the only record. */
   @Test
   void aValueThatIsNotInTheArchiveIsHeldAgainstTheListingFromTheCheckpointOn() throws Exception {
     job = "hidden";
     String sink = "--sink=kafka://" + cluster.kafka() + "/hidden-out";
     assertThat(submit(job, jar, "--option=secret_fee=5", sink, "--checkpoint=10m")).startsWith("0");
-    send();
-    BenchCluster.await("the record", () -> client.job(job).records() == 1);
-    awaitBatch(job, client.job(job).committedBatch() + 25);
-    client.setParameter(job, "note", "1");
-    client.cancel(job);
+    while (!cancelAfterAListedRecord()) {
+      client.resume(job);
+    }
+    long last = client.job(job).committedBatch();
     Export.CodeNote code = description().code();
 
     assertThat(heir("--option=secret_fee=50", sink)).startsWith("0");
@@ -112,8 +114,12 @@ class SameJobTest {
     client.delete("hidden-heir");
 
     assertThat(heir("--option=secret_fee=5", sink)).startsWith("0");
+    awaitBatch("hidden-heir", last);
+    long replayed = client.job("hidden-heir").records();
+    assertThat(replayed).isPositive();
     send();
-    BenchCluster.await("both records", () -> client.job("hidden-heir").records() == 2);
+    BenchCluster.await(
+        "the next record", () -> client.job("hidden-heir").records() == replayed + 1);
     client.cancel("hidden-heir");
   }
 
@@ -146,6 +152,31 @@ class SameJobTest {
 
     assertThat(ExportTest.isOnBothSides(cluster, "sided-heir", last)).isTrue();
     client.cancel("sided-heir");
+  }
+
+  /**
+   * The set has the archive note the sink's progress, which is then past the record.
+   *
+   * @return false if a checkpoint may cover the record, as a young job takes some early
+   */
+  private boolean cancelAfterAListedRecord() throws Exception {
+    JobStatus before = client.job(job);
+    send();
+    BenchCluster.await("the record", () -> client.job(job).records() > before.records());
+    long later = client.job(job).committedBatch() + 25;
+    JobRecord record = client.catalog().jobOrThrow(job);
+    String path = SinkRoute.of(record).get(0).appendedPath(record.id());
+    BenchCluster.await(
+        "the listing",
+        () ->
+            client
+                .catalog()
+                .readLatest(path, AppendProgress.FORMAT)
+                .filter(progress -> progress.mark().nextBatch() > later)
+                .isPresent());
+    client.setParameter(job, "note", "1");
+    client.cancel(job);
+    return client.catalog().head(record).checkpoint().batch() <= before.committedBatch();
   }
 
   private void send() throws Exception {
