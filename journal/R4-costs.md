@@ -1,1 +1,22 @@
 # What the fixes after c9991584 cost
+
+Old and new ran in turn, three times each, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs, over loopback and on Java 17. The manual's figures are of Java 25. Latencies are p50, p99, p99.9 and the worst, in ms.
+
+## Warm-ups with true calls only (A1, H6)
+
+New is 2942dee2, which has ten other commits too. The fraud job ran 4 million events a second on 8 workers and 16 cores, and every digest was right.
+
+    LENGTH=15 benchmarks/figure steady --warm-up 50 --record a.json
+    LENGTH=25 benchmarks/figure steady --warm-up 5 --fault kill-worker --record b.json
+
+| run | first minute | its late batches | the next 15 s | first output, s | second command: late batches in 15 s | worst at the kill | worst at the return |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| old | 126, 848, 983, 1,037 | 28 | 129, 269, 323, 338 | 8.9 | 11 | 1,779 | 375 |
+| old | 113, 374, 564, 615 | 6 | 114, 206, 260, 275 | 8.1 | 5 | 1,137 | 335 |
+| old | 115, 418, 548, 595 | 8 | 115, 206, 269, 284 | 8.4 | 10 | 1,654 | 339 |
+| new | 117, 586, 818, 890 | 20 | 112, 180, 216, 224 | 8.8 | 13 | 1,400 | 555 |
+| new | 111, 470, 813, 877 | 15 | 109, 200, 254, 263 | 8.7 | 15 | 1,725 | 353 |
+| new | 118, 480, 834, 885 | 17 | 114, 241, 285, 293 | 8.8 | 18 | 1,667 | 346 |
+
+A job's start has 0.5 to 0.9 s more of late input, and its first output comes 0.4 s later. We had feared several seconds. Nothing shows later on, or at a kill. One of three returns was late, and none before.
+Upgrades, one-core workers and rehearsed Kafka jobs were not measured, and should cost more.
