@@ -32,6 +32,9 @@ and twins rounded it up to 16. An order whose batch was not committed ended with
 
 **A wrong guess.** A short window and a checkpoint at the attempt's start seemed to be all. The test with a value every second then stood at batch 130 for good: the replay starved as the checkpoint had.
 
+**What the independent test of the fix found.** With 8 MB of state and all its key groups lost every 8 s, no checkpoint counted for two minutes. The rule for a missed one held only for a job that was on time, which none is after a replay.
+It now also holds for an attempt's first order (`norDoAllWorkersOfALargerState`). With twins and a `set` every 4 s, one still counts only about every 55 s, since each `set` drops the paced one. That is open.
+
 **Cost.**
 
 - Each attempt's first batch waits for one message down the tree. If a checkpoint is overdue, survivors also run no batch ahead during the replay.

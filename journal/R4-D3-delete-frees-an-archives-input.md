@@ -17,6 +17,7 @@ The rule that already freed a lost cluster's hold frees this one too: once an he
 The group that shows the job's lag still goes, so a later job of that name does not meet it.
 
 A job from an export or an archive is now refused if a partition starts after its position, and the message has the offsets.
+The independent test of this fix showed that an iterative job was refused too, though it has its input in its state: its checkpoint has no positions, which was read as "from the start".
 
 | instead | why not |
 | --- | --- |

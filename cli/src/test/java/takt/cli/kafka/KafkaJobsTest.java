@@ -507,6 +507,33 @@ class KafkaJobsTest {
     assertThat(cluster.consume("r._batches", 0).get(29)).contains("\"last_batch\":29");
   }
 
+  @Test
+  void anIterativeJobGoesOnFromAnExportWithoutTheInputThatItHasLoaded(@TempDir Path folder)
+      throws Exception {
+    cluster.topics.createIfMissing("fit-in", 1, Map.of());
+    cluster.kcat(lines(0, 20).replace("}", ",\"label\":1}"), "-P", "-t", "fit-in");
+    String at = "--cluster=" + cluster.local.folder();
+    String source = "--source=" + cluster.address("fit-in?end=latest");
+    String endless = "--iterations=1000000";
+    KafkaCluster.takt("submit", at, "--name=fit", "refit", endless, source);
+    BenchCluster.await("iterations", () -> cluster.client.job("fit").committedBatch() > 2);
+    KafkaCluster.takt("stop", at, "--name=fit");
+    KafkaCluster.takt("export", at, "--name=fit", "--to=" + folder.resolve("export"));
+    var input = new TopicPartition("fit-in", 0);
+    cluster
+        .topics
+        .admin()
+        .deleteRecords(Map.of(input, RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+
+    KafkaCluster.takt(
+        "submit", at, "--name=fit2", "--from=" + folder.resolve("export"), endless, source);
+
+    long last = cluster.client.job("fit").committedBatch();
+    BenchCluster.await("more iterations", () -> cluster.client.job("fit2").committedBatch() > last);
+  }
+
   private static void awaitMarkers(Listener listener, int more) {
     long wanted = Math.max(0, listener.lastWhole()) + more;
     BenchCluster.await("batch " + wanted + " in the sink", () -> listener.lastWhole() >= wanted);

@@ -42,6 +42,7 @@ final class CheckpointPolicy {
   private long ranThrough;
   private boolean keptHalfFull;
   private boolean lastIsDamaged;
+  private boolean hasOrdered;
 
   /**
    * @param firstRevision the oldest code on whose checkpoints a delta may build
@@ -169,6 +170,7 @@ final class CheckpointPolicy {
       spreadMs = Math.min(spreadMs, (scope.millis() - lastAtMs) / 2);
     }
     lastAtMs = scope.millis();
+    hasOrdered = true;
     // A new base goes to the other side than the checkpoint that will be its fallback, so
     // that one loss seldom takes both.
     int side = lastIsDamaged ? last.side() : 1 - last.side();
@@ -178,7 +180,8 @@ final class CheckpointPolicy {
 
   /**
    * Whether lineage piles up faster than by the clock, or a whole checkpoint has been missed. A
-   * twin that ends takes its checkpoint with it, and might do so with each paced one.
+   * twin or an attempt that ends can take its checkpoint with it, and might do so with each paced
+   * one. An attempt that has ordered one and is still behind has only been slow.
    */
   private boolean isUrgent(Head head) {
     Checkpoint last = head.checkpoint();
@@ -188,9 +191,8 @@ final class CheckpointPolicy {
     boolean isOnTime =
         job.mode().onSchedule()
             && !job.isBehind(head.committed(), clock.millis() - CheckpointTuning.BACKLOG_MS);
-    return isOnTime
-        ? Math.min(unsavedMs, (double) ageMs(orderedAtMs(last))) > missedMs
-        : lineage.needsCheckpoint();
+    boolean wasMissed = Math.min(unsavedMs, (double) ageMs(orderedAtMs(last))) > missedMs;
+    return isOnTime ? wasMissed : lineage.needsCheckpoint() || (wasMissed && !hasOrdered);
   }
 
   /** The checkpoint that an order has made. */

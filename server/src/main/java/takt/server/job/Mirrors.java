@@ -62,7 +62,7 @@ final class Mirrors {
               ? Optional.empty()
               : provider.find(addresses.get(index), part.pinned(), before, landmarks, notices::add);
       String copy = identity.get(CombinedSource.nameInIdentity(index, provider.nameOfCopy()));
-      if (found.isEmpty() && copy != null) {
+      if (found.isEmpty() && copy != null && !hasLoadedAll(from)) {
         provider.requireInput(part.pinned(), copy, before);
       }
       for (Position at : found.orElse(List.of())) {
@@ -98,6 +98,12 @@ final class Mirrors {
                         + skip.text()
                         + " names an offset of the former input, so that record is run again; skip it anew if it holds the job"));
     return new JobLoader.Moved(List.copyOf(cuts.values()), identity, parameters, notices);
+  }
+
+  /** An iterative job then has its input in its state, and its checkpoint may have no cuts. */
+  private static boolean hasLoadedAll(Export from) {
+    return from.firstIteration() >= 0
+        && from.descent().checkpointBatch() + 1 >= from.firstIteration();
   }
 
   /** Such a skip would now hit another record. */

@@ -13,6 +13,7 @@ import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
 import takt.sim.workload.Refit;
 import takt.sim.workload.Tallies;
 
@@ -112,6 +113,25 @@ class CheckpointGapTest {
         };
     assertThat(longestGapMs(run, crash)).isLessThan(8000);
     requireRightAfterAColdStart(run);
+  }
+
+  /** Such a state's checkpoint is spread over longer than any of these attempts lasts. */
+  @Test
+  void norDoAllWorkersOfALargerState() {
+    Settings usual = Settings.DEFAULT.withTwin(Twin.OFF).withSpread(1);
+    Run run =
+        Runs.paced(trial, new Fraud(1_000_000), Traffic.steady(1, 100_000, 150), usual).until(450);
+
+    for (int crashes = 0; crashes < 10; crashes++) {
+      trial.cluster().workers().forEach(worker -> worker.machine().kill());
+      trial.sim().runFor(3000);
+      trial.cluster().workers().forEach(SimNode::start);
+      trial.sim().runFor(5000);
+    }
+
+    Head head = run.ledger().head();
+    assertThat(head.committed()).isGreaterThan(1200);
+    assertThat(head.committed() - head.checkpoint().batch()).isLessThan(600);
   }
 
   @ParameterizedTest
