@@ -19,6 +19,7 @@
       <scope>test</scope>
     </dependency>
     <dependency><groupId>dev.takt</groupId><artifactId>takt-testports</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
   </dependencies>
   <build>
     <plugins>

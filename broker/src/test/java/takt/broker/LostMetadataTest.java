@@ -2,11 +2,13 @@ package takt.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.broker.Folders.LOG;
 import static takt.broker.Folders.TOPIC;
 import static takt.broker.Folders.bytes;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import takt.knownbugs.KnownBug;
 
 /** Five brokers, of which the last two do not vote. */
 @Timeout(60)
@@ -280,6 +283,25 @@ class LostMetadataTest {
     assertThatThrownBy(() -> catchUpWith(0, 2, 1, 3, 4))
         .hasMessageContaining("where broker 2 answers");
     assertThatThrownBy(() -> catchUpWith(0, 0, 2, 3, 4)).hasMessageContaining("listed twice");
+  }
+
+  @Test
+  @KnownBug(id = "R4-D10", failsWith = "[the refusal to serve]")
+  void brokersThatCannotNoteThatTheyServedDoNotServeOnEmptyDisks(@TempDir Path dir)
+      throws IOException {
+    // Unlike a folder without permissions, a file takes no note from root either.
+    Path unwritable = Files.createFile(dir.resolve("keys"));
+    BrokerOptions options = brokers.options(0).withClusterFolder(Optional.of(unwritable));
+    var catchUp = new CatchUp(options, brokers.folder(0));
+    catchUp.attempt();
+
+    Throwable refusal =
+        catchThrowable(
+            () -> {
+              new FoundingNote(options).write();
+              catchUp.attempt();
+            });
+    assertThat(refusal).as("the refusal to serve").isNotNull();
   }
 
   /** Broker 0 has gone on alone, in the same epoch as the others. */

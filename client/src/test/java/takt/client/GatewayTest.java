@@ -3,6 +3,7 @@ package takt.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.knownbugs.KnownBug;
 import takt.platform.HostAndPort;
 
 /** Each stand-in for a gateway gives its statuses in turn, and then the last one for ever. */
@@ -82,6 +84,17 @@ class GatewayTest {
       String verdict = decision.rows("decisions").get(0).get("decision").asText();
       assertThat(verdict).isEqualTo("APPROVE");
       assertThat(decision.rejection()).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-T19", failsWith = "[the failure after one round of 429]")
+  void aCallOutlastsARoundOfRefusals() throws IOException {
+    try (Gateway gateway = Gateway.connect(List.of(serve(503, 200, 429, 200)), "t")) {
+      assertThat(gateway.decide("pay", "k", "{}")).isEqualTo(new Decision(7, 7, 7, ROWS));
+      assertThat(catchThrowable(() -> gateway.decide("pay", "l", "{}")))
+          .as("the failure after one round of 429")
+          .isNull();
     }
   }
 

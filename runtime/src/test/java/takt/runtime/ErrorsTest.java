@@ -3,15 +3,26 @@ package takt.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import takt.api.Headers;
 import takt.api.Job;
+import takt.api.MessageKey;
 import takt.api.StateSpec;
+import takt.api.connector.Decoder;
+import takt.api.connector.Metadata;
+import takt.api.connector.Position;
+import takt.api.connector.ReaderContext;
+import takt.api.connector.Source;
+import takt.api.connector.SourceReader;
+import takt.knownbugs.KnownBug;
 
 class ErrorsTest {
   private static final List<String> MODEL_CALLS = new ArrayList<>();
@@ -94,5 +105,50 @@ class ErrorsTest {
       debt = ErrorBudget.debtAfter(debt, 1, Errors.ofOne(rejected, ""));
     }
     assertThat(rejected).isEqualTo(11);
+  }
+
+  @Test
+  @KnownBug(id = "R4-A10", failsWith = "[the rejects of a tombstone]")
+  void aTombstoneIsARejectThoughTheDecoderTakesZeroBytes() throws IOException {
+    Source lenient =
+        new Source() {
+          @Override
+          public int partitions() {
+            return 1;
+          }
+
+          @Override
+          public boolean paced() {
+            return false;
+          }
+
+          @Override
+          public boolean bounded() {
+            return true;
+          }
+
+          @Override
+          public <T> Decoder<T> decoder(int partition, Class<T> type) {
+            return (bytes, start, length) -> type.cast(new Lines.Line(""));
+          }
+
+          @Override
+          public SourceReader open(List<Position> from, ReaderContext context) {
+            throw new UnsupportedOperationException("The test hands over its records itself");
+          }
+        };
+    Program program = Programs.compile(Lines.job(lines -> lines), Map.of());
+    var tombstone = new Metadata(MessageKey.of(7), Headers.NONE, 0, true);
+    try (LocalRun local = new LocalRun(program, lenient, 100, 16, 1)) {
+      assertThat(
+              local
+                  .run((p, into) -> into.accept(0, Metadata.NONE, new byte[0], 0, 0), false)
+                  .rejects())
+          .isZero();
+      assertThat(
+              local.run((p, into) -> into.accept(1, tombstone, new byte[0], 0, 0), false).rejects())
+          .as("the rejects of a tombstone")
+          .isOne();
+    }
   }
 }

@@ -21,10 +21,12 @@ import org.junit.jupiter.api.Test;
 import takt.api.Aggregator;
 import takt.api.Job;
 import takt.api.RejectedException;
+import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.Windows;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
+import takt.knownbugs.KnownBug;
 import takt.runtime.Lines.Line;
 import takt.runtime.state.DropCounts;
 import takt.runtime.time.EventTime;
@@ -99,14 +101,20 @@ class RunAheadTest {
       long workDigest, long late, long rejects, long nextBatch, EventTime time) {}
 
   private static final class Run {
-    final Program program = compile(JOB, Semantics.LATEST);
+    final Program program;
     final List<Outcome> outcomes = new ArrayList<>();
     final List<Lane> lanes = new ArrayList<>();
     final long[][][] times;
-    byte[] carry = program.firstCarry();
+    byte[] carry;
     long firstShuffleBytes;
 
     Run(long[][][] times, int laneCount) {
+      this(JOB, times, laneCount);
+    }
+
+    Run(Job job, long[][][] times, int laneCount) {
+      program = compile(job, Semantics.LATEST);
+      carry = program.firstCarry();
       this.times = times;
       Routing routing = new Routing(new int[GROUPS], laneCount);
       Arrays.setAll(routing.laneOfGroup(), group -> group % laneCount);
@@ -289,5 +297,37 @@ class RunAheadTest {
     assertThat(compile(JOB, Semantics.V3).runsAhead()).isFalse();
     assertThat(compile(JOB, Semantics.V4).runsAhead()).isTrue();
     assertThat(compile(Lines.job(lines -> lines), Semantics.V1).runsAhead()).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "R4-T20", failsWith = "A watermark is damaged")
+  void aWindowAfterAUnionOfAShuffledAndAnUnshuffledStreamCatchesUp() throws IOException {
+    Job united =
+        (pipeline, options) -> {
+          Stream<Event> events =
+              pipeline
+                  .source(Line.class)
+                  .map(Event.class, line -> new Event(1, Long.parseLong(line.text())))
+                  .watermarks(Event::timeMs, LAG);
+          Stream<Event> shuffled =
+              events
+                  .keyBy(Event::key)
+                  .map(
+                      StateSpec.of("none", Long.class),
+                      Event.class,
+                      (event, state, context) -> event);
+          window(shuffled.union(events), "both", Windows.tumbling(LAG), Aggregator.count());
+        };
+    long[][][] times = times(new Random(1), ORIGIN_MS, 100);
+    Run paced = new Run(united, times, 1);
+    for (int batch = 0; batch < BATCHES; batch++) {
+      paced.stretch(batch, batch + 1, its -> paced.carry);
+    }
+    assertThat(paced.firstShuffleBytes).isPositive();
+
+    Run behind = new Run(united, times, 1);
+    behind.stretch(
+        0, BATCHES, batch -> behind.program.runsAhead() ? Step.UNKNOWN_CARRY : behind.carry);
+    assertThat(behind.outcomes).isEqualTo(paced.outcomes);
   }
 }

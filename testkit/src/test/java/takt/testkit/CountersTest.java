@@ -12,6 +12,7 @@ import takt.api.Job;
 import takt.api.RejectedException;
 import takt.api.StateSpec;
 import takt.api.Tally;
+import takt.knownbugs.KnownBug;
 
 class CountersTest {
   enum Rule {
@@ -88,6 +89,18 @@ class CountersTest {
         .hasMessageContaining("1 to 64 characters");
     assertThatThrownBy(() -> JobDriver.start(counting("plumless", "buckeroo"), Payment.class))
         .hasMessageContaining("same hash");
+  }
+
+  @Test
+  @KnownBug(id = "R4-A15", failsWith = "[the counter that came back]")
+  void anUpgradeAndItsRollbackResetNoCounter() {
+    var driver = JobDriver.start(counting("a", "b"), Payment.class);
+    driver.send(new Payment(1, null)).runBatch();
+    driver.upgrade(counting("a")).send(new Payment(1, null)).runBatch();
+    driver.upgrade(counting("a", "b")).send(new Payment(1, null)).runBatch();
+
+    assertThat(driver.counters()).containsEntry("a", 3L);
+    assertThat(driver.counters()).as("the counter that came back").containsEntry("b", 2L);
   }
 
   private static Job counting(String... names) {

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import takt.api.Job;
 import takt.api.Parameter;
 import takt.api.StateSpec;
+import takt.api.Windows;
+import takt.knownbugs.KnownBug;
 import takt.testkit.Jobs.Count;
 import takt.testkit.Jobs.Event;
 
@@ -85,5 +87,49 @@ class JobDriverTest {
     assertThatThrownBy(job::runBatch).hasMessageContaining("has ended");
     assertThatThrownBy(() -> JobDriver.start(Jobs.job(events -> {}), Count.class))
         .hasMessageContaining("reads");
+  }
+
+  @Test
+  @KnownBug(id = "R4-B7", failsWith = "Parameter 'limits' is no longer")
+  void anUpgradeAddsAFieldToAParameter() {
+    record Limits(long most) {}
+    record MoreLimits(long most, long least) {}
+    Job before = writingItsParameter(Limits.class, new Limits(1));
+    JobDriver<Event> job = JobDriver.start(before, Event.class);
+    job.setParameter("limits", "{\"most\":7}").runBatch().upgrade(before).send(at(0)).runBatch();
+    assertThat(job.take("out", String.class)).containsExactly(new Limits(7).toString());
+
+    job.upgrade(writingItsParameter(MoreLimits.class, new MoreLimits(1, 0))).send(at(0)).runBatch();
+    assertThat(job.take("out", String.class)).containsExactly(new MoreLimits(7, 0).toString());
+  }
+
+  private static <P> Job writingItsParameter(Class<P> type, P fallback) {
+    return (pipeline, options) -> {
+      Parameter<P> limits = pipeline.parameter("limits", type, fallback);
+      pipeline
+          .source(Event.class)
+          .keyBy(Event::key)
+          .map(
+              StateSpec.of("none", Long.class),
+              String.class,
+              (event, state, context) -> String.valueOf(context.get(limits)))
+          .output("out");
+    };
+  }
+
+  @Test
+  @KnownBug(id = "R4-A16", failsWith = "[with a partition that was silent]")
+  void aPartitionHoldsTheWatermarkBackBeforeItsFirstRecord() {
+    assertThat(countedKeysIfTheSecondPartitionBeginsWith(at(0))).contains(2L);
+    assertThat(countedKeysIfTheSecondPartitionBeginsWith())
+        .as("with a partition that was silent")
+        .contains(2L);
+  }
+
+  private static List<Long> countedKeysIfTheSecondPartitionBeginsWith(Event... first) {
+    JobDriver<Event> job = JobDriver.start(Jobs.counting(Windows.tumbling(SECOND)), Event.class);
+    job.sendTo(1, first).send(at(0, 5_000)).advance(SECOND);
+    job.sendTo(1, new Event(2, 2_000)).endInput();
+    return job.take("out", Jobs.Count.class).stream().map(Jobs.Count::key).toList();
   }
 }

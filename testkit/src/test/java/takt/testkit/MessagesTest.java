@@ -19,6 +19,7 @@ import takt.api.MessageKey;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
+import takt.knownbugs.KnownBug;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
@@ -263,6 +264,65 @@ class MessagesTest {
     Job job = (pipeline, options) -> pipeline.messages(Sale.class).keyBy(Message::timestampMs);
     assertThatThrownBy(() -> JobDriver.start(job, Sale.class))
         .hasMessageContaining("Map it to a record");
+  }
+
+  @Test
+  @KnownBug(id = "R4-A10", failsWith = "[whether merchant 7 is known]")
+  void aTombstoneOfAnotherColumnDeletesNoRow() {
+    var driver = JobDriver.start(NAMES, Sale.class);
+    MessageKey terminal = MessageKey.of("{\"terminal_id\":7}");
+    driver.send(
+        "merchants",
+        new Message<>(MessageKey.of("{\"merchant_id\":7}"), new Merchant(7, "a")),
+        new Message<>(terminal, new Merchant(0, "filtered out")));
+    driver.send(new Sale(7)).runBatch();
+    assertThat(driver.take("known", Boolean.class)).containsExactly(true);
+
+    driver.send("merchants", tombstone(terminal)).send(new Sale(7)).runBatch();
+    assertThat(driver.take("known", Boolean.class))
+        .as("whether merchant 7 is known")
+        .containsExactly(true);
+  }
+
+  @Test
+  @KnownBug(id = "R4-A10", failsWith = "[the rows by name]")
+  void aTableWhoseKeyHasAnotherTypeUndoesNoTombstone() {
+    var driver = JobDriver.start(TWO_KEYS, Sale.class);
+    driver.send(
+        "merchants",
+        new Message<>(MessageKey.of("1"), new Merchant(7, "1")),
+        new Message<>(MessageKey.of("b"), new Merchant(8, "b")));
+    driver.send("merchants", tombstone(MessageKey.of("1"))).send(new Sale(7)).runBatch();
+    assertThat(driver.take("names", String.class)).containsExactly("[8]");
+
+    driver.send("merchants", tombstone(MessageKey.of("b"))).send(new Sale(7)).runBatch();
+    assertThat(driver.take("names", String.class)).as("the rows by name").containsExactly("[]");
+  }
+
+  @Test
+  @KnownBug(id = "R4-A10", failsWith = "[the rejected offsets]")
+  void aTombstoneIsRejectedOnlyOnce() {
+    Job oneTable =
+        (job, options) -> {
+          var sales = job.source("sales", Sale.class);
+          var byId =
+              job.source("merchants", Merchant.class).broadcast("by_id", Long.class, Merchant::id);
+          sales.lookUp(byId, String.class, (sale, rows) -> idsIn(rows)).output("ids");
+        };
+    var driver = JobDriver.start(oneTable, Sale.class);
+    driver.send("merchants", new Merchant(7, "a"), tombstone(MessageKey.of(7))).runBatch();
+    assertThat(driver.takeRejects()).map(JobDriver.Reject::offset).containsExactly(1L);
+
+    driver
+        .send(
+            "merchants",
+            new Message<>(MessageKey.of(9), new Merchant(8, "b")),
+            tombstone(MessageKey.of(7)))
+        .runBatch();
+    assertThat(driver.takeRejects())
+        .map(JobDriver.Reject::offset)
+        .as("the rejected offsets")
+        .containsExactly(3L);
   }
 
   private static void defineTwoKeys(Stream<Sale> sales, Stream<Merchant> merchants) {

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +19,7 @@ import takt.api.Job;
 import takt.api.StateSpec;
 import takt.api.Timer;
 import takt.api.Windows;
+import takt.knownbugs.KnownBug;
 import takt.testkit.JobDriver.HeldException;
 import takt.testkit.JobDriver.Reject;
 import takt.testkit.Jobs.Event;
@@ -181,5 +186,84 @@ class SkipTest {
     assertThatThrownBy(() -> job.setParameter("skip:0:1", "true"))
         .hasMessageContaining("no parameter");
     assertThatThrownBy(() -> job.skip("0:-1")).hasMessageContaining("PARTITION:OFFSET");
+  }
+
+  @Test
+  @KnownBug(id = "R4-A9", failsWith = "[the window that never threw]")
+  void aSkipStaysWithItsWindowWhenAnUpgradeReordersThem() {
+    assertThat(soundResultsAfterASkipAndAnUpgradeTo("unlucky", "sound")).containsExactly(POISON);
+    assertThat(soundResultsAfterASkipAndAnUpgradeTo("sound", "unlucky"))
+        .as("the window that never threw")
+        .containsExactly(POISON);
+  }
+
+  private List<Long> soundResultsAfterASkipAndAnUpgradeTo(String... order) {
+    throwsNow = true;
+    JobDriver<Event> job = JobDriver.start(windows("unlucky", "sound"), Event.class);
+    job.send(new Event(POISON, 5)).runBatch();
+    job.skip(held(job::endInput).record()).upgrade(windows(order));
+    throwsNow = false;
+    return job.endInput().take("sound", Long.class);
+  }
+
+  private Job windows(String... names) {
+    return Jobs.job(
+        events -> {
+          var timed = events.watermarks(Event::timeMs, Duration.ZERO);
+          for (String name : names) {
+            timed
+                .keyBy(Event::key)
+                .window(name, Windows.tumbling(Jobs.SECOND), Event::timeMs)
+                .aggregate(
+                    Aggregator.sum(Event::key),
+                    Long.class,
+                    (key, window, sum) -> name.equals("unlucky") ? unlessPoison(sum) : sum)
+                .output(name);
+          }
+        });
+  }
+
+  @Test
+  @KnownBug(id = "R4-T22", failsWith = "[what holds the job after the skip]")
+  void anAggregatesResultIsSkippedInEveryIteration() {
+    JobDriver<Event> job = iteratingOverSums(Long.class, key -> key, this::unlessPoison);
+    HeldException held = held(job.send(new Event(4750, POISON), new Event(1, 3))::endInput);
+    assertThat(held).hasMessageContaining("unlucky");
+
+    assertThat(held(job.skip(held.record())::endInput))
+        .as("what holds the job after the skip")
+        .isNull();
+    assertThat(job.take("out", Long.class)).containsExactly(3L, 6L);
+  }
+
+  @Test
+  @KnownBug(id = "R4-T22", failsWith = "Zero length BigInteger")
+  void anIterationRejectsAnAggregatesResultWhateverItsKey() {
+    LongUnaryOperator dividing = sum -> 5 / sum;
+    var byText = iteratingOverSums(String.class, Long::toString, dividing);
+    assertThat(byText.send(new Event(1, 0)).endInput().takeRejects()).hasSize(2);
+
+    var byDecimal =
+        iteratingOverSums(BigDecimal.class, key -> BigDecimal.valueOf(key, 2), dividing);
+    assertThat(byDecimal.send(new Event(1, 0)).endInput().takeRejects()).hasSize(2);
+  }
+
+  private static <K> JobDriver<Event> iteratingOverSums(
+      Class<K> type, LongFunction<K> key, LongUnaryOperator step) {
+    return Jobs.start(
+        events -> {
+          Iteration<Long, Long> loop =
+              events
+                  .keyBy(type, event -> key.apply(event.key()))
+                  .aggregate(
+                      StateSpec.of("sum", Long.class),
+                      Aggregator.sum(Event::timeMs),
+                      Long.class,
+                      (its, sum) -> sum)
+                  .iterate("sums", 1, Long.class, 0L);
+          var totals = loop.records().sum(1, (sum, sums) -> sums.add(0, step.applyAsLong(sum)));
+          loop.repeat(2, totals, (model, sums, context) -> model + sums[0])
+              .output("out", Long.class, model -> model);
+        });
   }
 }

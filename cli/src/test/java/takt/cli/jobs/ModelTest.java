@@ -20,6 +20,7 @@ import takt.client.JobReader;
 import takt.client.KeyState;
 import takt.client.Reading;
 import takt.client.RowExport;
+import takt.knownbugs.KnownBug;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
 
@@ -314,6 +315,77 @@ class ModelTest {
         .containsOnly("", "\"\"")
         .filteredOn(String::isEmpty)
         .hasSameSizeAs(takt("read", "--name=notes", "--output=nulls").rows());
+  }
+
+  @Test
+  @KnownBug(id = "R4-T24", failsWith = "[the state of the load]")
+  void theStateOfAnIterativeJobsLoadIsShownOrRefused() throws IOException {
+    String body =
+        """
+        var loop = pipeline.source(takt.jobs.Transaction.class).keyBy(txn -> 7L)
+            .aggregate(StateSpec.of("total", Long.class), Aggregator.count(), Long.class, (key, n) -> n)
+            .iterate("totals", 1, Long.class, 0L);
+        loop.repeat(1_000_000_000L, loop.records().reduce(0L, Math::max), (model, most, i) -> most)
+            .output("model", Long.class, model -> model);
+        """;
+    String jar = Jars.build(folder, "loaded", "", body).toString();
+    takt("submit", "--name", "loaded", jar, "--source", new SampleTraffic(5, 1).unpaced()).ok();
+    Shared.awaitBatches("loaded", 300);
+    takt("stop", "--name", "loaded").ok();
+    assertThat(takt("read", "--name", "loaded", "--output", "model").rows())
+        .isNotEmpty()
+        .doesNotContain("0");
+
+    assertThat(takt("state", "--name", "loaded", "total", "7").out())
+        .as("the state of the load")
+        .doesNotContain("null");
+  }
+
+  @Test
+  @KnownBug(id = "R4-T23", failsWith = "[the failure with small slices]")
+  void theLimitOnRejectsHoldsForAPassOfSmallSlices() throws IOException {
+    String body =
+        """
+        int slices = options.integer("slices", 1, 1, 99);
+        var loop = pipeline.source(takt.jobs.Transaction.class)
+            .map(Long.class, txn -> txn.txnId() % 23).iterate("weights", slices, Long.class, 0L);
+        var sums = loop.records().sum(1, (weight, out) -> out.add(0, 1 / weight));
+        loop.repeat(slices, sums, (model, sum, i) -> model + sum[0])
+            .output("model", Long.class, model -> model);
+        """;
+    String jar = Jars.build(folder, "sliced", "", body).toString();
+    String source = "--source=" + new SampleTraffic(5, 1).unpaced();
+    takt("submit", "--name=unsliced", jar, source, "--option=slices=1", "--wait");
+    takt("submit", "--name=sliced", jar, source, "--option=slices=20", "--wait");
+
+    assertThat(Shared.client().job("unsliced").failure()).contains("1 record in 100");
+    assertThat(Shared.client().job("sliced").failure())
+        .as("the failure with small slices")
+        .contains("1 record in 100");
+  }
+
+  @Test
+  @KnownBug(id = "R4-B14", failsWith = "[the fees after the upgrade]")
+  void anUpgradeKeepsAForgottenOptionOrIsRefused() throws IOException {
+    String body =
+        """
+        long fee = options.integer("fee", 0, 0, 100);
+        pipeline.source(takt.jobs.Transaction.class).map(Long.class, txn -> fee).output("fees");
+        """;
+    String jar = Jars.build(folder, "charging", "", body).toString();
+    takt("submit", "--name=charging", jar, "--source", SOURCE, "--option=fee=100").ok();
+    Shared.awaitBatches("charging", 3);
+    takt("stop", "--name=charging").ok();
+    assertThat(takt("read", "--name=charging", "--output=fees").rows())
+        .isNotEmpty()
+        .allMatch(row -> row.endsWith("100"));
+
+    takt("upgrade", "--name=charging", jar);
+    takt("resume", "--name=charging").ok();
+    Shared.awaitBatches("charging", 3);
+    assertThat(takt("read", "--name=charging", "--output=fees").rows())
+        .as("the fees after the upgrade")
+        .allMatch(row -> row.endsWith("100"));
   }
 
   private String loop(String name) throws IOException {

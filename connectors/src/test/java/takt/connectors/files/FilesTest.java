@@ -37,6 +37,7 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.SourceReading;
 import takt.fuzzer.Fuzzer;
+import takt.knownbugs.KnownBug;
 
 class FilesTest {
   record Sale(long saleId, String item, byte label) {}
@@ -438,5 +439,29 @@ class FilesTest {
     FilesPin pin = new FilesPin("/data", 1, ',', files);
     assertThat(pin.write().length()).isLessThan(250_000);
     assertThat(FilesPin.read(pin.write())).isEqualTo(pin);
+  }
+
+  @Test
+  @KnownBug(id = "R4-A12", failsWith = "[the row with an empty last cell]")
+  void aStrayDelimiterIsARejectThoughTheLastCellIsEmpty() throws IOException {
+    write("a.csv", "sale_id,item,note\n1,tea,\n1,250,jam,paid\n1,251,jam,\n");
+    List<String> read = records(open(""));
+
+    assertThat(read.get(1)).contains("4 values for 3 columns");
+    assertThat(read.get(2))
+        .as("the row with an empty last cell")
+        .contains("4 values for 3 columns");
+  }
+
+  @Test
+  @KnownBug(id = "R4-A12", failsWith = "[records around a cell of 1.2 MB]")
+  void theLinesOfALongCellAreNoRecords() throws IOException {
+    String text = "sale_id,item,note\n1,tea,\"%s\"\n2,jam,\n";
+    String line = "9,pasted," + "x".repeat(100_000) + "\n";
+    write("a.csv", text.formatted(line.repeat(9)));
+    assertThat(records(open(""))).hasSize(2);
+
+    write("a.csv", text.formatted(line.repeat(12)));
+    assertThat(records(open(""))).as("records around a cell of 1.2 MB").hasSize(2);
   }
 }

@@ -27,6 +27,7 @@ import takt.api.Named;
 import takt.api.connector.Decoder;
 import takt.api.connector.Semantics;
 import takt.api.connector.SourceContext;
+import takt.knownbugs.KnownBug;
 
 class FormatTest {
   private enum Colour {
@@ -282,5 +283,28 @@ class FormatTest {
     assertThatThrownBy(() -> Format.JSON.decoder(Tagged.class, Set.of()))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("Tagged.tags");
+  }
+
+  @Test
+  @KnownBug(id = "R4-A11", failsWith = "[the component _id]")
+  void aComponentWithALeadingUnderscoreReadsItsOwnKey() throws IOException {
+    record Annotated(@Named("_id") long value) {}
+    record Document(long _id) {}
+    String json = "{\"_id\":1,\"id\":2}";
+
+    assertThat(decode(Format.JSON, Annotated.class, json).value()).isOne();
+    assertThat(decode(Format.JSON, Document.class, json)._id()).as("the component _id").isOne();
+  }
+
+  @Test
+  @KnownBug(id = "R4-A12", failsWith = "[the record behind the mark]")
+  void aByteOrderMarkIsNoPartOfACsvCell() throws IOException {
+    record Order(String customer, long cents) {}
+    Order order = new Order("ann", 5);
+
+    assertThat(decode(Format.CSV, Order.class, "ann,5")).isEqualTo(order);
+    assertThat(decode(Format.CSV, Order.class, "\uFEFFann,5"))
+        .as("the record behind the mark")
+        .isEqualTo(order);
   }
 }

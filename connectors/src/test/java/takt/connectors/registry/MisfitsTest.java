@@ -2,6 +2,7 @@ package takt.connectors.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -23,6 +24,7 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
+import takt.knownbugs.KnownBug;
 
 /** A value that disagrees with its schema is a reject, and is never read as another value. */
 class MisfitsTest {
@@ -262,5 +264,59 @@ class MisfitsTest {
         assertThat(both.byId(id + 1)).isEmpty();
       }
     }
+  }
+
+  @Test
+  @KnownBug(id = "R4-A13", failsWith = "[the reject of another unit]")
+  void aNumberKeepsTheUnitThatDebeziumNamedAtSubmit() throws IOException {
+    String time = "{\"type\":\"long\",\"connect.name\":\"io.debezium.time.%s\"}";
+    registry.add("t-value", "AVRO", avroOf(time.formatted("Timestamp")));
+    pinnedUnits = decoders(Format.AVRO, One.class).checkLatest("t-value");
+
+    assertThat(avro(time.formatted("Timestamp"), One.class, "02")).isEqualTo(new One(1));
+    assertThat(catchThrowable(() -> avro(time.formatted("MicroTimestamp"), One.class, "02")))
+        .as("the reject of another unit")
+        .isInstanceOf(DecodeException.class);
+  }
+
+  @Test
+  @KnownBug(id = "R4-A13", failsWith = "[the reject of 1234567.89]")
+  void anAvroDoubleIsNotRoundedToAFloat() throws IOException {
+    record Narrow(float n) {}
+    assertThat(avro("\"double\"", Narrow.class, "000000000000f83f").n()).isEqualTo(1.5f);
+
+    String wide =
+        HexFormat.of().toHexDigits(Long.reverseBytes(Double.doubleToLongBits(1234567.89)));
+    assertThat(catchThrowable(() -> avro("\"double\"", Narrow.class, wide)))
+        .as("the reject of 1234567.89")
+        .isInstanceOf(DecodeException.class);
+  }
+
+  @Test
+  @KnownBug(id = "R4-A18", failsWith = "[field 010]")
+  void aProtobufFieldNumberMayBeOctal() throws IOException {
+    String schema = "syntax = \"proto3\"; message M { int64 n = %s; }";
+    String eightAndTen = "00" + "4008" + "500a";
+
+    assertThat(decode(Format.PROTOBUF, schema.formatted("8"), One.class, eightAndTen).n())
+        .isEqualTo(8);
+    assertThat(decode(Format.PROTOBUF, schema.formatted("010"), One.class, eightAndTen).n())
+        .as("field 010")
+        .isEqualTo(8);
+  }
+
+  @Test
+  @KnownBug(id = "R4-A18", failsWith = "[the extension]")
+  void aProtobufExtensionIsRead() throws IOException {
+    record Fee(long n, @Nullable Long fee) {}
+    String start = "syntax = \"proto2\"; message M { optional int64 n = 1; ";
+    String fee = "optional int64 fee = 2; }";
+    String extended = start + "extensions 2 to 9; } extend M { " + fee;
+
+    assertThat(decode(Format.PROTOBUF, start + fee, Fee.class, "0008011007"))
+        .isEqualTo(new Fee(1, 7L));
+    assertThat(decode(Format.PROTOBUF, extended, Fee.class, "0008011007"))
+        .as("the extension")
+        .isEqualTo(new Fee(1, 7L));
   }
 }

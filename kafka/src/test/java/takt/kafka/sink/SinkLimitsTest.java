@@ -28,9 +28,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.LogException;
+import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.kafka.KafkaConnection;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** Limits, quotas and clocks of brokers that work as they should. */
 @Timeout(120)
@@ -173,6 +175,24 @@ class SinkLimitsTest {
             .isNotEmpty()
             .allSatisfy(trouble -> assertThat(trouble).hasMessageContaining("quota"))
             .allMatch(trouble -> trouble.kind() == LogException.Kind.REFUSED);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-D11", failsWith = "[the log of a row under the new limit]")
+  void aRowReachesItsTopicOnceTheLimitIsRaised() throws Exception {
+    createTopic(topic, 1, Map.of("max.message.bytes", "2000"));
+    Word large = new Word("x".repeat(3_000));
+    var spread = new Logs.Spread(0, 1);
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      assertThat(sink.logs().logOf(0, large, spread, 0)).as("the rejects").isOne();
+
+      setLimit("20000");
+      try (OpenSink later = sink.reconnect("")) {
+        assertThat(later.logs().logOf(0, large, spread, 0))
+            .as("the log of a row under the new limit")
+            .isZero();
       }
     }
   }

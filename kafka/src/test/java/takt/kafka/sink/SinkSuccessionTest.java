@@ -1,5 +1,6 @@
 package takt.kafka.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +11,9 @@ import static takt.kafka.SharedBroker.createTopic;
 import static takt.kafka.SharedBroker.deleteTopic;
 import static takt.kafka.SharedBroker.newName;
 
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +37,7 @@ import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
 import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** How a job from an export goes on in the exported job's topics. */
 @Timeout(120)
@@ -340,6 +345,64 @@ class SinkSuccessionTest {
 
       assertThatThrownBy(() -> ours.list(start, 0)).hasMessageContaining("another job");
       assertThatThrownBy(() -> ours.start(ours.listLog())).hasMessageContaining("another job");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-A19", failsWith = "[the refusal of a hidden listing]")
+  void aListingThatTheLoginMayNotSeeDoesNotCountAsAbsent() throws Exception {
+    LogSink old = provider.open(provider.pin(address(topic, ""), UPGRADED), UPGRADED);
+    LogSink.Opening opening = OpenSink.patiently(old::begin);
+    try (var sink = new OpenSink("", "", opening, PatientLogs.of(old.open(opening.plan())))) {
+      sink.list(sink.start(sink.listLog()), 3);
+    }
+    SharedBroker.send(topic + ".words", 0, System.currentTimeMillis(), "row");
+    LogSink next =
+        provider.open(provider.pin(address(topic + ".words", ""), OpenSink.JOB), OpenSink.JOB);
+    assertThat(next.filled().nextBatch()).isEqualTo(4);
+
+    String listing = topic + "._batches";
+    var denial =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, listing, PatternType.LITERAL),
+            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY));
+    SharedBroker.ADMIN.createAcls(List.of(denial)).all().get();
+    while (SharedBroker.ADMIN.listTopics().names().get().contains(listing)) {
+      Thread.sleep(10);
+    }
+    assertThat(catchThrowable(next::filled))
+        .as("the refusal of a hidden listing")
+        .hasMessageContaining(listing);
+  }
+
+  @Test
+  @KnownBug(id = "R4-T27", failsWith = "[the refusal of the other registry]")
+  void aSinkIsNotReconnectedToARegistryWithOtherIds() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    // Each path is a registry that has the sink's schemas under this id.
+    Map.of("/first", 1, "/copy", 1, "/other", 2)
+        .forEach(
+            (path, id) ->
+                server.createContext(
+                    path,
+                    exchange -> {
+                      try (exchange) {
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody().write(("{\"id\":" + id + "}").getBytes(UTF_8));
+                      }
+                    }));
+    server.start();
+    try {
+      String at =
+          address(topic, "format=avro&registry=http://localhost:" + server.getAddress().getPort());
+      String pinned = provider.pin(at + "/first", OpenSink.JOB);
+
+      assertThat(provider.repin(pinned, at + "/copy", OpenSink.JOB)).contains("/copy");
+      assertThat(catchThrowable(() -> provider.repin(pinned, at + "/other", OpenSink.JOB)))
+          .as("the refusal of the other registry")
+          .isInstanceOf(IllegalArgumentException.class);
+    } finally {
+      server.stop(0);
     }
   }
 }

@@ -15,6 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import takt.knownbugs.KnownBug;
 
 @Timeout(120)
 class BeginningTest {
@@ -101,5 +102,22 @@ class BeginningTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new ReaderRun(topic, start + "&end=2011-01-01T00:00:00Z"))
         .withMessageContaining("after start");
+  }
+
+  @Test
+  @KnownBug(id = "R4-T13", failsWith = "[what came after the submit]")
+  void aRecordThatComesAfterTheSubmitIsReadThoughItsStampIsBeforeTheStart() throws Exception {
+    try (ReaderRun run = new ReaderRun(topic, "start=" + Instant.ofEpochMilli(past + 400))) {
+      for (int partition = 0; partition < 2; partition++) {
+        send(topic, partition, past, "early" + partition);
+        send(topic, partition, System.currentTimeMillis(), "last" + partition);
+      }
+      while (!run.values().containsAll(List.of("last0", "last1"))) {
+        run.step();
+      }
+
+      assertThat(run.values()).contains("early0");
+      assertThat(run.values()).as("what came after the submit").contains("early1");
+    }
   }
 }

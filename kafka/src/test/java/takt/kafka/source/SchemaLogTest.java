@@ -19,6 +19,7 @@ import takt.connectors.Pins;
 import takt.connectors.format.DecodeException;
 import takt.connectors.registry.Registry;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 @Timeout(60)
 class SchemaLogTest {
@@ -144,6 +145,33 @@ class SchemaLogTest {
             """);
     assertThat(Pins.write(2, new SchemaLog.Move("http://b", "http://a")))
         .isEqualTo("{\"version\":2,\"registry\":\"http://b\",\"from\":\"http://a\"}");
+  }
+
+  @Test
+  @KnownBug(id = "R4-A18", failsWith = "[the record of the newer schema]")
+  void aNewJobSwapsNoValuesAfterTheRegistryHasGivenAnIdOutAgain() throws Exception {
+    var registry = startRegistry();
+    String topic = newTopic(1);
+    String options = "format=avro&registry=http://localhost:" + registry.getAddress().getPort();
+    String note = "{\\\"name\\\":\\\"note\\\",\\\"type\\\":\\\"string\\\"}";
+    byte[] ab = {0, 0, 0, 0, 7, 2, 'a', 2, 'b'};
+    status = 200;
+    schema = SCHEMA.replace("]", "," + note + "]");
+    try (ReaderRun old = new ReaderRun(topic, options)) {
+      send(topic, 0, 0, "stands for the record at offset 0");
+      assertThat(old.source.decoder(0, ReaderRun.Word.class).decodeAt(0, ab, 0, ab.length).text())
+          .isEqualTo("a");
+
+      schema = SCHEMA.replace("[", "[" + note + ",");
+      try (ReaderRun next = new ReaderRun(topic, options + "&start=latest")) {
+        assertThat(
+                next.source.decoder(0, ReaderRun.Word.class).decodeAt(1, ab, 0, ab.length).text())
+            .as("the record of the newer schema")
+            .isEqualTo("b");
+      }
+    } finally {
+      registry.stop(0);
+    }
   }
 
   private static ReaderRun.Word decode(Source source, long offset) throws IOException {

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import takt.knownbugs.KnownBug;
 import takt.runtime.codec.Codecs;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Shapes;
@@ -265,6 +266,28 @@ class ColdStateTest {
       assertThat(BundleIndex.mostBytesOf(slot)).isBetween((long) size, size + size / 4L);
       assertThat(BundleIndex.offsetOf(slot)).isEqualTo(BundleIndex.MAX_OFFSET - 8);
       assertThat(BundleIndex.runOf(slot)).isEqualTo(65_535);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-H2", failsWith = "[the disk with large batches]")
+  void expiredEntriesLeaveTheDiskAsFastAsNewOnesCome() {
+    long key = 0;
+    for (int perBatch : new int[] {BLOCK / 10, KEYS / 5}) {
+      room = StateRoom.of(LIMIT_BYTES, disk);
+      lane = newLane();
+      long beforeBytes = disk.sizeBytes();
+      store = add("brief", KeyHash.WHOLE, KEYS / perBatch);
+      for (int record = 0; record < 10 * KEYS; record++) {
+        if (record % perBatch == 0) {
+          begin();
+          lane.checkpointCounted(batch - 1);
+        }
+        set(store, key++);
+      }
+      assertThat(disk.sizeBytes() - beforeBytes)
+          .as("the disk with %s batches", perBatch > BLOCK ? "large" : "small")
+          .isLessThan(3 * STATE_BYTES);
     }
   }
 

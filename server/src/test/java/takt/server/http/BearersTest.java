@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.client.TokenStore;
 import takt.engine.meta.Tokens;
+import takt.knownbugs.KnownBug;
 import takt.platform.Secret;
 
 class BearersTest {
@@ -62,5 +63,17 @@ class BearersTest {
     Bearers renewed = new Bearers(Secret.generate(), () -> 0);
     renewed.use(tokens, 0);
     assertThat(renewed.check("takt_reader", "GET", "/")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  @KnownBug(id = "R4-B4", failsWith = "[a token that may be newer than the list]")
+  void aNodeThatMayHaveMissedANewTokenDoesNotRefuseItForGood() {
+    bearers.use(tokens, 0);
+    nanos = Bearers.LIST_LASTS.toNanos();
+
+    assertThat(bearers.check("takt_sender", "POST", "/v1/decide/pay")).isEqualTo(ALLOWED);
+    assertThat(bearers.check("takt_new", "POST", "/v1/decide/pay"))
+        .as("a token that may be newer than the list")
+        .isEqualTo(UNSURE);
   }
 }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
+import takt.knownbugs.KnownBug;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
@@ -120,6 +121,24 @@ class DiskRoomTest {
     ask(admin -> admin.retain("job0", 60_000));
     run.sim().runFor(3000);
     assertThat(run.ledger().head().firstKept()).isPositive();
+  }
+
+  @Test
+  @KnownBug(id = "R4-B3", failsWith = "[the first kept batch without a checkpoint]")
+  void aShorterRetentionFreesAJobThatFinishedBeforeItsFirstCheckpoint() {
+    assertThat(firstKeptOfAFinishedJobAfterRetain(1_000)).isPositive();
+    assertThat(firstKeptOfAFinishedJobAfterRetain(600_000))
+        .as("the first kept batch without a checkpoint")
+        .isPositive();
+  }
+
+  private long firstKeptOfAFinishedJobAfterRetain(long checkpointMs) {
+    Settings settings = Runs.settings(50, checkpointMs, Settings.Shuffling.DIRECT);
+    Run run = Runs.paced(trial, new Fraud(50), Traffic.steady(2, 200, 1), settings).finish();
+    run.sim().runFor(10_000);
+    ask(admin -> admin.retain(run.ledger().record().spec().name(), 1_000));
+    run.sim().runFor(30_000);
+    return run.ledger().head().firstKept();
   }
 
   private String waitingFor() {
