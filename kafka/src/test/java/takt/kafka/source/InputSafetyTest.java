@@ -45,6 +45,7 @@ import takt.api.connector.ReaderContext;
 import takt.api.connector.SourceContext;
 import takt.kafka.SharedBroker;
 import takt.kafka.Topics;
+import takt.knownbugs.KnownBug;
 
 @Timeout(120)
 class InputSafetyTest {
@@ -469,6 +470,41 @@ class InputSafetyTest {
     assertThat(last.witness()).isEqualTo(729_173);
     assertThat(Marks.after(pinned.start(0), last, 6, 7, true).mark())
         .isEqualTo((long) last.witness() << 42 | 15);
+  }
+
+  @Test
+  @KnownBug(id = "R4-D8", failsWith = "[the refusal of input]")
+  void ingestRefusesATopicThatHasBecomeUnsafeSinceTheSubmit() throws Exception {
+    String topic = filled(1);
+    String setting = "unclean.leader.election.enable";
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var unclean = new AlterConfigOp(new ConfigEntry(setting, "true"), AlterConfigOp.OpType.SET);
+    try (ReaderRun run = new ReaderRun(topic, "")) {
+      ADMIN.incrementalAlterConfigs(Map.of(resource, List.of(unclean))).all().get();
+      while (!ADMIN
+          .describeConfigs(List.of(resource))
+          .all()
+          .get()
+          .get(resource)
+          .get(setting)
+          .value()
+          .equals("true")) {
+        Thread.sleep(10);
+      }
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> new ReaderRun(topic, ""))
+          .withMessageContaining(setting);
+
+      try (var inlet = new TopicIngest(run.pinned, run.job.jobName(), run.job.jobId())) {
+        Throwable refusal =
+            catchThrowable(
+                () -> {
+                  long unused = inlet.backlog();
+                  inlet.appender().append(List.of(new byte[] {1}), 0);
+                });
+        assertThat(String.valueOf(refusal)).as("the refusal of input").contains(setting);
+      }
+    }
   }
 
   private static void assertRefusedWithoutPassword(String address) {
