@@ -46,6 +46,18 @@ of 985 MiB to three readers at once, and a value of 228 MiB as JSON to five, and
 - With all kinds together, small requests took the budget's last bytes, and 60 connections were cut where a 429 or 503 was due.
   Connections now have an eighth on top.
 
+## Faults of the fix
+
+The independent test of this fix found three. c9991584 had none of them.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| With one damaged copy of three, a large batch got 503 at every try. | A worker does not check a slice. The reader asked for a check that stops at the first sound copy, while its slices came from the second holder, since the first had once been slow. | `Blocks.doubt` has every worker read its copy. The request waits for that, and reads once more. | `RepairTest`, `LargeBlockTest` |
+| An output of three short rows got 507 or a cut, since another output had 4,096 rows of 52 KB. | Memory was reserved for each block of rows before anyone looked at its output. | `LargeBlock` passes over other outputs' rows, also for samples of rejects and for a `result`. | `LargeAnswersTest` |
+| A key's state of over 256 KiB got no answer in HTTP/1.0. | It became a stream, which HTTP/1.0 is refused. | The JSON is made once to count it, and sent with its length. | `LargeAnswersTest` |
+
+A doubt costs a message to each worker, and a read of each copy. Asking only the holders would miss a copy that repair has not yet moved.
+
 ## Cost
 
 - `Fetch` has two more components. Until the cluster has level 5 a large block is fetched whole, and one of over about 280 MiB gets 507.

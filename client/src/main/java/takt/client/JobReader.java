@@ -60,6 +60,7 @@ public final class JobReader implements AutoCloseable {
   private ReadItem.@Nullable Start current;
   private @Nullable ReadItem peeked;
   private @Nullable LargeBlock large;
+  private @Nullable String onlyOutput;
   private long taken;
   private int piecesLeft;
   private @Nullable BlockRef lastBlock;
@@ -113,6 +114,13 @@ public final class JobReader implements AutoCloseable {
               + "' keeps no rows, as its sink is 'discard'; only its batches can be read");
     }
     return outputOf(job, name);
+  }
+
+  /** Like {@link #output}, and from now on the rows of other outputs may be left out. */
+  public OutputSchema narrowTo(String output) {
+    OutputSchema schema = output(output);
+    onlyOutput = output;
+    return schema;
   }
 
   /** The columns of one of a job's outputs, or a {@link NotFoundException} that lists them. */
@@ -174,9 +182,13 @@ public final class JobReader implements AutoCloseable {
     BlockRef block = ((ReadItem.Large) piece).block();
     lastBlock = null;
     roomOfWhole.resize(bounds.hasSlices() ? 0 : 2L * block.sizeBytes());
-    return nextOf(
+    LargeBlock opened =
         new LargeBlock(
-            world.loop(), blocks, block, bounds.hasSlices(), Duration.ofNanos(patienceNanos)));
+            world.loop(), blocks, block, bounds.hasSlices(), Duration.ofNanos(patienceNanos));
+    if (onlyOutput != null) {
+      opened.keepOnly(onlyOutput);
+    }
+    return nextOf(opened);
   }
 
   private byte[] nextOf(LargeBlock block) {

@@ -60,7 +60,7 @@ public record JobResult(
     try (JobReader reader =
         client.read(
             client.catalog().jobOrThrow(job), Reading.from(status.committedBatch()), room)) {
-      OutputSchema schema = reader.output(output == null ? onlyOutput(status) : output);
+      OutputSchema schema = reader.narrowTo(output == null ? onlyOutput(status) : output);
       RowWriter rows = new ReservedRows(schema, new JsonRows(schema, text), room);
       while (reader.next() != null) {
         reader.forEachRow(

@@ -1,22 +1,30 @@
 package takt.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import takt.runtime.DamagedDataException;
+import takt.runtime.codec.ByteWriter;
 import takt.runtime.rows.RowFormat;
 import takt.store.BlockRef;
 import takt.store.Blocks;
+import takt.store.Checksum;
 
 /**
  * Gives a stored block's rows a few thousand at a time, and never holds them all. Its checksum
@@ -26,7 +34,11 @@ import takt.store.Blocks;
 final class LargeBlock {
   static final int SLICE_BYTES = 2 << 20;
 
-  private record Slice(BlockRef of, ByteBuffer bytes) {}
+  private record Slice(BlockRef of, ByteBuffer bytes) {
+    int checksum() {
+      return Checksum.of(Unpooled.wrappedBuffer(bytes));
+    }
+  }
 
   private final Executor loop;
   private final Blocks blocks;
@@ -34,10 +46,12 @@ final class LargeBlock {
   private final boolean hasSlices;
   private final Duration patience;
 
-  /** The checksum up to the end of each slice. */
-  private final List<Long> checksums = new ArrayList<>();
+  /** The checksum of each slice. */
+  private final List<Integer> checksums = new ArrayList<>();
 
-  private final CRC32 checksum = new CRC32();
+  /** What follows the header of each block of rows that is wanted. */
+  private byte[] wantedStart = new byte[0];
+
   private ByteBuffer slice = ByteBuffer.allocate(0);
   private int slicesRead;
   private long leftBytes;
@@ -55,7 +69,7 @@ final class LargeBlock {
     this.hasSlices = hasSlices;
     this.patience = patience;
     if (hasSlices) {
-      leftBytes = check().sizeBytes();
+      leftBytes = fromSoundCopy(this::check).sizeBytes();
     } else {
       slice = fetch(0).bytes;
       leftBytes = slice.remaining();
@@ -66,49 +80,63 @@ final class LargeBlock {
     return leftBytes > 0;
   }
 
-  /** The next block of rows, whose size it first tells. */
-  byte[] next(LongConsumer reserve) {
-    byte[] header = new byte[RowFormat.HEADER_BYTES];
-    fill(header, 0);
-    int length = ByteBuffer.wrap(header).order(ByteOrder.LITTLE_ENDIAN).getInt(1);
-    requireLeft(length);
-    reserve.accept(length);
-    byte[] rows = Arrays.copyOf(header, header.length + length);
-    fill(rows, header.length);
-    return rows;
+  /** Has {@link #next} pass over the rows of all other outputs, without holding them. */
+  void keepOnly(String output) {
+    ByteWriter name = new ByteWriter();
+    name.putBytes(output.getBytes(UTF_8));
+    wantedStart = name.toArray();
   }
 
-  private BlockRef check() {
+  /** The next block of rows, whose size it first tells. Empty if none of the rest is wanted. */
+  byte[] next(LongConsumer reserve) {
+    while (hasMore()) {
+      ByteBuffer header = ByteBuffer.allocate(RowFormat.HEADER_BYTES);
+      take(header.remaining(), header::put);
+      int length = header.order(ByteOrder.LITTLE_ENDIAN).getInt(1);
+      requireLeft(length);
+      ByteBuffer start = ByteBuffer.allocate(Math.min(length, wantedStart.length));
+      take(start.remaining(), start::put);
+      if (Arrays.equals(start.array(), wantedStart)) {
+        reserve.accept(length);
+        ByteBuffer rows = ByteBuffer.allocate(RowFormat.HEADER_BYTES + length);
+        rows.put(header.array()).put(start.array());
+        take(rows.remaining(), rows::put);
+        return rows.array();
+      }
+      take(length - start.capacity(), unwanted -> {});
+    }
+    return new byte[0];
+  }
+
+  private Optional<BlockRef> check() {
+    checksums.clear();
+    CRC32 whole = new CRC32();
     Slice first = fetch(0);
     for (Slice next = first; ; next = fetch(checksums.size())) {
-      checksum.update(next.bytes);
-      checksums.add(checksum.getValue());
+      checksums.add(next.checksum());
+      whole.update(next.bytes);
       if ((long) checksums.size() * SLICE_BYTES >= first.of.sizeBytes()) {
-        break;
+        return Optional.of(first.of).filter(of -> of.checksum() == (int) whole.getValue());
       }
     }
-    if ((int) checksum.getValue() != first.of.checksum()) {
-      throw badCopy();
-    }
-    checksum.reset();
-    return first.of;
   }
 
-  private void fill(byte[] into, int from) {
-    requireLeft(into.length - from);
-    for (int at = from; at < into.length; ) {
+  private Optional<Slice> fetchAgain() {
+    return Optional.of(fetch(slicesRead))
+        .filter(again -> again.checksum() == checksums.get(slicesRead));
+  }
+
+  private void take(int bytes, Consumer<ByteBuffer> parts) {
+    requireLeft(bytes);
+    for (int done = 0; done < bytes; ) {
       if (!slice.hasRemaining()) {
-        ByteBuffer next = fetch(slicesRead).bytes;
-        checksum.update(next.duplicate());
-        if (checksum.getValue() != checksums.get(slicesRead)) {
-          throw badCopy();
-        }
-        slice = next;
+        slice = fromSoundCopy(this::fetchAgain).bytes;
         slicesRead++;
       }
-      int count = Math.min(slice.remaining(), into.length - at);
-      slice.get(into, at, count);
-      at += count;
+      int count = Math.min(slice.remaining(), bytes - done);
+      parts.accept(slice.slice(slice.position(), count));
+      slice.position(slice.position() + count);
+      done += count;
       leftBytes -= count;
     }
   }
@@ -119,11 +147,20 @@ final class LargeBlock {
     }
   }
 
-  /** Has the holders read their copies, so that the one with the damage no longer serves it. */
-  private UnavailableException badCopy() {
-    loop.execute(() -> blocks.check(List.of(block), () -> true, sound -> {}));
-    return new UnavailableException(
-        "a copy of block " + block.id() + " is damaged or has just been replaced; try again");
+  /** If a read meets damage, has the workers find it, and reads once more. */
+  private <T> T fromSoundCopy(Supplier<Optional<T>> read) {
+    Optional<T> found = read.get();
+    if (found.isEmpty()) {
+      CompletableFuture<Boolean> checked = new CompletableFuture<>();
+      loop.execute(() -> blocks.doubt(block, () -> checked.complete(true)));
+      var unused = Waits.atMost(patience, checked);
+      found = read.get();
+    }
+    return found.orElseThrow(
+        () ->
+            new UnavailableException(
+                "a copy of block %s is damaged or has just been replaced; try again"
+                    .formatted(block.id())));
   }
 
   private Slice fetch(int index) {

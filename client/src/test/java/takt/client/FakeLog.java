@@ -187,6 +187,11 @@ final class FakeLog implements Blocks {
   }
 
   @Override
+  public void doubt(BlockRef output, Runnable done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public Request getSlice(
       BlockRef ref, int offset, int sliceBytes, BiConsumer<BlockRef, ByteBuf> found) {
     throw new UnsupportedOperationException();

@@ -26,6 +26,7 @@ class LargeBlockTest {
   private final byte[] stored;
   private final BlockRef ref;
   private int checks;
+  private Runnable onDoubt = () -> {};
 
   /** The second piece's header lies across two slices, and its rows across three. */
   LargeBlockTest() {
@@ -52,7 +53,11 @@ class LargeBlockTest {
                 new Class<?>[] {Blocks.class},
                 (self, method, with) -> {
                   switch (method.getName()) {
-                    case "check" -> checks++;
+                    case "doubt" -> {
+                      checks++;
+                      onDoubt.run();
+                      ((Runnable) with[1]).run();
+                    }
                     case "get" ->
                         ((Consumer<ByteBuf>) with[1]).accept(Unpooled.wrappedBuffer(stored));
                     default -> {
@@ -88,6 +93,16 @@ class LargeBlockTest {
     stored[stored.length - 1]++;
     assertThatThrownBy(() -> open(ref, true)).isInstanceOf(UnavailableException.class);
     assertThat(checks).isOne();
+  }
+
+  @Test
+  void aSoundCopyTakesOverFromADamagedOneInEitherPass() {
+    onDoubt = () -> stored[stored.length - 1]--;
+    stored[stored.length - 1]++;
+    LargeBlock block = open(ref, true);
+    stored[stored.length - 1]++;
+    givesAllPieces(block);
+    assertThat(checks).isEqualTo(2);
   }
 
   @Test

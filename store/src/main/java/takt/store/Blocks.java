@@ -64,6 +64,12 @@ public interface Blocks {
   void check(List<BlockRef> refs, BooleanSupplier isWanted, Consumer<Boolean> allSound);
 
   /**
+   * Has every worker read its copy of a block of output, or of a substitute, so that no more slices
+   * come from a damaged one. Calls back once all have answered, or have had seconds to.
+   */
+  void doubt(BlockRef output, Runnable done);
+
+  /**
    * Gives those of some blocks that no worker that answers can serve, and that {@link TrimMarks}
    * have not let go. Unlike {@link #check} it reads nothing, and also finds copies that are not
    * with their holders.

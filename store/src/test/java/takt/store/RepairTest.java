@@ -2,10 +2,12 @@ package takt.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +141,24 @@ class RepairTest {
     victim.machine.disk().flipBit(victim.files(".seg").get(0), 500);
     cluster.requireReadable(List.of(ref));
     cluster.awaitOnHolders(List.of(ref), 2500);
+  }
+
+  @Test
+  void aDoubtFindsDamageBehindASoundFirstCopy() {
+    BlockRef ref = cluster.put(victim, Kind.OUTPUT, cluster.shelfOf(victim), 1000).ref;
+    cluster.sim.runFor(20_000);
+    StoreNode second = cluster.holders(ref.id().shelf()).get(1);
+    second.machine.disk().flipBit(second.files(".seg").get(0), 500);
+    List<Boolean> sound = new ArrayList<>();
+    BiConsumer<BlockRef, ByteBuf> found =
+        (of, bytes) -> {
+          sound.add(Checksum.matches(of, bytes));
+          bytes.release();
+        };
+    // A get tries its own node first.
+    second.run(() -> second.client.doubt(ref, () -> second.client.getSlice(ref, 0, 1000, found)));
+    cluster.await("the slice comes", 1000, () -> !sound.isEmpty());
+    assertThat(sound).containsExactly(true);
   }
 
   @Test

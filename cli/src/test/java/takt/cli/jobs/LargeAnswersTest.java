@@ -1,5 +1,6 @@
 package takt.cli.jobs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static takt.cli.jobs.Shared.client;
 import static takt.cli.jobs.Shared.cluster;
@@ -7,6 +8,7 @@ import static takt.cli.jobs.Shared.takt;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -167,6 +169,26 @@ class LargeAnswersTest {
   }
 
   @Test
+  void aShortOutputIsSentThoughAnothersRowsDoNotFit() throws IOException {
+    run(
+        "uneven",
+        "{\"rows\": 4096}\n",
+        "public record Order(long rows) {} public record Page(String text) {}",
+        """
+        var orders = pipeline.source(Order.class);
+        orders.<Page>flatMap(Page.class, (order, out) -> {
+          for (long i = 0; i < order.rows(); i++) {
+            out.emit(new Page("x".repeat(8000) + i));
+          }
+        }).output("pages");
+        orders.output("page");
+        """);
+
+    assertThat(get("/v1/jobs/uneven/outputs/page").body()).containsExactly("rows", "4096");
+    assertThat(get("/v1/jobs/uneven/outputs/rejects?format=json").body()).isEmpty();
+  }
+
+  @Test
   void aLongListIsSentAndALongerOneIsRefused() throws IOException {
     run(
         "lengthy",
@@ -195,6 +217,21 @@ class LargeAnswersTest {
     assertThat(refusal.body()).singleElement().asString().contains("takt state");
     assertThat(get("/v1/jobs/lengthy/state/sales?key=1").body().map(line -> line.endsWith(sales)))
         .containsExactly(true);
+
+    String[] old = getInHttp10("/v1/jobs/lengthy/state/sales?key=1").split("\r\n\r\n", 2);
+    assertThat(old[0]).startsWith("HTTP/1.1 200");
+    assertThat(old[0]).containsIgnoringCase("Content-Length: " + old[1].length());
+    assertThat(old[1].endsWith(sales + "\n")).isTrue();
+  }
+
+  private String getInHttp10(String path) throws IOException {
+    URI server = URI.create(url);
+    try (Socket socket = new Socket(server.getHost(), server.getPort())) {
+      String token = cluster().access().secret().token();
+      String head = "GET " + path + " HTTP/1.0\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
   }
 
   @Test

@@ -139,7 +139,7 @@ final class ReadRoutes {
     Reading reading = range(request, true);
     try (Turns.Turn turn = readers.take();
         JobReader reader = open(request, reading)) {
-      OutputSchema output = reader.output(request.path("output"));
+      OutputSchema output = reader.narrowTo(request.path("output"));
       request.room().reserve(TEXT_BYTES + COLUMN_BYTES * output.columns().size());
       // The header is held back, so that a failure before the first rows can still be told.
       OutputStream out =

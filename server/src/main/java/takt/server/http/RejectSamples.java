@@ -72,7 +72,7 @@ final class RejectSamples {
   private void addRows(String job, long batch, List<Reject> rejects, Room room) {
     try (Room.Part own = room.part();
         JobReader reader = open(job, Reading.from(batch).through(batch), own)) {
-      RowReader row = new RowReader(reader.output("rejects"));
+      RowReader row = new RowReader(reader.narrowTo("rejects"));
       byte[] rows = reader.next() == null ? null : reader.nextRows();
       for (; rows != null && rejects.size() < ROWS; rows = reader.nextRows()) {
         for (row.open(rows); rejects.size() < ROWS && row.next(); ) {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.apache.commons.io.output.CountingOutputStream;
 import org.apache.commons.io.output.ProxyOutputStream;
 import org.apache.commons.io.output.ThresholdingOutputStream;
 import takt.client.Json;
@@ -160,8 +161,17 @@ public final class Request {
 
   /**
    * Answers with a value whose JSON may be of any size. A long one is sent as a {@link #stream}.
+   * HTTP/1.0 needs the length first, so for that the JSON is made twice.
    */
   void replyAtLength(Object value, Turns.Turn turn) throws IOException {
+    if (!hasChunks()) {
+      CountingOutputStream counted = new CountingOutputStream(OutputStream.nullOutputStream());
+      Json.writeLine(value, counted);
+      setHeader("Content-Type", JSON);
+      exchange.sendResponseHeaders(200, counted.getByteCount());
+      Json.writeLine(value, turn.watch(exchange.getResponseBody()));
+      return;
+    }
     ByteArrayOutputStream start = new ByteArrayOutputStream();
     OutputStream out =
         new ThresholdingOutputStream(WHOLE_ANSWER_BYTES) {
@@ -194,7 +204,7 @@ public final class Request {
    * cannot take a part for the whole. HTTP/1.0 is refused, since every answer ends that way there.
    */
   public OutputStream stream(String contentType) {
-    if (exchange.getProtocol().equalsIgnoreCase("HTTP/1.0")) {
+    if (!hasChunks()) {
       throw new HttpError(
           505,
           "in HTTP/1.0 an answer that breaks off looks whole; use HTTP/1.1, also from a proxy");
@@ -229,6 +239,10 @@ public final class Request {
       exchange.getResponseBody().write(body);
       exchange.getResponseBody().flush();
     }
+  }
+
+  private boolean hasChunks() {
+    return !exchange.getProtocol().equalsIgnoreCase("HTTP/1.0");
   }
 
   private Optional<Long> statedLength() {

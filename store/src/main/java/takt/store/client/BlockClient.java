@@ -119,6 +119,11 @@ public final class BlockClient implements Blocks {
   }
 
   @Override
+  public void doubt(BlockRef output, Runnable done) {
+    checks.askEveryone(output.orSubstitute(), placement, done);
+  }
+
+  @Override
   public void search(List<BlockRef> refs, Consumer<List<BlockRef>> lacking) {
     searches.start(refs, placement, lacking);
   }

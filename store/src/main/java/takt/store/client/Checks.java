@@ -61,6 +61,33 @@ final class Checks {
     loop.execute(run::proceed);
   }
 
+  /** Not only the holders, since a get also takes a copy that is elsewhere. */
+  void askEveryone(BlockRef ref, BlockPlacement placement, Runnable done) {
+    BitSet asked = new BitSet();
+    for (int seat : placement.answering()) {
+      asked.set(seat);
+      send(
+          seat,
+          List.of(ref),
+          sound -> {
+            asked.clear(seat);
+            if (asked.isEmpty()) {
+              done.run();
+            }
+          });
+    }
+    if (asked.isEmpty()) {
+      loop.execute(done);
+    }
+  }
+
+  private void send(int seat, List<BlockRef> refs, Consumer<BitSet> sound) {
+    long ticket = random.nextLong();
+    awaited.put(ticket, sound);
+    loop.schedule(PATIENCE_MS, () -> answered(ticket, new BitSet()));
+    messenger.send(routes.to(seat, 0), new Check(ticket, refs));
+  }
+
   private void answered(long ticket, BitSet sound) {
     Consumer<BitSet> waiting = awaited.remove(ticket);
     if (waiting != null) {
@@ -111,17 +138,15 @@ final class Checks {
     }
 
     private void ask(int seat, List<Item> items, long pauseMs) {
-      long ticket = random.nextLong();
-      awaited.put(
-          ticket,
+      send(
+          seat,
+          items.stream().map(Item::ref).toList(),
           sound -> {
             for (int i = sound.nextClearBit(0); i < items.size(); i = sound.nextClearBit(i + 1)) {
               queue(new Item(items.get(i).ref(), items.get(i).tries() + 1));
             }
             loop.schedule(pauseMs, this::proceed);
           });
-      loop.schedule(PATIENCE_MS, () -> answered(ticket, new BitSet()));
-      messenger.send(routes.to(seat, 0), new Check(ticket, items.stream().map(Item::ref).toList()));
     }
   }
 }
