@@ -65,3 +65,20 @@ steady cost. At 20,000 calls a second a key may take 50 µs. **Twelve hours at t
 **Tests.** `ClaimsTest` has the clocks, the counts and the ticks, and `KeyLifetimeTest` the 12 hours, restarts, damage and the topic's limit. Two tests that demanded forgetting by count
 are gone. The three cases that showed the bug hold. In an upgrade under load with six kills, 11,074 keys were repeated at gateways of both releases, and each was stored once with one answer.
 On a nearly full disk a new key got 429 and a repeat 200. On a full one calls got 504, and 200 once there was room.
+
+## Faults of the index
+
+The independent test of keys found these in the fix above. The tests are in `KeyLifetimeTest`.
+
+**A short MANIFEST had payments scored twice.** RocksDB took the damage for a torn write, dropped a sorted file and replayed the newer log, which had the last entry.
+Now each change adds 1 to one row by a merge and puts its number in another. They differ after any hole, whichever file is lost, and the index is then made anew.
+That costs two small rows for each entry of the log, which was not measured. Test: `anIndexWithAShortManifestNeverHasALaterRowWithoutAnEarlierOne`.
+
+**A repeat at a stopped job got 409, "nothing was stored",** after a bit of the index flipped. A failed lookup counted as an unknown key. A final refusal now needs
+a lookup that succeeded, and else the call gets 429. Test: `anIndexThatCannotBeReadCallsNoKeyUnknown`.
+
+**With noexec on the node's folder and the temporary one, calls hung,** and each try left 19 MB of RocksDB's library behind. The second try now goes to `-DZstdTempFolder` if that is set,
+as Kafka's client needs it to be there, and the copy is deleted at once. It takes a mount to show, so only the tester's script checks it.
+
+**Open: another gateway's keys can fill this one's disk.** `KeyRoom` stops only its own claims. Repeats then get 429 here until there is room, and none is stored twice.
+To stop indexing at the reserve is not enough, since a call waits until the log is read. Gateways would have to tell each other of their room.

@@ -110,15 +110,24 @@ final class ClaimTopic implements Closeable {
     return entries;
   }
 
-  /** Whether the entries before its start were old when they went, by the brokers' account. */
-  boolean hasAgedOut(long start, long end, Deadline deadline) throws IOException {
+  /**
+   * Whether the entries before its start were old when they went, by the brokers' account. Where
+   * Takt has turned deletion by age off, a limit is somebody else's, and may have been shorter.
+   *
+   * @param lostYoung whether one of them is known to be younger than any such limit explains
+   */
+  boolean hasAgedOut(long start, long end, boolean lostYoung, Deadline deadline)
+      throws IOException {
     long keptMs = ClaimAges.KEPT.toMillis();
     if (start < end
         && System.currentTimeMillis() - readSome(start, deadline).get(0).timeMs > keptMs) {
       return true;
     }
     try (Topics topics = new Topics(connection)) {
-      return Long.parseLong(topics.settings(name).getOrDefault("retention.ms", "-1")) >= keptMs;
+      Map<String, String> settings = topics.settings(name);
+      return !lostYoung
+          && !KeyRoom.hasSized(settings)
+          && Long.parseLong(settings.getOrDefault("retention.ms", "-1")) >= keptMs;
     }
   }
 

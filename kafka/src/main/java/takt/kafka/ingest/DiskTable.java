@@ -2,6 +2,8 @@ package takt.kafka.ingest;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Predicate;
@@ -15,16 +17,19 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
+import org.rocksdb.UInt64AddOperator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
  * A sorted map of bytes in a folder, by RocksDB, for content that can be made again. A crash may
- * undo its last changes, each as a whole, and one that is found damaged is deleted.
+ * undo its last changes, each as a whole, and one that is found damaged is deleted. The keys 0 and
+ * 1, of one byte, are its own.
  */
 final class DiskTable implements Closeable {
   /** Of each table's newest changes. It has two such buffers at most, outside the heap. */
@@ -34,6 +39,14 @@ final class DiskTable implements Closeable {
   private static final long CACHE_BYTES = 64 << 20;
 
   private static final int FILTER_BITS = 10;
+
+  /**
+   * Each change adds 1 to this row, and puts its number in the next, so they differ if any but the
+   * last changes are lost. RocksDB silently drops files whose record in its MANIFEST looks torn.
+   */
+  private static final byte[] CHANGES_KEPT = {0};
+
+  private static final byte[] CHANGES_MADE = {1};
 
   interface Change {
     void addTo(WriteBatch batch) throws IOException, RocksDBException;
@@ -45,6 +58,7 @@ final class DiskTable implements Closeable {
   private final RocksDB db;
   private final WriteOptions unsynced;
   private volatile boolean damaged;
+  private long changes;
 
   DiskTable(Path folder) throws IOException {
     this.folder = Files.createDirectories(folder);
@@ -57,6 +71,16 @@ final class DiskTable implements Closeable {
       throw failure(e);
     }
     unsynced = new WriteOptions();
+    try {
+      changes = count(CHANGES_MADE);
+      if (count(CHANGES_KEPT) != changes) {
+        damaged = true;
+        throw new IOException("the index in " + folder + " has lost rows");
+      }
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
   }
 
   byte @Nullable [] get(byte[] key) throws IOException {
@@ -67,11 +91,14 @@ final class DiskTable implements Closeable {
     }
   }
 
-  /** Nothing of a change can be read before all of it is made. */
+  /** Nothing of a change can be read before all of it is made. For one thread at a time. */
   void write(Change change) throws IOException {
     try (WriteBatch batch = new WriteBatch()) {
       change.addTo(batch);
+      batch.merge(CHANGES_KEPT, asCount(1));
+      batch.put(CHANGES_MADE, asCount(changes + 1));
       db.write(unsynced, batch);
+      changes++;
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -108,6 +135,19 @@ final class DiskTable implements Closeable {
     }
   }
 
+  private long count(byte[] key) throws IOException {
+    try (ReadOptions once = new ReadOptions().setFillCache(false)) {
+      byte[] value = db.get(once, key);
+      return value == null ? 0 : ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN).getLong();
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  private static byte[] asCount(long count) {
+    return ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).putLong(count).array();
+  }
+
   private IOException failure(RocksDBException e) {
     if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
       discard();
@@ -122,6 +162,7 @@ final class DiskTable implements Closeable {
       shared =
           new Options()
               .setCreateIfMissing(true)
+              .setMergeOperator(new UInt64AddOperator())
               .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
               .setKeepLogFileNum(2)
               .setAllowFAllocate(false)
@@ -148,10 +189,21 @@ final class DiskTable implements Closeable {
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder);
       } catch (UnsatisfiedLinkError mountedNoexec) {
-        NativeLibraryLoader.getInstance().loadLibrary(null);
+        loadLibraryBesideZstd();
       }
     } catch (UnsatisfiedLinkError | RuntimeException e) {
       throw new IOException("cannot load RocksDB from " + folder + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Kafka's client needs that folder to allow exec. A library that is loaded needs no file. */
+  private static void loadLibraryBesideZstd() throws IOException {
+    String parent = System.getProperty("ZstdTempFolder", System.getProperty("java.io.tmpdir"));
+    Path own = Files.createTempDirectory(Path.of(parent), "takt-rocksdb-");
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(own.toString());
+    } finally {
+      Utils.delete(own.toFile());
     }
   }
 }

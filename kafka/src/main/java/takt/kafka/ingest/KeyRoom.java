@@ -22,6 +22,7 @@ final class KeyRoom {
   private static final String KEPT_BYTES = "retention.bytes";
   private static final String KEPT_MS = "retention.ms";
   private static final String UNLIMITED = "-1";
+  private static final ConfigEntry SEGMENTS = new ConfigEntry("segment.bytes", "" + (64 << 20));
 
   /** The topic keeps one or two of these beyond what is remembered: 7 minutes of keys at least. */
   static final long STEP_BYTES = 256_000_000;
@@ -46,6 +47,12 @@ final class KeyRoom {
     this.connection = connection;
     this.topic = topic;
     this.folder = folder;
+  }
+
+  /** Whether a topic has the sizes that Takt sets when it turns deletion by age off. */
+  static boolean hasSized(Map<String, String> settings) {
+    return SEGMENTS.value().equals(settings.get(SEGMENTS.name()))
+        && Long.parseLong(settings.getOrDefault(KEPT_BYTES, UNLIMITED)) % STEP_BYTES == 0;
   }
 
   /** Why no new key can be taken, if so many bytes of the log are remembered. */
@@ -89,7 +96,7 @@ final class KeyRoom {
           topics,
           topic,
           List.of(
-              new ConfigEntry("segment.bytes", "" + (64 << 20)),
+              SEGMENTS,
               new ConfigEntry(KEPT_MS, UNLIMITED),
               new ConfigEntry(KEPT_BYTES, "" + newBytes)));
       keptBytes = newBytes;

@@ -94,9 +94,13 @@ final class KeyedAppends implements Closeable {
     return log.seemsGone();
   }
 
+  boolean hasRead(String key) throws IOException {
+    return log.has(KeyedCall.nameOf(key));
+  }
+
   boolean hasSeen(String key) {
     try {
-      return log.find(KeyedCall.nameOf(key)) != null;
+      return hasRead(key);
     } catch (IOException e) {
       return false; // A miss is allowed, and the append looks again.
     }

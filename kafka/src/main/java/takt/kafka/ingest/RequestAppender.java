@@ -95,6 +95,15 @@ public final class RequestAppender implements Closeable {
     return open != null && open.hasSeen(key);
   }
 
+  /** Like {@link #hasSeen}, but it fails rather than miss a call from before {@link #prepare}. */
+  public boolean hasRead(String key) throws IOException {
+    KeyedAppends open = keyed;
+    if (open == null) {
+      throw new NotStoredException("the idempotency keys are yet to be read");
+    }
+    return open.hasRead(key);
+  }
+
   /** Whether a call with this key has been begun, in any process. */
   public boolean knows(String key) throws IOException {
     return whileOpen(() -> keyed().knows(key));

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -95,15 +97,68 @@ class KeyLifetimeTest {
   @KnownBug(id = "R4-T18", failsWith = "a refusal of unknown keys")
   void aPurgeIsNoticedAlsoWhereTheBrokersDeleteByAge() throws Exception {
     Deadline deadline = Deadline.after(KeyedCall.PATIENCE);
-    var part = new Claim.Part(KeyedCall.nameOf("a"), 0, 1);
-    try (ClaimTopic entries = new ClaimTopic(TOPICS.connection(), topicId)) {
-      entries.write(List.of(Claim.of(new Piece(0, 1, 4, 0, 0), 0, List.of(part))), deadline);
-    }
+    writeClaim(0);
     deleteEntriesBefore(-1);
     try (ClaimLog log = log()) {
       log.awaitRead(0, deadline);
       assertThat(log.whyNoNewKey()).as("a refusal of unknown keys").isPresent();
     }
+  }
+
+  @Test
+  void aLimitOfAgeThatCameAfterTaktsSettingsExplainsNoPurge() throws Exception {
+    writeClaim(0);
+    new KeyRoom(TOPICS.connection(), keys, folder).provide(0);
+    String week = "" + Duration.ofDays(7).toMillis();
+    ClaimTopic.set(TOPICS, keys, List.of(new ConfigEntry("retention.ms", week)));
+    while (!week.equals(TOPICS.settings(keys).get("retention.ms"))) {
+      Thread.sleep(10);
+    }
+    assertThat(refusesAfterAPurge()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 25})
+  void anIndexTellsAPurgeFromAQuietDay(int hoursAgo) throws Exception {
+    Claim claim = writeClaim(System.currentTimeMillis() - Duration.ofHours(hoursAgo).toMillis());
+    try (Claims claims = new Claims(folder)) {
+      claims.apply(new ClaimTopic.Read(0, claim, 0));
+    }
+    assertThat(refusesAfterAPurge()).isEqualTo(hoursAgo == 0);
+  }
+
+  @Test
+  void anIndexThatCannotBeReadCallsNoKeyUnknown() throws IOException {
+    Files.createFile(folder);
+    try (KeyedAppends appends = appends(log())) {
+      assertThatThrownBy(() -> appends.hasRead("a")).isInstanceOf(NotStoredException.class);
+    }
+  }
+
+  @Test
+  void anIndexWithAShortManifestNeverHasALaterRowWithoutAnEarlierOne() throws IOException {
+    byte[] earlier = {'a'};
+    byte[] later = {'b'};
+    for (int cut = 1; cut < 200; cut += 15) {
+      Path copy = folder.resolve("cut-" + cut);
+      for (byte[] row : List.of(earlier, later)) {
+        try (DiskTable table = new DiskTable(copy)) {
+          table.write(batch -> batch.put(row, row));
+        }
+      }
+      try (var manifests = Files.newDirectoryStream(copy, "MANIFEST-*")) {
+        for (Path file : manifests) {
+          byte[] whole = Files.readAllBytes(file);
+          Files.write(file, Arrays.copyOf(whole, Math.max(0, whole.length - cut)));
+        }
+      }
+      try (DiskTable table = new DiskTable(copy)) {
+        assertThat(table.get(earlier) != null || table.get(later) == null).as("%s", copy).isTrue();
+      } catch (IOException noticed) {
+        assertThat(copy).doesNotExist();
+      }
+    }
+    IndexFolders.giveBack(folder);
   }
 
   /** The index has a key that the log lacks, which shows whether it was read anew. */
@@ -151,6 +206,23 @@ class KeyLifetimeTest {
     assertThat(keptBytes).isGreaterThan(rememberedBytes + KeyRoom.STEP_BYTES);
     assertThat(room.lack(rememberedBytes)).isEmpty();
     assertThat(room.lack(keptBytes).orElseThrow()).contains(keys, "raise its retention.bytes");
+  }
+
+  private Claim writeClaim(long timeMs) throws IOException {
+    var part = new Claim.Part(KeyedCall.nameOf("a"), 0, 1);
+    Claim claim = Claim.of(new Piece(0, 1, 4, 0, 0), timeMs, List.of(part));
+    try (ClaimTopic entries = new ClaimTopic(TOPICS.connection(), topicId)) {
+      entries.write(List.of(claim), Deadline.after(KeyedCall.PATIENCE));
+    }
+    return claim;
+  }
+
+  private boolean refusesAfterAPurge() throws Exception {
+    deleteEntriesBefore(-1);
+    try (ClaimLog log = log()) {
+      log.awaitRead(0, Deadline.after(KeyedCall.PATIENCE));
+      return log.whyNoNewKey().isPresent();
+    }
   }
 
   /** The offset -1 stands for the end. */

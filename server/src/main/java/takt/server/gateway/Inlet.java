@@ -123,12 +123,23 @@ final class Inlet {
     appender.prepare();
   }
 
-  /** Why a request cannot be taken, as far as is known, however often it comes. */
+  /**
+   * Why a request cannot be taken, as far as is known, however often it comes. If that depends on
+   * keys that cannot be read, it is told to come again.
+   */
   Optional<HttpError> lastingRefusal(KeyedRequest request) {
+    try {
+      return refusalByKeys(request);
+    } catch (IOException e) {
+      return Optional.of(HttpError.notNow(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private Optional<HttpError> refusalByKeys(KeyedRequest request) throws IOException {
     JobRecord job = decisions.job();
     if (job.state() == JobState.FAILED
         && job.spec().archiving() != null
-        && appender.hasSeen(request.key())) {
+        && appender.hasRead(request.key())) {
       // Its heir answers, or it is an heir whose batches have come out otherwise.
       return Optional.of(
           new HttpError(
@@ -139,7 +150,7 @@ final class Inlet {
     boolean runs =
         job.state().isActive() || (job.state() == JobState.STOPPED && job.upgrade() != null);
     boolean fits = appender.isPreparedFor(sizeBytes(request));
-    if ((runs && fits && !topic.isRange()) || appender.hasSeen(request.key())) {
+    if ((runs && fits && !topic.isRange()) || appender.hasRead(request.key())) {
       return Optional.empty();
     }
     String why =
