@@ -13,6 +13,10 @@
 The attempt that only publishes starts after a second. Most changes are archived sooner, and would else pay for two attempts.
 Refusing the heir's stop would have been less code, but an operator who has restored the wrong thing wants just that stop.
 
+**A fault of that fix.** Its independent test stopped an heir with two sinks, of which one was ahead and one slow. `stop` exited with 0, and the slow topic had 333 of 363 committed rows.
+`SinkAhead` took the furthest listing of all sinks. It now asks each, and ends the stop only once every opened sink of logs has all committed batches. It does not wait for other kinds of sink.
+The same case now gives 342 of 342 rows. It has no test in the suite.
+
 **What stays.** If the store fails between a change's start and its write, the job runs no batch until the store is back: the write may have happened, so neither value is safe. It now publishes meanwhile.
 
 **Cost.** One more write for each upgrade or file. An upgrade that takes over a second to archive has one more attempt.

@@ -77,6 +77,7 @@ final class Drafter {
   private final Lookups<List<BlockRef>, String> references;
   private final Lookups<Occasion, Export.Connectors> facts;
   private final Lookups<Map<String, String>, String> fingerprints;
+  private final Lookups<Long, Export.CodeNote> notes;
 
   /** The state that was drafted last, and a later one that is on its way. */
   private @Nullable State kept;
@@ -107,6 +108,7 @@ final class Drafter {
     references = new Lookups<>(scope, changed);
     facts = new Lookups<>(scope, changed);
     fingerprints = new Lookups<>(scope, changed);
+    notes = new Lookups<>(scope, changed);
   }
 
   /** Starts from a description that was read, or from an empty archive. */
@@ -150,19 +152,22 @@ final class Drafter {
             : uploads.name(pagesFrom(now.head(), batch), origin);
     String fingerprint = fingerprintOf(job.spec());
     Export.Connectors connectors = factsOf(now, batch);
+    Export.CodeNote inherited = probation.lasts() ? inheritedCode(described, job.spec()) : null;
 
     wanted.addAll(files);
     wanted.addAll(pages);
     Stream.of(state, coming).filter(Objects::nonNull).forEach(its -> wanted.addAll(its.packs()));
     wanted.removeIf(pack -> !uploads.isStored(pack) && !pack.isMadeOf(job.id()));
     uploads.want(wanted, described == null ? List.of() : described.packs());
-    Stream.of(indexes, points, sums, references, facts, fingerprints).forEach(Lookups::endRound);
+    Stream.of(indexes, points, sums, references, facts, fingerprints, notes)
+        .forEach(Lookups::endRound);
     Export outdated = described != null && hasOlderCode(described, job) ? described : null;
     if (state == null
         || jar == null
         || parameters == null
         || fingerprint == null
         || connectors == null
+        || (probation.lasts() && inherited == null)
         || !files.stream().allMatch(uploads::isStored)
         || (outdated != null && (job.upgrade() != null || batch != now.head().committed()))) {
       return outdated == null ? null : withSinks(outdated, now, connectors, serial);
@@ -177,9 +182,7 @@ final class Drafter {
             .withFingerprint(fingerprint);
     return new Draft(
         // A wrong option may give the code another shape, which the right heir would not fit.
-        probation.lasts() && described != null
-            ? description.withCode(described.code())
-            : description,
+        inherited == null ? description : description.withCode(inherited),
         state.packs().stream().allMatch(uploads::isStored) ? state.asOf() : null,
         job.upgrade() != null);
   }
@@ -405,6 +408,17 @@ final class Drafter {
       pages.forEach(uploads::has);
     }
     return pages;
+  }
+
+  /** A new prefix has no description yet, so that of the old one is read. Null until then. */
+  private Export.@Nullable CodeNote inheritedCode(@Nullable Export described, JobSpec heir) {
+    return described != null
+        ? described.code()
+        : notes.get(
+            heir.id(),
+            (scope, done) ->
+                StoreCall.run(
+                    scope, () -> Title.taken(loader, heir).code(), done, why -> scope.close()));
   }
 
   /** Null until it is worked out. */

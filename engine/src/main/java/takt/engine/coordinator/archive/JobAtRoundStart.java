@@ -113,6 +113,12 @@ record JobAtRoundStart(
     return appended().allMatch(one -> one.mark().nextBatch() >= batch);
   }
 
+  /** Whether a sink's stored progress covers all committed batches. */
+  boolean hasFilled(SinkRoute sink) {
+    byte[] stored = sinks.get(sink.index());
+    return stored != null && AppendProgress.FORMAT.decode(stored).mark().nextBatch() >= nextBatch();
+  }
+
   private Stream<AppendProgress> appended() {
     return sinks.values().stream().map(AppendProgress.FORMAT::decode);
   }

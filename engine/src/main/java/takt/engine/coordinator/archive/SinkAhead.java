@@ -1,10 +1,13 @@
 package takt.engine.coordinator.archive;
 
+import java.io.IOException;
+import java.util.List;
 import takt.engine.archive.StoreCall;
 import takt.engine.coordinator.CoordinatorContext;
 import takt.engine.job.Archiving;
 import takt.engine.job.JarBlocks;
 import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
 import takt.engine.meta.Scope;
 import takt.engine.policy.ArchiveTuning;
 
@@ -12,7 +15,7 @@ import takt.engine.policy.ArchiveTuning;
  * Looks for a sink of an heir that lists batches which the heir has yet to make. Such an heir
  * publishes nothing before it has made them, so a stop must not wait for that.
  *
- * @param found is called once there is one
+ * @param found is called once there is one, and each other sink of logs has all committed batches
  */
 public record SinkAhead(Scope scope, CoordinatorContext node, JobRecord job, Runnable found) {
   /** Goes on for as long as the scope is open. */
@@ -33,9 +36,9 @@ public record SinkAhead(Scope scope, CoordinatorContext node, JobRecord job, Run
     if (now.sharesASink()) {
       StoreCall.run(
           scope,
-          () -> node.loader().firstUnlisted(job.spec(), jar, now.openedRoutes()),
-          unlisted -> {
-            if (unlisted > now.nextBatch()) {
+          () -> waitsOnlyForLaterBatches(jar, now),
+          mayEnd -> {
+            if (mayEnd) {
               found.run();
             } else {
               lookSoon(jar);
@@ -43,5 +46,18 @@ public record SinkAhead(Scope scope, CoordinatorContext node, JobRecord job, Run
           },
           why -> lookSoon(jar));
     }
+  }
+
+  /** Blocks. */
+  private boolean waitsOnlyForLaterBatches(byte[] jar, JobAtRoundStart now) throws IOException {
+    boolean isOneAhead = false;
+    for (SinkRoute sink : now.openedRoutes()) {
+      long unlisted = node.loader().firstUnlisted(job.spec(), jar, List.of(sink));
+      if (unlisted < now.nextBatch() && !now.hasFilled(sink)) {
+        return false;
+      }
+      isOneAhead |= unlisted > now.nextBatch();
+    }
+    return isOneAhead;
   }
 }
