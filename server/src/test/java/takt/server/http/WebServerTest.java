@@ -84,7 +84,9 @@ class WebServerTest {
 
     assertThat(send(post("/call", 2 << 20) + chunked + post("/call", 4)))
         .containsSubsequence(" 413 ", " 413 ", "[4]");
-    server.close();
+    while (server.budget.usedBytes() > 0 && !Thread.currentThread().isInterrupted()) {
+      Thread.onSpinWait(); // The server hears of the connection's end after its client.
+    }
     assertThat(server.budget.usedBytes()).isZero();
   }
 
