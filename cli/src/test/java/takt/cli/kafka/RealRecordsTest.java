@@ -1,6 +1,7 @@
 package takt.cli.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +71,14 @@ class RealRecordsTest {
 
         assertThat(Files.readAllLines(notes).stream().distinct().limit(100))
             .containsExactlyInAnyOrderElementsOf(shops);
+        // One of the engine, at the worker's start, and one for the job.
+        BenchCluster.await(
+            "both rehearsals",
+            () ->
+                contentOf(dir.resolve("warm").resolve("node.log").toFile())
+                        .split("Rehearsed ", -1)
+                        .length
+                    > 2);
       } finally {
         worker.destroyForcibly().waitFor();
       }

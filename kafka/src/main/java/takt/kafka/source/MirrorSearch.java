@@ -72,7 +72,9 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
       return inexact(at, "has too many records like " + record, keepsOffset ? at.offset() : offset);
     } else if (matches.size() > landmark.alike()) {
       return inexact(at, "repeats " + record, keepsOffset ? at.offset() : offset);
-    } else if (offset != at.offset() && endsWithin(partition, offset, landmark.timeMs(), scan)) {
+    } else if (before > 0
+        && offset != at.offset()
+        && endsWithin(partition, offset, landmark.timeMs(), scan)) {
       // c9991584 counted only 64 offsets back, so the true place may be yet to come.
       return inexact(at, "ends in the very millisecond of " + record, offset);
     }

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.api.connector.Position;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** A job finds its place in a mirror of its topic, or is refused by name. */
 @Timeout(240)
@@ -212,6 +213,14 @@ class MirrorTest {
     }
   }
 
+  @Test
+  @KnownBug(id = "R4-A17", failsWith = "Expecting code to raise a throwable")
+  void aMirrorThatEndsInTheFirstRecordOfARepeatIsRefused() throws Exception {
+    try (ReaderRun old = new ReaderRun(fill(newTopic(1), "a0 b1 c2"), "").until(3)) {
+      assertFlaw(old, fill(newTopic(1), "a0 b1 c2 b1"), "twice");
+    }
+  }
+
   /** Nothing shows that the mirror's first record is the first that the job has not read. */
   @Test
   void aPartitionThatHadExpiredGivesNoPlace() throws Exception {
@@ -248,8 +257,10 @@ class MirrorTest {
     assertThat(notices).singleElement().asString().contains(flaw);
   }
 
-  @Test
-  void theNextRecordServesWhereThoseBeforeThePlaceHaveExpired() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"z0 a0 b1 c2, b c", "z0 a0 b1, b"})
+  void theNextRecordServesWhereThoseBeforeThePlaceHaveExpired(String mirrored, String rest)
+      throws Exception {
     String topic = fill(newTopic(1), "a0");
     try (ReaderRun old = new ReaderRun(topic, "").until(1)) {
       old.pause();
@@ -258,10 +269,12 @@ class MirrorTest {
           .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
           .all()
           .get();
-      String mirror = fill(newTopic(1), "z0 a0 b1 c2");
+      String mirror = fill(newTopic(1), mirrored);
+      String[] unread = rest.split(" ", -1);
 
-      try (ReaderRun heir = old.inMirror(mirror, "", old.landmarks(), notices::add).until(2)) {
-        assertThat(heir.values()).containsExactly("b", "c");
+      try (ReaderRun heir =
+          old.inMirror(mirror, "", old.landmarks(), notices::add).until(unread.length)) {
+        assertThat(heir.values()).containsExactly(unread);
       }
     }
   }

@@ -119,11 +119,9 @@ class MovesTest {
           if (call.equals("assign") && (Boolean) args[2]) {
             replayed.or((BitSet) args[0]);
           }
-          if (Spy.beginsAWarmUp(call, args)) {
-            calls.add("warm-up");
-          }
           return calls.contains(call) || calls.add(call);
-        });
+        },
+        () -> calls.add("warm-up"));
     return Runs.paced(trial, new Fraud(500), traffic, Runs.ONE_ATTEMPT);
   }
 }

@@ -8,6 +8,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
@@ -28,8 +29,21 @@ final class Spy {
     trial.cluster().loader().wrapPrograms((spec, program) -> spied(program, filter, r -> r));
   }
 
+  /** Also tells of each batch that a warm-up runs. */
+  static void onLanes(Trial trial, BiPredicate<String, Object[]> filter, Runnable warmsUp) {
+    onLanes(trial, new WatchingWarmUps(filter, warmsUp));
+  }
+
+  private record WatchingWarmUps(BiPredicate<String, Object[]> filter, Runnable warmsUp)
+      implements BiPredicate<String, Object[]> {
+    @Override
+    public boolean test(String call, Object[] args) {
+      return filter.test(call, args);
+    }
+  }
+
   /** On several workers, only a warm-up gives one lane all key groups. */
-  static boolean beginsAWarmUp(String call, Object[] args) {
+  private static boolean beginsAWarmUp(String call, Object[] args) {
     return call.equals("assign")
         && ((BitSet) args[0]).cardinality() == ((Routing) args[1]).laneOfGroup().length;
   }
@@ -104,16 +118,26 @@ final class Spy {
           }
           Object result = call(method, program, args);
           return result instanceof Lane lane
-              ? proxy(Lane.class, new Spied(lane, filter, byBatch))
+              ? proxy(Lane.class, new Spied(lane, filter, byBatch, new AtomicBoolean()))
               : result;
         });
   }
 
   private record Spied(
-      Lane lane, BiPredicate<String, Object[]> filter, LongFunction<UnaryOperator<Object>> results)
+      Lane lane,
+      BiPredicate<String, Object[]> filter,
+      LongFunction<UnaryOperator<Object>> results,
+      AtomicBoolean warmsUp)
       implements InvocationHandler {
     @Override
     public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+      if (beginsAWarmUp(method.getName(), args)) {
+        warmsUp.set(true);
+      } else if (warmsUp.get()
+          && method.getName().equals("runFirst")
+          && filter instanceof WatchingWarmUps watching) {
+        watching.warmsUp().run();
+      }
       Object skipped = method.getReturnType() == boolean.class ? false : null;
       Object result = filter.test(method.getName(), args) ? call(method, lane, args) : skipped;
       return args != null && args[0] instanceof Step step

@@ -142,7 +142,7 @@ class TrueCallsTest {
   }
 
   private Run submit(Traffic traffic) {
-    Spy.onLanes(trial, (call, args) -> !Spy.beginsAWarmUp(call, args) || warmUps.add(call));
+    Spy.onLanes(trial, (call, args) -> true, () -> warmUps.add("a batch"));
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, traffic, 100, 7);
     log.setAlwaysReady();
     return Runs.submit(trial, job, log, Runs.ONE_ATTEMPT);

@@ -54,9 +54,7 @@ class WarmUpTest {
   }
 
   private Run submit(Traffic traffic) {
-    Spy.onLanes(
-        trial,
-        (call, args) -> !Spy.beginsAWarmUp(call, args) || warmedAtMs.add(trial.sim().unixMs()));
+    Spy.onLanes(trial, (call, args) -> true, () -> warmedAtMs.add(trial.sim().unixMs()));
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, traffic, 100, 7);
     log.setAlwaysReady();
     log.setCost(20_000);
