@@ -1,5 +1,7 @@
 # Proof closes a Kafka batch
 
+**This fix is not in force.** It is commit de48efcf, which the next one takes back. No independent test has tried it, and it makes a job wait for an open transaction, for a leader that only Takt cannot reach (P45), and for a broker that does not name its log's end.
+
 **The problem.** The same log must give the same batches ([A2](R4-A2-guesses-closed-batches.md)). A record's time is the highest stamp up to it, so a committed record of a later batch proves that a batch has ended. A quiet partition has no such record, and Takt guessed.
 
 **The rule.** With `LogAppendTime`, a batch that ends at T closes only if every broker that could stamp a record has said, after T, that it has none that the reader lacks.

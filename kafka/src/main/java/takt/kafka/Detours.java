@@ -83,7 +83,6 @@ public final class Detours {
       Metrics metrics,
       LogContext log,
       Metadata metadata,
-      ApiVersions versions,
       Consumer<String> connecting) {
     List<String> bootstrap = config.getList("bootstrap.servers");
     var start = ClientUtils.bootstrapConfiguration(config, bootstrap);
@@ -102,7 +101,7 @@ public final class Detours {
         config.getLong("socket.connection.setup.timeout.max.ms"),
         Time.SYSTEM,
         true,
-        versions,
+        new ApiVersions(),
         null,
         log,
         new DefaultHostResolver(),
