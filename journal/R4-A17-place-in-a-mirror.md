@@ -38,7 +38,8 @@ A place is "after the n-th record with this timestamp and value", and both sides
 **The cost:** one more request for offsets and one more fetch for each partition at an archived checkpoint, and up to twice the reading at a submit.
 
 **What is left.** A landmark whose count missed an earlier twin still matches that twin, if the mirror ends between the two and either ends exactly on it or has a later timestamp after it.
-That takes a landmark of c9991584, for which nothing more was stored, or a twin over 4 MiB back with no third between.
+That takes a landmark of c9991584, for which nothing more was stored, or a twin over 4 MiB back with no third between, or one that the job's topic has trimmed.
+The independent test of the fix found the last, and that a mirror which ends in only the *first* record of a repeat is accepted. That has a test which is expected to fail.
 
 ## Tests
 

@@ -20,3 +20,18 @@ New is 2942dee2, which has ten other commits too. The fraud job ran 4 million ev
 
 A job's start has 0.5 to 0.9 s more of late input, and its first output comes 0.4 s later. We had feared several seconds. Nothing shows later on, or at a kill. One of three returns was late, and none before.
 Upgrades, one-core workers and rehearsed Kafka jobs were not measured, and should cost more.
+
+## All fixes together
+
+These ran on Java 25, and every answer was right. Each new median lies within the old range, but for the refit's load. Old runs vary by a fifth, so a small loss could hide.
+
+| load | measured | c9991584 | new | commit |
+| --- | --- | --- | --- | --- |
+| `LENGTH=70 benchmarks/figure unpaced` | million events a second | 22.4, 27.1, 25.2 | 24.6, 25.3, 22.6 | feeb1872 |
+| `takt bench --workers 4 --job refit`, 16 cores | ms an iteration | 2.29, 2.04, 1.89 | 1.93, 2.30, 2.03 | feeb1872 |
+| | its load, s | 2.44, 2.40, 2.24 | 2.44, 2.49, 2.53 | feeb1872 |
+| Kafka to Kafka, 500,000 a second, 8 workers, no fault; 65 s after 30 | p50 | 139, 128, 128 | 129, 132, 127 | 51be8ae8 |
+| | p99 | 211, 188, 189 | 189, 197, 187 | 51be8ae8 |
+| | worst | 282, 233, 270 | 232, 323, 223 | 51be8ae8 |
+
+Calls for decisions, whose keys are now on disk, were not timed. Nor was the catch-up from Kafka to Kafka.

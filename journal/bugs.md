@@ -379,3 +379,214 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 | N902 | a starved `takt status` said that a working metastore had no majority | [everything together](outside-check-together.md#n902) | none | open |
 | N903 | under overload, a worker ended on SIGTERM and a job rebuilt its key groups | [everything together](outside-check-together.md#the-breaches-of-the-run-with-twins) | none | open |
 | N904 | an upgrade paused a job with an archive for over nine minutes | [everything together](outside-check-together.md#the-breaches-of-the-run-with-twins) | none | open |
+
+# Bugs found in c9991584
+
+D is lost data, A a wrong answer, H a crash or hang, and B another promise. T was found by the independent tests since. Each id has the prefix `R4-`. A partial fix counts as open.
+A fix's tests are in its file. The column here has the tests that are expected to fail.
+
+| id | bug | file | marked tests | state |
+| --- | --- | --- | --- | --- |
+| D1 | crossed addresses lost records and commits | [crossed addresses](R4-D1-crossed-addresses.md), [crossed brokers](R4-D1-crossed-brokers.md) |  | fixed |
+| D2 | checkpoints starved | [checkpoints starved](R4-D2-checkpoints-starved.md) | none | open; fixed in part |
+| D3 | a healthy backup could not be restored | [a restore takes what a job holds](R4-D3-a-restore-takes-what-a-job-holds.md), [archives that gave no heir](R4-D3-archives-that-gave-no-heir.md), [delete frees an archives input](R4-D3-delete-frees-an-archives-input.md) | `PartialReplicaTest` | open; fixed in part |
+| D4 | a sink got no rows after an export | [sinks after an export](R4-D4-sinks-after-an-export.md) | none | open; fixed in part |
+| D5 | an acknowledged call was never stored | [withdrawn slot used again](R4-D5-withdrawn-slot-used-again.md) |  | fixed |
+| D6 | three disks took an heir's first output | [an heirs import on one side](R4-D6-an-heirs-import-on-one-side.md) |  | fixed |
+| D7 | retention took an iterative job's batch 0 | [load expired before it showed](R4-D7-load-expired-before-it-showed.md) |  | fixed |
+| D8 | a topic's settings become unsafe |  | `InputSafetyTest` | open |
+| D9 | a sink publishes behind a gap |  | none | open |
+| D10 | a read-only folder hides lost disks |  | `LostMetadataTest` | open |
+| D11 | rows under a raised limit miss their topic |  | `SinkLimitsTest` | open |
+| D12 | `keep_hours` was confirmed and ignored | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) | `TopicReadingTest` | open; fixed in part |
+| A1 | made-up records changed real rows | [made up records](R4-A1-made-up-records.md) |  | fixed |
+| A2 | a fault moves records to other batches | [guesses closed batches](R4-A2-guesses-closed-batches.md) | none | open |
+| A3 | idempotency keys were forgotten | [keys forgotten](R4-A3-keys-forgotten.md) | none | open; fixed in part |
+| A4 | a wrong heir wrote rows and answers | [an heir is the same job](R4-A4-an-heir-is-the-same-job.md) | none | open; fixed in part |
+| A5 | a confirmed change was not in the archive | [confirmed change not in the archive](R4-A5-confirmed-change-not-in-the-archive.md) |  | fixed |
+| A6 | a follower serves aborted and deleted records |  | none | open |
+| A7 | a table job kept the old rules | [trial of known code](R4-A7-trial-of-known-code.md) |  | fixed |
+| A8 | "not stored" for a record that is scored |  | none | open |
+| A9 | a skip rejects another window |  | `SkipTest` | open |
+| A10 | tombstones are misread |  | `ErrorsTest`, `MessagesTest` | open |
+| A11 | a name with `_` misses its key |  | `FormatTest` | open |
+| A12 | odd CSV is misread |  | `FilesTest`, `FormatTest` | open |
+| A13 | Avro's numbers and units |  | `MisfitsTest` | open |
+| A14 | files were skipped or doubled | [listing of files](R4-A14-listing-of-files.md) |  | fixed |
+| A15 | a rollback resets a counter |  | `CountersTest` | open |
+| A16 | the test kit makes a record late |  | `JobDriverTest` | open |
+| A17 | an heir began at the wrong record of a mirror | [place in a mirror](R4-A17-place-in-a-mirror.md) | `MirrorTest` | open; fixed in part |
+| A18 | another schema decodes records |  | `MisfitsTest`, `SchemaLogTest` | open |
+| A19 | what a login may not see counts as absent |  | `SinkSuccessionTest` | open |
+| H1 | requests ended a coordinator | [requests end a coordinator](R4-H1-requests-end-a-coordinator.md) |  | fixed |
+| H2 | expired state stays on disk |  | `ColdStateTest` | open |
+| H3 | large values, lists and tables |  | none | open |
+| H4 | lineage had no bound | [lineage without a bound](R4-H4-lineage-without-a-bound.md) |  | fixed |
+| H5 | job, sink and archive waited in a circle | [refill waits for its own listing](R4-H5-refill-waits-for-its-own-listing.md), [waits in a circle](R4-H5-waits-in-a-circle.md) |  | fixed |
+| H6 | a warm-up or a skip failed the job | [warm up with untrue steps](R4-H6-warm-up-with-untrue-steps.md) |  | fixed |
+| H7 | a job's own upgrade restarted coordinators | [trial of known code](R4-A7-trial-of-known-code.md) |  | fixed |
+| H8 | a jar meets Takt's libraries |  | `JarClassLoaderTest` | open |
+| H9 | a sink's shards deadlock |  | none | open |
+| H10 | a stalled upload stopped the job | [stalled upload](R4-H10-stalled-upload.md) |  | fixed |
+| H11 | a stale follower, or a sink's new topic, sticks |  | none | open |
+| H12 | a rollout takes a second member |  | none | open |
+| H13 | 750 jobs depose every leader |  | none | open |
+| H14 | a slow heir never took over | [slow heir never wins](R4-H14-slow-heir-never-wins.md) |  | fixed |
+| B1 | SIGTERM and rollouts hand nothing over |  | none | open |
+| B2 | `reconnect` ignored options | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) | none | open; fixed in part |
+| B3 | `retain` of a finished job |  | `DiskRoomTest` | open |
+| B4 | slow senders, and new tokens |  | `BearersTest` | open |
+| B5 | metrics in an outage |  | none | open |
+| B6 | one partition stops the others |  | none | open |
+| B7 | a parameter cannot grow |  | `JobDriverTest` | open |
+| B8 | a reason changes with the JDK |  | none | open |
+| B9 | a sink's slow start, and a slow stop |  | none | open |
+| B10 | an heir's 410 |  | none | open |
+| B11 | the status page |  | none | open |
+| B12 | short objects were not rewritten | [short objects](R4-B12-short-objects.md) |  | fixed |
+| B13 | a missing ACL is blamed on workers |  | none | open |
+| B14 | a forgotten option gets its default |  | `ModelTest` | open |
+| T1 | new code is tried from empty state | [trial of known code](R4-A7-trial-of-known-code.md) | `TrueCallsTest` | open |
+| T2 | a transaction shortened a range | [range behind a transaction](R4-T2-range-behind-a-transaction.md) |  | fixed |
+| T3 | a job fed on its sink | [sink that is the input](R4-T3-sink-that-is-the-input.md) |  | fixed |
+| T4 | a data file was taken for a note | [listing of files](R4-A14-listing-of-files.md) |  | fixed |
+| T5 | two parameter files were confused | [files with one checksum](R4-T5-files-with-one-checksum.md) |  | fixed |
+| T6 | an archive was split over two stores | [archive split over two stores](R4-T6-archive-split-over-two-stores.md) |  | fixed |
+| T7 | an heir with an `end` spoilt the archive | [an heir with an end](R4-T7-an-heir-with-an-end.md) |  | fixed |
+| T8 | the old sink passed for a new one | [old sink taken for new](R4-T8-old-sink-taken-for-new.md) |  | fixed |
+| T9 | an export forgot the sink's key | [old sink taken for new](R4-T8-old-sink-taken-for-new.md) |  | fixed |
+| T10 | a decoder's secret was dropped | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) | `TopicReadingTest` | open; fixed in part |
+| T11 | any mirror passed for an expired partition | [place in a mirror](R4-A17-place-in-a-mirror.md) |  | fixed |
+| T12 | a mirror drops a skip | [place in a mirror](R4-A17-place-in-a-mirror.md) | none | open; fixed in part |
+| T13 | a call before the start is never scored | [call before the start](R4-T13-call-before-the-start.md) | `BeginningTest` | open |
+| T14 | another cluster at the sink's address | [other kafka at the sinks address](R4-T14-other-kafka-at-the-sinks-address.md) | none | open |
+| T15 | another cluster at the cuts' address | [other kafka at the cuts address](R4-T15-other-kafka-at-the-cuts-address.md) | none | open |
+| T16 | a broker's clock empties the sink | [one brokers clock empties the sink](R4-T16-one-brokers-clock-empties-the-sink.md) | none | open |
+| T17 | `Gateway` tries only dead connections | [gateway tries only dead connections](R4-T17-gateway-tries-only-dead-connections.md) | none | open |
+| T18 | purged keys went unnoticed | [purged keys](R4-T18-purged-keys.md) | `KeyLifetimeTest` | open; fixed in part |
+| T19 | `Gateway` gives up on 429 | [gateway gives up on 429](R4-T19-gateway-gives-up-on-429.md) | `GatewayTest` | open |
+| T20 | a window after a union | [window after a union](R4-T20-window-after-a-union.md) | `RunAheadTest` | open |
+| T21 | an added source is cut short | [added source is cut short](R4-T21-added-source-is-cut-short.md) | `SeveralSourcesTest` | open |
+| T22 | a skip of an iterated aggregate | [skip of an iterated aggregate](R4-T22-skip-of-an-iterated-aggregate.md) | `SkipTest` | open |
+| T23 | mini-batches escape the limit on rejects | [mini batches escape the reject limit](R4-T23-mini-batches-escape-the-reject-limit.md) | `ModelTest` | open |
+| T24 | an iterative job's state reads as null | [state of an iterative job is null](R4-T24-state-of-an-iterative-job-is-null.md) | `ModelTest` | open |
+| T25 | two jobs split the sinks | [two jobs split the sinks](R4-T25-two-jobs-split-the-sinks.md) | none | open |
+| T26 | a restore revives a token | [restore brings a token back](R4-T26-restore-brings-a-token-back.md) | none | open |
+| T27 | a sink gets another registry | [sink reconnects to another registry](R4-T27-sink-reconnects-to-another-registry.md) | `SinkSuccessionTest` | open |
+| T28 | an ended range needs later records | [ended range needs later records](R4-T28-ended-range-needs-later-records.md) | none | open |
+| | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |
+| | a `set` just after a stop was refused | [set after a stop](R4-set-refused-just-after-a-stop.md) | | fixed |
+
+## What c9991584 had admitted
+
+These rows replace the state that the tables above give. U names what only its journal or manual had told.
+
+| id | what happens | state |
+| --- | --- | --- |
+| L1 | All metastore members are put back from copies under 2 to 10 s old. | open |
+| U1 | Older copies pass too, for a worker that starts only after 16 more leaders. | open |
+| E8 | Acknowledged input is lost in silence if one acknowledging broker's disk is emptied and the other gets an old image. | open |
+| E9 | State or output is gone though the input is whole: four disks take both sides of a job older than its retention, or five take the lineage. | open |
+| K1 | After the upgrade from 721f7938, three lost disks can still destroy a job's state until repair has moved its checkpoints. | open |
+| N125 | Three lost disks usually make output of 0dc1a56 unreadable for good. | open |
+| E4 | Rows that a Kafka sink loses do not come again once they are past `--retain`, even if the input is whole. | open |
+| U2 | A gap in the middle of a sink's partition is found only by a background reading, while later rows go on being published. | open |
+| L12, K11 | A loss of sink rows that 0dc1a56 wrote, or that an old export does not account for, is missed unless it hits the last record batch. | open |
+| N35 | A sink's partition loses all rows of ef2796fd, and another producer's batch ends at the same offset. | open |
+| N187, N189 | One broker serves a compacted topic that was damaged before the upgrade: wrong values, missing keys, wrong offsets. | open |
+| L7 | Rot in a metastore member's very last record is taken for a torn write and cut. | open |
+| U3 | A topic's safe settings are checked only at the submit, so a later change lets acknowledged input or rows be lost or repeated unwarned. | open |
+| U4 | A row over `max.message.bytes` never reaches its topic; only 256 bytes go to the rejects. | open |
+| K4 | An application's group whose name starts with `takt-`, and has no offset yet, can get the job's offsets and so skip its input. | open |
+| N214 | After a restore without an archive, some batches are in neither the old nor the new sink. | open |
+| K6, N720 | With the defaults (`LogAppendTime`), records go to other batches than in a calm run, which changes decisions (promise 1). | open |
+| W16, N242 | The same on a topic with producers' timestamps, which is Kafka's default: a broker's freeze, a job that is down, a stamp from the future, or a new partition's first second. | open |
+| E7 | An idempotent librdkafka producer's records are stored and scored twice after a timeout or refusal, or a change of leader on stock Kafka. | open |
+| U5 | A repeat with the same `Idempotency-Key` is scored twice, in silence, once the key is forgotten: after 40 minutes at 1,000 calls a second, and 8 at 20,000. | fixed with A3 |
+| N840 | Keys are also forgotten without notice if both `takt-requests-*` and `takt-keys-*` are deleted, or after a restart if Takt could not create the second. | open |
+| N780 | By default a new Kafka job's functions are called with made-up records. | fixed with A1 |
+| N972 | An heir with a wrong `--option` answers calls before its digests are compared: 134 of 677 keys got a second answer. | open; fixed in part with A4 |
+| N970, N971 | Two replicas of an archive each give a running heir. | N970 is [fixed](R4-N970-the-first-deed-decides.md), and N971 open |
+| N821 | On a source without stored cuts, an old cluster commits other rows than its heir, and a stale replica can end the running job. | open |
+| U6 | The fence has holes on Kafka too. | open |
+| U7 | A deposed broker that still answers for `TOPIC._claims` can hide the heir's claim, so the old job goes on publishing. | open |
+| N616 | A job that goes on in a mirror scores aborted or repeated records if they come after the submit, lie beyond 512 MiB, or cannot be told. | open |
+| K2 | A user's `Sink` with several shards gets one key's rows in different shards, so in no order. | open |
+| K10 | Two running copies of one cluster that keep level both fill a user's `Sink`. | open |
+| K3 | Sound records miss their windows if their partition is silent for the idle time (10 s by default) beside a busy one, as with long transactions: 63 of 750 in one run. | open |
+| W9 | Wrong timestamps at the start of old data, or a long run of them, move the watermark for good. | open |
+| K5, N81 | An outage that shows as `IllegalArgumentException` or `NullPointerException` rejects sound records for good, up to 1% of the input. | open |
+| N751 | A tombstone leaves its row in a broadcast table if an earlier release stored the row, or its record had no key or another one. | open |
+| E3 | A range puts a record in another batch than the live job, if no job had cut it at the range's submit. | open |
+| E1 | A backfill makes other batches than the live job, unrefused, once the cuts and the groups `takt-reached-*` are deleted or have expired. | open |
+| K12 | A job from an export of 0dc1a56 or ef2796fd moves keys to other partitions if the sink's topic has grown. | open |
+| N120, N221, W13 | Leftovers of old releases: a first batch comes twice after a backup of 0dc1a56 is restored; a reader gets stale rows if the metastore was restored under ef2796fd; workers read differing copies of a file beyond its first GiB. | open |
+| N370 | A sink's timestamps are out of order across partitions by up to 93 ms, and fall within one after a clock was over a minute ahead. | open |
+| C3, N85 | A job that kills its process without a trace can end every worker. | open |
+| N900 | A job that catches up in a small heap fails for memory, though its state could go to disk. | open |
+| N521 | A job whose broadcast table fits the heap once, but not three times, runs until its first recovery and then fails (800,000 rows in 400 MB). | open |
+| N184 | A batch that sends one worker over 1,023 MiB, or whose rows or due windows do not fit, fails the job. | open |
+| N904 | An upgrade paused a job with an archive for over nine minutes. | fixed with H5; shown in the simulator |
+| U8 | A job with an archive stands still for as long as the store is away, if that happens at its start or within a change. | open |
+| U9 | If a job was held at a bad record when its cluster was lost, its heir refuses the skip, until `accept=other_answers`. | open |
+| N203 | One bad record that a join has kept, and whose exception holds the batch, stops the job again with each partner. | open |
+| N901 | `retire` had not returned after 300 s on overloaded workers, in both full runs. | open |
+| N271 | Once any block is lost everywhere, no worker that is down can be retired without `--force`, which checks nothing. | open |
+| N1 | With one of two hosts down, jobs stop after 45 minutes with 24 partitions, and 6 with 300. | open |
+| E18 | A restarted metastore member waits while another of three is down, so nothing commits. | open |
+| P55, L1 | The upgrade from 721f7938 stops all nodes, for the second release in a row. | open |
+| N973 | An overloaded broker without TLS took no new connection for minutes. | open |
+| N58 | Starved brokers can lose their quorum and turn all clients away. | open |
+| N78, N9 | Brokers that need over 2 s for a request other than a fetch, or 5 s for a handshake, count as away. | open |
+| U10 | librdkafka 2.0 can stall a partition for minutes after quick changes of leader, or give up for good when brokers crash. | open |
+| N181 | One classic consumer group that never settles stops the trimming of every topic on which it has no offset. | open |
+| N811 | After the topic of cuts is deleted, a job fails if it is over 150 batches behind another, or if that one stays silent. | open |
+| K13, K14 | On Redpanda a job fails at the first transaction's gap, and a sink is refused, until risks are accepted. | open |
+| U11 | Lost output is not made again if a second copy of the state does not fit in 70% of the heaps. | open |
+| C13 | With producers' timestamps, a lone job with a fast clock makes later jobs wait until that time, up to 27 hours. | open |
+| C9 | A call of a user's `LogSink` that never returns holds that sink up for good, and the status does not say why. | open |
+| N246 | `rollback` is refused after two upgrades of a job that does not run. | open |
+| U12 | Whoever has the secret runs any code on every node. | open |
+| N310 | A decoder's password that is not marked `secret.`, and has a name such as `pin`, leaves a digest in exports, against which guesses can be tried. | open |
+| U13 | With your own ZooKeeper, the ACL's password is sent in clear unless you set TLS, and the cluster's secret can never be changed. | open |
+| U14 | Nodes trust any certificate of the cluster's authority, for twenty years. | open |
+| U15 | A coordinator that has lost the metastore goes on serving `/metrics` to a token that has been revoked since (P69). | open |
+| G1 | Without any secret, 512 connections push out a true peer's handshake at a metastore member, or from that peer's address at a broker. | open |
+| G2 | Off Linux, a broker without TLS serves every local user. | open |
+| U16 | Promise 5 is missed at 4 million events a second on hundreds of machines. | open |
+| U17 | From Kafka to Kafka no run on many machines keeps 400 ms: p99 is 2.2 s on 100 and 4.1 s on 8 large ones. | open |
+| U18 | With batches of 10 to 20 ms, which the gateway's page advises, a sink of several partitions under heavy load falls 5 to 18 s behind, and hardly catches up. | open |
+| G6, E16 | Catching up takes over 10 s on a busy cluster, with a long backlog, or at a second failure. | open |
+| U19 | Takt's own remedies deepen a backlog: moves and an eviction cost 10 of 17 s on 462 workers. | open |
+| N767 | A twin's repair makes the running twin late again on shared cores. | open |
+| G7 | Answers take up to 1.4 s after a node returns, and up to 0.7 s now and then with twins and no fault. | open |
+| N903 | On SIGTERM, while the leader changes under load, a worker exits with 0 before it has handed over, and key groups are rebuilt (P62). | open |
+| N645 | A sink takes 45 s or more to begin while a broker is cut off. | open |
+| N248, N780 | A new Kafka job is late for 2 s, or much longer if it is not rehearsed. | N780 is fixed with A1, and N248 open |
+| W16, C19 | A frozen broker holds a job with producers' timestamps for 35 s, and again for each new worker. | open |
+| N691 | A slow disk under state gets workers left out and key groups moved, which costs more (38 s in one run). | open |
+| N443 | A planned change makes batches late on crowded cores. | open |
+| S3, N575 | Millions of windows that close at once delay a batch by 0.5 s. | open |
+| U20 | 64 workers on 32 cores with `--spread all` are 47 s behind. | open |
+| U21 | Calls for decisions miss their 100 ms beside a million records a second, and a gateway that starts delays calls by 2 s. | open |
+| U22 | One job's backlog slows all producers of Takt's brokers, on every topic, down to 128 KiB/s. | open |
+| U23 | An iterative job's recovery or upgrade replays its iterations, and each fault begins that anew: 4 to 9.5 minutes were seen, with every stop refused. | open |
+| C4 | With a huge batch, `stop` took 43 and 49 s where its script allows 30. | open |
+| E10 | Kafka consumers can see a batch in part, even within one partition. | open |
+| N902 | A starved `takt status` says that a working metastore has no majority. | open |
+| U24 | The same key and body get 422 from `/v1/decide` after ingest, if the body has spaces around it. | open |
+| U25 | The unpaced rate is a tenth below the last release's, and 13 to 15% in paired runs. | open |
+| U26 | Up to 270,000 records were late on eight large workers, though brokers stamped them. | suspected; not tried again |
+| U27 | A broker's freeze of 6 s moved 5,059 rows and changed a decision, after W16's fix. | suspected; not tried again |
+| U28 | With twins on few cores, p99 was 56 s before any fault, and catch-ups took 164 s. | suspected; not tried again |
+| U29 | A killed broker made twins late for 28 s, on 721f7938. | suspected; not tried again |
+| N811 | Two jobs failed after the topic of cuts was deleted twice. | suspected; not tried again |
+| N451 | 235,306 records were in batches before their turn. | suspected; not tried again |
+| U30 | Two checkpoints never counted before a job lost its state, after a retirement. | suspected; not tried again |
+| N210 | One of 34 submits beside a frozen broker timed out. | suspected; not tried again |
+| N78 | A worker was left out with no reason, soon after another came back, in two runs. | suspected; not tried again |
+| N137 | A broker was not ready after 93 s, after damage and a kill. | suspected; not tried again |
+| U31 | A read did not end in 180 s while its output was made again. | suspected; not tried again |
+| N442, N676 | Ten frozen of 100 simulated workers once cost 10.4 s. | suspected; not tried again |
+| U32 | An old cluster that wakes takes its pause for silent brokers, and moves the leads of its heir's sink. | suspected; not tried again |
+| U33 | Never run: `checker/check --together` to its end; `--made-by` on the last builds; the outside check on stock Kafka since 653a308b; AWS's S3; Redpanda; Kafka 4.5; a real kubelet; an interrupted import from an archive; a full disk under spilled state from outside. | suspected; not tried again |

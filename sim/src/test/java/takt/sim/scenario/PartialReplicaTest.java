@@ -64,7 +64,7 @@ class PartialReplicaTest {
 
   /** An heir would have to replay with the old code, up to the upgrade. */
   @Test
-  @KnownBug(id = "D3", failsWith = "[a whole checkpoint]")
+  @KnownBug(id = "R4-D3", failsWith = "[a whole checkpoint]")
   void hasAWholeCheckpointThoughItLacksAllSinceAnUpgrade() {
     replicateAnUpgradeWithoutItsPacks();
     for (Pack jar : run.bucket.description().packsOf(Pack.JAR)) {
