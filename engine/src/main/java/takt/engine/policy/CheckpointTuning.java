@@ -77,6 +77,12 @@ public final class CheckpointTuning {
   /** A checkpoint slows down while the oldest uncommitted batch has been due for this long. */
   public static final long GIVE_WAY_BEHIND_MS = 160;
 
+  /**
+   * A checkpoint begins this many times slower than planned, and quickens while batches are on
+   * time.
+   */
+  public static final double FIRST_SLOWDOWN = 4;
+
   /** The pace that it returns to falls to about a third for each such time that it is behind. */
   public static final long SLOWING_MS = 100;
 

@@ -92,6 +92,7 @@ public final class CheckpointTaker {
     lastDeltaBytes =
         before == null ? 0 : before.isDelta() ? before.deltaBytes : before.lastDeltaBytes;
     slowdown = before == null ? new Slowdown() : before.slowdown;
+    slowdown.begin();
     this.scope = scope;
     this.lanes = lanes;
     this.order = order;

@@ -12,6 +12,14 @@ final class Slowdown {
   private boolean wasBehind;
   private long lookedAtMs;
 
+  /**
+   * The batches right after a checkpoint's copy all that they change, so they have the least to
+   * spare.
+   */
+  void begin() {
+    factor = Math.max(factor, CheckpointTuning.FIRST_SLOWDOWN);
+  }
+
   /** It has no bound while the job is behind. */
   double factor() {
     return wasBehind ? Double.POSITIVE_INFINITY : factor;
