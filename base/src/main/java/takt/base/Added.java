@@ -10,8 +10,8 @@ import java.lang.annotation.Target;
  * version of the {@link Protocol}. It stands after all earlier ones.
  *
  * <p>An older node skips such a component and does not pass it on. From that node it reads as zero,
- * false, empty, null or an enum's first constant. An older node cannot skip a constant, so none is
- * written until {@link Protocol#OLDEST} has it.
+ * false, empty, null or an enum's first constant. An older node cannot skip a constant, so use one
+ * only once the cluster's level has it.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.RECORD_COMPONENT, ElementType.FIELD})

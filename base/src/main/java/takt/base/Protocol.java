@@ -1,5 +1,8 @@
 package takt.base;
 
+import java.lang.annotation.Annotation;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Method;
 import java.util.OptionalInt;
 
 /**
@@ -29,5 +32,21 @@ public record Protocol(int oldest, int newest) {
   @Override
   public String toString() {
     return oldest == newest ? "version " + newest : "versions " + oldest + " to " + newest;
+  }
+
+  /** The version in an element's {@link Added}, or in the API's annotation of that name; or 0. */
+  public static int addedIn(AnnotatedElement element) {
+    for (Annotation mark : element.getAnnotations()) {
+      if (mark.annotationType().getSimpleName().equals(Added.class.getSimpleName())) {
+        try {
+          Method value = mark.annotationType().getMethod("value");
+          value.setAccessible(true);
+          return (int) value.invoke(mark);
+        } catch (ReflectiveOperationException e) {
+          throw new LinkageError(mark + " has no version", e);
+        }
+      }
+    }
+    return 0;
   }
 }

@@ -73,7 +73,7 @@ public record StoredFormat<M extends Record>(
   }
 
   private Wire<M> wire(int ofVersion) {
-    return Wire.of(type).in(Wire.Form.stored(ofVersion));
+    return Wire.of(type).in(Wire.Form.stored(ofVersion, ofVersion < newestRead));
   }
 
   private static int checksum(byte[] bytes, int length) {

@@ -33,13 +33,15 @@ public final class Wire<M extends Record> {
    * @param version components that are marked {@link Since} a later one are left out
    * @param open whether each record ends with the number of its {@link Added} components, and each
    *     of those starts with its size, so that a reader can skip those that it does not know
+   * @param isOutdated whether a constant that {@link Protocol#OLDEST} lacks is left out too, and
+   *     reads as its enum's first
    */
-  record Form(int version, boolean open) {
-    static final Form LATEST = stored(Integer.MAX_VALUE);
-    static final Form MESSAGE = new Form(Integer.MAX_VALUE, true);
+  record Form(int version, boolean open, boolean isOutdated) {
+    static final Form LATEST = stored(Integer.MAX_VALUE, false);
+    static final Form MESSAGE = new Form(Integer.MAX_VALUE, true, false);
 
-    static Form stored(int version) {
-      return new Form(version, false);
+    static Form stored(int version, boolean isOutdated) {
+      return new Form(version, false, isOutdated);
     }
   }
 

@@ -109,7 +109,7 @@ record WireField(
         return map(of(arguments[0], form), of(arguments[1], form));
       }
     } else if (type instanceof Class<?> named && named.isEnum()) {
-      return constant(named);
+      return constant(named, form);
     } else if (type instanceof Class<?> named && named.isRecord()) {
       Wire<?> wire = Wire.of(named.asSubclass(Record.class)).in(form);
       return new WireField(wire::writeFields, wire::read);
@@ -117,24 +117,26 @@ record WireField(
     throw new IllegalArgumentException("no wire form for " + type);
   }
 
-  private static WireField constant(Class<?> type) {
+  private static WireField constant(Class<?> type, Wire.Form form) {
     Object[] constants = type.getEnumConstants();
-    long knownToAll =
-        constants.length
-            - Arrays.stream(type.getDeclaredFields())
-                .map(field -> field.getAnnotation(Added.class))
-                .filter(added -> added != null && added.value() > Protocol.OLDEST)
-                .count();
+    long knownToAll = constants.length - addedAfter(Protocol.OLDEST, type);
+    long usable = constants.length - addedAfter(Protocol.VERSION, type);
     return new WireField(
         (v, out) -> {
           int ordinal = ((Enum<?>) v).ordinal();
-          if (ordinal >= knownToAll) {
+          if (ordinal >= usable) {
             throw new IllegalStateException(
-                v + " is written, but nodes of version " + Protocol.OLDEST + " cannot read it");
+                v + " is written, but nodes of version " + Protocol.VERSION + " cannot read it");
           }
-          out.number(ordinal);
+          out.number(form.isOutdated() && ordinal >= knownToAll ? 0 : ordinal);
         },
         in -> constants[integer(in)]);
+  }
+
+  private static long addedAfter(int version, Class<?> type) {
+    return Arrays.stream(type.getDeclaredFields())
+        .filter(field -> Protocol.addedIn(field) > version)
+        .count();
   }
 
   private static WireField nullable(WireField field) {

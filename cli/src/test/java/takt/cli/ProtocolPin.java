@@ -16,8 +16,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import takt.base.Added;
 import takt.base.Message;
+import takt.base.Protocol;
 import takt.base.StoredFormat;
 
 /**
@@ -125,7 +125,7 @@ record ProtocolPin(List<String> lines) {
   }
 
   private static String added(AnnotatedElement element) {
-    Added added = element.getAnnotation(Added.class);
-    return added == null ? "" : " @" + added.value();
+    int added = Protocol.addedIn(element);
+    return added == 0 ? "" : " @" + added;
   }
 }

@@ -42,7 +42,14 @@ class StoredFormatsTest {
     Path file = goldenFile(format, format.newestRead());
     if (!Files.exists(file)) {
       Files.createDirectories(GOLDEN);
-      Files.write(file, lines(format, SampleRecords.of(format.type(), new SplittableRandom(1))));
+      SplittableRandom random = new SplittableRandom(1);
+      M needsIt =
+          Stream.generate(() -> SampleRecords.of(format.type(), random))
+              .limit(100)
+              .filter(sample -> format.encode(sample)[0] == format.newestRead())
+              .findFirst()
+              .orElseThrow();
+      Files.write(file, lines(format, needsIt));
       throw new AssertionError("there was no " + file + "; it is written now, so commit it");
     }
     List<String> golden = Files.readAllLines(file);

@@ -18,17 +18,24 @@ public enum Semantics {
   V3_SIGNED_ZERO,
   V4,
   /** As {@link #V4}, with the keys of {@link #V2_SIGNED_ZERO}. */
-  V4_SIGNED_ZERO;
+  V4_SIGNED_ZERO,
 
-  public static final Semantics LATEST = V4;
+  @Added(5)
+  V5,
+
+  /** As {@link #V5}, with the keys of {@link #V2_SIGNED_ZERO}. */
+  @Added(5)
+  V5_SIGNED_ZERO;
+
+  public static final Semantics LATEST = V5;
 
   /** The latest for a job that keeps {@code -0.0} as a key of its own. */
-  public static final Semantics LATEST_SIGNED_ZERO = V4_SIGNED_ZERO;
+  public static final Semantics LATEST_SIGNED_ZERO = V5_SIGNED_ZERO;
 
   public boolean hasSignedZeroKeys() {
     return switch (this) {
-      case V1, V2_SIGNED_ZERO, V3_SIGNED_ZERO, V4_SIGNED_ZERO -> true;
-      case V2, V3, V4 -> false;
+      case V1, V2_SIGNED_ZERO, V3_SIGNED_ZERO, V4_SIGNED_ZERO, V5_SIGNED_ZERO -> true;
+      case V2, V3, V4, V5 -> false;
     };
   }
 
@@ -38,6 +45,10 @@ public enum Semantics {
 
   public boolean atLeastV4() {
     return compareTo(V4) >= 0;
+  }
+
+  public boolean atLeastV5() {
+    return compareTo(V5) >= 0;
   }
 
   /** Whether an upgrade would leave a job's rules as they are. */

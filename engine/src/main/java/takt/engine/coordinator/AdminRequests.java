@@ -17,7 +17,6 @@ import takt.engine.coordinator.admission.JobUpgrade;
 import takt.engine.coordinator.admission.ParameterChange;
 import takt.engine.coordinator.admission.Reconnection;
 import takt.engine.coordinator.admission.SkipRequest;
-import takt.engine.coordinator.archive.ChangeRequests;
 import takt.engine.coordinator.archive.ChangeRequests.Kind;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.job.ChangeToken;
@@ -363,15 +362,9 @@ public final class AdminRequests implements Admin {
         });
   }
 
-  /** For a request that changes the job's results; see {@link ChangeRequests}. */
-  private static void decide(
-      JobSupervisor job, Kind kind, Runnable begin, CompletableFuture<?> done) {
-    job.archiver().ifPresentOrElse(its -> its.decide(kind, begin, done), begin);
-  }
-
   /** For a change of the code. It is answered once it is stored, and is done only later. */
   private static <T> JobRequest<T> deciding(JobRequest<T> request) {
-    return (term, job, done) -> decide(job, Kind.CODE, () -> request.begin(term, job, done), done);
+    return (term, job, done) -> job.decide(Kind.CODE, () -> request.begin(term, job, done), done);
   }
 
   private static void decideValue(
@@ -389,7 +382,7 @@ public final class AdminRequests implements Admin {
                 done.completeExceptionally(refusal);
               }
             });
-    decide(job, kind, () -> request.accept(stored), done);
+    job.decide(kind, () -> request.accept(stored), done);
   }
 
   /** Answers for a value that is in the job's record, once its archive has it too. */

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.base.Roster;
 import takt.base.Since;
 import takt.runtime.Drops;
 import takt.runtime.Program;
@@ -75,6 +76,13 @@ public record Code(
     return new Code(
         name, null, options, revision, shape, List.of(), next, List.of(), false, List.of(),
         List.of());
+  }
+
+  /** With the latest semantics that every node of the cluster has. */
+  public Code forLevelOf(Roster roster) {
+    return roster.hasLevel(5) || !semantics.atLeastV5()
+        ? this
+        : with(semantics.hasSignedZeroKeys() ? Semantics.V4_SIGNED_ZERO : Semantics.V4);
   }
 
   public Code with(Semantics next) {

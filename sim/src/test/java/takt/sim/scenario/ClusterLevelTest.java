@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import takt.api.connector.Semantics;
 import takt.base.CpuUse;
 import takt.base.Messenger;
 import takt.base.Metastore.Found;
@@ -14,6 +15,7 @@ import takt.base.Protocol;
 import takt.base.Roster;
 import takt.base.StoredFormat;
 import takt.engine.coordinator.ClusterView;
+import takt.engine.job.JobRecord;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
@@ -24,6 +26,9 @@ import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Machine;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimNode;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
 
 /** The cluster stores nothing that an earlier release cannot read while one of its nodes runs. */
 class ClusterLevelTest {
@@ -72,6 +77,24 @@ class ClusterLevelTest {
 
     assertThat(cluster.standing(old)).isEqualTo(Roster.Standing.GONE);
     assertThat(events()).anyMatch(text -> text.startsWith("old cannot join: it runs an earlier"));
+  }
+
+  @Test
+  void aJobGetsTheLatestSemanticsOnlyWithTheLevel() {
+    goBackToLevelZero();
+    addOldCoordinator();
+    cluster.coordinators().forEach(SimNode::start);
+    trial.sim().runFor(10_000);
+    Run run =
+        Runs.paced(trial, new Fraud(500), Traffic.steady(8, 400, 2), Runs.ONE_ATTEMPT).until(30);
+    String path = MetastorePaths.job(run.owner().job().name());
+    assertThat(stored(path).data()[0]).as("its version").isEqualTo((byte) 4);
+    assertThat(JobRecord.FORMAT.decode(stored(path).data()).latestCode().semantics())
+        .isEqualTo(Semantics.V4);
+
+    protocol.set(Protocol.VERSION);
+    assertThat(run.finish().ledger().record().spec().code().semantics()).isEqualTo(Semantics.V5);
+    assertThat(stored(path).data()[0]).as("its version").isEqualTo((byte) 5);
   }
 
   private void risesOnlyOnceTheOldNodeIsUpgraded() {

@@ -32,7 +32,7 @@ class SemanticsUpgradeTest {
 
     Code code = run.finish().ledger().record().spec().code();
 
-    boolean latest = stored == Semantics.V4 || stored == Semantics.V4_SIGNED_ZERO;
+    boolean latest = stored == Semantics.V5 || stored == Semantics.V5_SIGNED_ZERO;
     assertThat(code.revision()).isEqualTo(latest ? 0 : 1);
     assertThat(code.semantics()).isEqualTo(latest ? stored : Semantics.LATEST);
   }

@@ -98,6 +98,10 @@ final class ArchiveChoice {
   /** An heir computes as its forebear did, whichever release runs it. */
   Code withSemantics(Code untried) {
     Growth growth = inherited;
+    if (growth != null && growth.semantics().atLeastV5() && !untried.semantics().atLeastV5()) {
+      throw new IllegalArgumentException(
+          "the archived job computes by rules that some of this cluster's nodes may lack; finish the upgrade of Takt first");
+    }
     return growth == null ? untried : untried.with(growth.semantics());
   }
 

@@ -87,10 +87,11 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
             ? JobSizing.keyGroupsAmongMany(term.roster())
             : JobSizing.keyGroups(term.roster());
     Code code =
-        importer == null
-            ? Code.untried(submission.code(), submission.options(), 0)
-            : Code.following(
-                importer.from().code().shape(), submission.code(), submission.options(), 0);
+        (importer == null
+                ? Code.untried(submission.code(), submission.options(), 0)
+                : Code.following(
+                    importer.from().code().shape(), submission.code(), submission.options(), 0))
+            .forLevelOf(term.roster());
     term.reserved().put(id, name);
     ArchiveChoice archive = new ArchiveChoice(submission);
     long askedAtMs = term.context().clock().millis();

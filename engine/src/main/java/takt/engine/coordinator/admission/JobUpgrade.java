@@ -68,7 +68,10 @@ public final class JobUpgrade {
   public void apply(String name, byte[] jar, Map<String, String> options) {
     requireUpgradable(old);
     JobSpec next =
-        old.spec().with(Code.following(from.shape(), name, options, from.revision() + 1));
+        old.spec()
+            .with(
+                Code.following(from.shape(), name, options, from.revision() + 1)
+                    .forLevelOf(term.roster()));
     requireRoom(old.withCode(next.code(), null).withoutSurplusCode(from.revision()));
     EarlierFields.find(
         term,

@@ -1,8 +1,10 @@
 package takt.engine.coordinator.admission;
 
 import java.util.concurrent.CompletableFuture;
+import takt.base.Protocol;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.archive.ChangeRequests;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
@@ -22,7 +24,7 @@ public record SemanticsUpgrader(LeaderTerm term, JobSupervisor job) {
     if (code.semantics().isLatest() || !term.jobs().contains(job)) {
       return;
     }
-    if (job.record().state() != JobState.RUNNING) {
+    if (job.record().state() != JobState.RUNNING || !term.roster().hasLevel(Protocol.VERSION)) {
       scope.after(Intervals.SLOW_LOOK_MS, this::review);
       return;
     }
@@ -53,19 +55,19 @@ public record SemanticsUpgrader(LeaderTerm term, JobSupervisor job) {
     new JarBlocks(term.scope(), term.context().blocks())
         .fetch(
             code,
-            jar -> {
-              // A user's request may have come while the jar was fetched.
-              if (job.record().state() == JobState.RUNNING
-                  && job.record().latestCode().equals(code)) {
-                try {
-                  new JobUpgrade(term, job, ChangeToken.NONE, done)
-                      .apply(code.name(), jar, code.options());
-                } catch (IllegalArgumentException e) {
-                  done.completeExceptionally(e);
-                }
-              } else {
-                done.complete(null);
-              }
-            });
+            jar -> job.decide(ChangeRequests.Kind.CODE, () -> upgrade(code, jar, done), done));
+  }
+
+  private void upgrade(Code code, byte[] jar, CompletableFuture<Void> done) {
+    // A user's request may have come meanwhile.
+    if (job.record().state() != JobState.RUNNING || !job.record().latestCode().equals(code)) {
+      done.complete(null);
+      return;
+    }
+    try {
+      new JobUpgrade(term, job, ChangeToken.NONE, done).apply(code.name(), jar, code.options());
+    } catch (IllegalArgumentException e) {
+      done.completeExceptionally(e);
+    }
   }
 }

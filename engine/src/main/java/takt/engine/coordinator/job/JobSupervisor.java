@@ -19,6 +19,7 @@ import takt.engine.coordinator.admission.FactsRequest;
 import takt.engine.coordinator.admission.LiveUpgrade;
 import takt.engine.coordinator.archive.ArchiveOwner;
 import takt.engine.coordinator.archive.Archiver;
+import takt.engine.coordinator.archive.ChangeRequests;
 import takt.engine.coordinator.balance.Remedy;
 import takt.engine.coordinator.balance.SlowWorkers;
 import takt.engine.coordinator.membership.DiskRoomWatch;
@@ -153,6 +154,11 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   /** Empty for a job without an archive. */
   public Optional<Archiver> archiver() {
     return Optional.ofNullable(archiver);
+  }
+
+  /** For a request that changes the job's results; see {@link ChangeRequests}. */
+  public void decide(ChangeRequests.Kind kind, Runnable begin, CompletableFuture<?> done) {
+    archiver().ifPresentOrElse(its -> its.decide(kind, begin, done), begin);
   }
 
   /** Refuses a request if the job is deleted before it is answered, at whatever step it is. */
