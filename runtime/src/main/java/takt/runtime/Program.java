@@ -33,7 +33,8 @@ public interface Program {
    *
    * <p>{@link #merge} then ignores the carry and is idempotent, and neither it nor {@link #advance}
    * runs user code. So whoever has stage 0's partials can work out all the carries. It is false for
-   * jobs that iterate, and for those with timers or windows before semantics V4.
+   * jobs that iterate, that have timers or windows before semantics V4, or that have a window on a
+   * union of a shuffled and an unshuffled stream.
    */
   boolean runsAhead();
 

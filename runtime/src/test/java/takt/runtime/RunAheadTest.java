@@ -26,7 +26,6 @@ import takt.api.Stream;
 import takt.api.Windows;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
-import takt.knownbugs.KnownBug;
 import takt.runtime.Lines.Line;
 import takt.runtime.state.DropCounts;
 import takt.runtime.time.EventTime;
@@ -300,7 +299,6 @@ class RunAheadTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T20", failsWith = "A watermark is damaged")
   void aWindowAfterAUnionOfAShuffledAndAnUnshuffledStreamCatchesUp() throws IOException {
     Job united =
         (pipeline, options) -> {

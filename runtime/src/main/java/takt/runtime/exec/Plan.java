@@ -18,6 +18,7 @@ import takt.runtime.state.StoreShape;
  * @param storeStages the stage that uses each of the stores
  * @param outputs the job's own, without {@code rejects}
  * @param looksUp whether it reads a broadcast table
+ * @param needsCarryInStageZero whether a window there decides by itself which records are late
  * @param overlap the most sliding windows that one record lies in, or 1, for each way that it may
  *     come
  * @param classes the context class loader of the job's code
@@ -36,12 +37,18 @@ public record Plan(
     List<String> counters,
     Feedback feedback,
     boolean looksUp,
+    boolean needsCarryInStageZero,
     int overlap,
     Semantics semantics,
     RejectRule rule,
     ClassLoader classes) {
   /** See {@link takt.runtime.Program#runsAhead}. */
   public boolean runsAhead() {
+    return hasOnlyFirstPartials() && !needsCarryInStageZero;
+  }
+
+  /** Whether the next carry follows from stage 0's partials alone. */
+  boolean hasOnlyFirstPartials() {
     return feedback.equals(Feedback.NONE) || (!feedback.iterates() && semantics.atLeastV4());
   }
 }

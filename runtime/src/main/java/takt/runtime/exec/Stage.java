@@ -105,7 +105,7 @@ public final class Stage {
     this.semantics = plan.semantics();
     this.classes = plan.classes();
     this.depth = depth;
-    givesPartials = depth == 0 || !plan.runsAhead();
+    givesPartials = depth == 0 || !plan.hasOnlyFirstPartials();
     this.operators = operators;
     frame = new Frame(plan.settings(), semantics);
     counters = new Counters(plan.counters());
@@ -222,8 +222,8 @@ public final class Stage {
   }
 
   /**
-   * Adds something that gives a partial, after the tapes are drained. In a job that {@linkplain
-   * Plan#runsAhead runs ahead}, only stage 0 is asked.
+   * Adds something that gives a partial, after the tapes are drained. See {@link
+   * Plan#hasOnlyFirstPartials}.
    */
   public void addPartial(Supplier<byte[]> source) {
     if (givesPartials) {

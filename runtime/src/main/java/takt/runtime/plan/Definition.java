@@ -107,6 +107,9 @@ public final class Definition implements Pipeline {
 
   boolean looksUp;
 
+  /** See {@link Plan#needsCarryInStageZero}. */
+  boolean needsCarryInStageZero;
+
   /** How many places have been defined at which two streams meet. */
   int meetings;
 
@@ -381,6 +384,7 @@ public final class Definition implements Pipeline {
             counting.names(),
             feedback,
             looksUp,
+            needsCarryInStageZero,
             overlap * (1 + meetings),
             semantics,
             new RejectRule(semantics, List.copyOf(rejecting)),

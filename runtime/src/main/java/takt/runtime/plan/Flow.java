@@ -69,6 +69,9 @@ final class Flow<T> implements Stream<T> {
   private StreamUse uses = lane -> record -> {};
   private boolean used;
 
+  /** Whether a union has brought in records of stage 0, for which its steps run there too. */
+  private boolean beginsInStageZero;
+
   Flow(Definition job, Class<T> type, int phase, int stage, boolean repeats, SourceTrail trail) {
     this.trail = trail;
     this.job = job;
@@ -112,7 +115,9 @@ final class Flow<T> implements Stream<T> {
 
   /** A stream that is made of this one, in the same stage. */
   <R> Flow<R> next(Class<R> nextType, boolean many) {
-    return new Flow<>(job, nextType, phase, stage, repeats || many, trail);
+    Flow<R> next = new Flow<>(job, nextType, phase, stage, repeats || many, trail);
+    next.beginsInStageZero = beginsInStageZero;
+    return next;
   }
 
   /** A stream that is made of this one, after a shuffle. */
@@ -185,6 +190,7 @@ final class Flow<T> implements Stream<T> {
     Flow<T> both =
         new Flow<>(
             job, type, phase, Math.max(stage, second.stage), true, trail.unitedWith(second.trail));
+    both.beginsInStageZero = hasUnshuffled() || second.hasUnshuffled();
     var step = copy(BranchStep.class);
     Meeting meeting = Meeting.ofUnion(job.semantics, job.meetings++);
     StreamUse later =
@@ -218,6 +224,11 @@ final class Flow<T> implements Stream<T> {
       Class<R> result,
       BiFunction<? super T, BroadcastTable.Rows<K, V>, ? extends R> function) {
     return ((Broadcasting<K, V>) table).lookUp(this, result, function);
+  }
+
+  /** Whether any of its records have had no shuffle. */
+  boolean hasUnshuffled() {
+    return isUnshuffled() || beginsInStageZero;
   }
 
   /** Whether each lane gets the records of one whole partition after another. */

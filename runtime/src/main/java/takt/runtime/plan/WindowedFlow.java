@@ -88,6 +88,7 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     takesStragglers =
         windows instanceof Windows.Sessions && timeMs != null && job.semantics != Semantics.V1;
     takesSuspects = timeMs != null && input.isUnshuffled() && job.semantics.atLeastV4();
+    job.needsCarryInStageZero |= timeMs != null && !takesSuspects && input.hasUnshuffled();
     late =
         takesStragglers || takesSuspects
             ? input.shuffled(input.type, false)
