@@ -46,6 +46,16 @@ public sealed interface Skip {
     }
   }
 
+  /** An aggregate's result that an iterative job has loaded, in every iteration. */
+  record Loaded(long hash) implements Skip {
+    private static final Pattern FORM = Pattern.compile("loaded/([0-9a-f]{16})");
+
+    @Override
+    public String text() {
+      return "loaded/%016x".formatted(hash);
+    }
+  }
+
   /** As an operator gives it. */
   String text();
 
@@ -63,6 +73,10 @@ public sealed interface Skip {
     if (firing.matches()) {
       return new Firing(
           Long.parseLong(firing.group(1)), Long.parseUnsignedLong(firing.group(2), 16));
+    }
+    Matcher loaded = Loaded.FORM.matcher(text);
+    if (loaded.matches()) {
+      return new Loaded(Long.parseUnsignedLong(loaded.group(1), 16));
     }
     throw new IllegalArgumentException(
         "'%.80s' names no record; give PARTITION:OFFSET, or the name that waiting_for shows"

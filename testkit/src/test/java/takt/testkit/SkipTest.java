@@ -19,7 +19,6 @@ import takt.api.Job;
 import takt.api.StateSpec;
 import takt.api.Timer;
 import takt.api.Windows;
-import takt.knownbugs.KnownBug;
 import takt.testkit.JobDriver.HeldException;
 import takt.testkit.JobDriver.Reject;
 import takt.testkit.Jobs.Event;
@@ -189,7 +188,6 @@ class SkipTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A9", failsWith = "[the window that never threw]")
   void aSkipStaysWithItsWindowWhenAnUpgradeReordersThem() {
     assertThat(soundResultsAfterASkipAndAnUpgradeTo("unlucky", "sound")).containsExactly(POISON);
     assertThat(soundResultsAfterASkipAndAnUpgradeTo("sound", "unlucky"))
@@ -224,7 +222,6 @@ class SkipTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T22", failsWith = "[what holds the job after the skip]")
   void anAggregatesResultIsSkippedInEveryIteration() {
     JobDriver<Event> job = iteratingOverSums(Long.class, key -> key, this::unlessPoison);
     HeldException held = held(job.send(new Event(4750, POISON), new Event(1, 3))::endInput);
@@ -237,7 +234,6 @@ class SkipTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T22", failsWith = "Zero length BigInteger")
   void anIterationRejectsAnAggregatesResultWhateverItsKey() {
     LongUnaryOperator dividing = sum -> 5 / sum;
     var byText = iteratingOverSums(String.class, Long::toString, dividing);

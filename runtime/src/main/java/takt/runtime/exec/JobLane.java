@@ -67,8 +67,6 @@ public final class JobLane implements Lane {
   /** Parcels that wait until the stage before their own has run here. */
   private final Map<Address, List<Parcel>> held = new HashMap<>();
 
-  final SkipCheck.Steps skippableSteps = new SkipCheck.Steps();
-
   @Nullable Tracker tracker;
 
   /** See {@link Stage#horizon}. */
@@ -126,8 +124,9 @@ public final class JobLane implements Lane {
     router = new Router(plan.edges(), allocator);
     for (List<List<Operator>> phase : plan.phases()) {
       List<Stage> stages = new ArrayList<>();
+      SkipCheck.Steps steps = new SkipCheck.Steps();
       for (List<Operator> operators : phase) {
-        stages.add(new Stage(this, plan, stages.size(), operators));
+        stages.add(new Stage(this, plan, stages.size(), operators, steps));
       }
       if (phases.size() == Feedback.SOURCE_PHASE) {
         state.markLoadStores();

@@ -14,6 +14,7 @@ import takt.runtime.state.StoreShape;
  *
  * @param sources each makes the steps that follow one of the inputs, in stage 0 of phase 0
  * @param phases a batch runs the stages of one phase; a stage is a list of operators
+ * @param edgeNames after their operators, so that they outlast an upgrade which renumbers edges
  * @param splittable the scans whose hot keys may be split
  * @param storeStages the stage that uses each of the stores
  * @param outputs the job's own, without {@code rejects}
@@ -28,6 +29,7 @@ public record Plan(
     List<Function<Stage, SourceLoop>> sources,
     List<List<List<Operator>>> phases,
     Edge[] edges,
+    List<String> edgeNames,
     List<Splittable> splittable,
     List<Setting<?>> settings,
     List<StoreShape> stores,

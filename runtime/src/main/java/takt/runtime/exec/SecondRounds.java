@@ -39,7 +39,7 @@ final class SecondRounds {
       int count = plan.phases().get(Feedback.SOURCE_PHASE).get(depth).size();
       List<Operator> operators = new ArrayList<>(Collections.nCopies(count, IDLE));
       scans.forEach(each -> operators.set(each.scan().edge().operator(), each));
-      Stage round = new Stage(lane, plan, depth, operators);
+      Stage round = new Stage(lane, plan, depth, operators, stages.get(depth).skips.steps);
       // Records that wait in the lane for a later stage would pass for its own key groups' work.
       if (!round.skipsStage) {
         round.frame.gates.countAs(stages.get(depth).frame.gates);

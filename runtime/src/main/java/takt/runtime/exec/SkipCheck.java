@@ -3,6 +3,7 @@ package takt.runtime.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import takt.runtime.time.FiringOrigins;
 
 /** Finds the {@link Skip} that would reject the origin of a stage's current record. */
 public final class SkipCheck {
-  /** What a lane's stages know of each other's steps. */
+  /** What the stages of a phase know of each other's steps. */
   static final class Steps {
     /** By the edge that leads to a step with timers or windows. */
     private final Map<Integer, Type> keyTypes = new HashMap<>();
@@ -33,7 +34,8 @@ public final class SkipCheck {
   private final Frame frame;
   private final Semantics semantics;
   private final int depth;
-  private final Steps steps;
+  private final List<String> edgeNames;
+  final Steps steps;
 
   private Map<String, String> parameters = Map.of();
   private Set<Skip> skips = Set.of();
@@ -41,9 +43,11 @@ public final class SkipCheck {
   // Skips stay in force long after their records, and must then cost next to nothing.
   private long[] offsetBits = {};
   private boolean hasFirings;
+  private boolean hasLoaded;
 
-  SkipCheck(Frame frame, Semantics semantics, int depth, Steps steps) {
-    this.semantics = semantics;
+  SkipCheck(Frame frame, Plan plan, int depth, Steps steps) {
+    semantics = plan.semantics();
+    edgeNames = plan.edgeNames();
     this.frame = frame;
     this.depth = depth;
     this.steps = steps;
@@ -73,6 +77,7 @@ public final class SkipCheck {
         if (skip instanceof Skip.Input input) {
           offsetBits[wordOf(input.offset())] |= 1L << input.offset();
         }
+        hasLoaded |= skip instanceof Skip.Loaded;
       }
     }
     hasFirings =
@@ -87,7 +92,7 @@ public final class SkipCheck {
 
   /** Rejects the input record that the frame has just entered, if it is to be skipped. */
   void checkInput(long offset) {
-    if (offsetBits.length != 0 && (offsetBits[wordOf(offset)] & 1L << offset) != 0) {
+    if (offsetBits.length != 0 && (hasLoaded || (offsetBits[wordOf(offset)] & 1L << offset) != 0)) {
       check(current());
     }
   }
@@ -144,20 +149,48 @@ public final class SkipCheck {
    * when another skip renumbers them. The key is left out, since it may be a lane's address.
    */
   private Skip ofShuffled(long header, Words value) {
-    long seed = Hashes.step(originSeed(), Envelope.edge(header));
+    int edge = Envelope.edge(header);
+    long seed = Hashes.step(originSeed(), semantics.atLeastV5() ? named(edge, 0) : edge);
     long place = Hashes.of(seed, frame.path.array, 0, Envelope.pathWords(header));
     return new Skip.Firing(
         frame.batch(), Hashes.of(place, value.array, value.at, value.size - value.at));
   }
 
   private long originSeed() {
-    return Hashes.step(Hashes.step(0, frame.originPartition()), frame.offset());
+    int partition = frame.originPartition();
+    return seedWith(
+        frame.partition() < 0 && semantics.atLeastV5()
+            ? named(FiringOrigins.edgeOf(partition), partition & 1)
+            : partition);
+  }
+
+  private long seedWith(long partition) {
+    return Hashes.step(Hashes.step(0, partition), frame.offset());
+  }
+
+  /** A skip stays in force through an upgrade, after which an edge's number may be another's. */
+  private long named(int edge, int kind) {
+    byte[] name = edgeNames.get(edge).getBytes(UTF_8);
+    return Hashes.of(kind, name, 0, name.length);
+  }
+
+  /** Whether the current record comes from an aggregate's result that an iteration has loaded. */
+  boolean isLoadedResult() {
+    return frame.partition() < 0
+        && (depth == 0
+            || !steps.keyTypes.containsKey(FiringOrigins.edgeOf(frame.originPartition())));
   }
 
   /** The same in every stage that a record, or what was made of it, comes to. */
   Skip current() {
     if (frame.partition() >= 0) {
       return new Skip.Input(frame.partition(), frame.offset());
+    }
+    if (isLoadedResult()) {
+      // The cache keeps the partition as it was, and a running number in the key's place.
+      int words = Math.min(1, frame.path.size);
+      return new Skip.Loaded(
+          Hashes.of(seedWith(frame.originPartition()), frame.path.array, 0, words));
     }
     Words key = keyView();
     int endIfLong = key.at + FiringOrigins.MAX_KEY_WORDS + 1;

@@ -99,7 +99,7 @@ public final class Stage {
   private long workDigest;
   private long outputDigest;
 
-  Stage(JobLane lane, Plan plan, int depth, List<Operator> operators) {
+  Stage(JobLane lane, Plan plan, int depth, List<Operator> operators, SkipCheck.Steps steps) {
     this.lane = lane;
     this.feedback = plan.feedback();
     this.semantics = plan.semantics();
@@ -109,7 +109,7 @@ public final class Stage {
     this.operators = operators;
     frame = new Frame(plan.settings(), semantics);
     counters = new Counters(plan.counters());
-    skips = new SkipCheck(frame, semantics, depth, lane.skippableSteps);
+    skips = new SkipCheck(frame, plan, depth, steps);
     recordsByGroup = new long[lane.state.keyGroups()];
     failed = new FailedRecords(this, plan);
     for (Operator operator : operators) {

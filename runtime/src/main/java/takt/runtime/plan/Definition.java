@@ -2,6 +2,7 @@ package takt.runtime.plan;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -73,6 +74,7 @@ public final class Definition implements Pipeline {
   final Counting counting = new Counting();
   private final List<List<List<Operator>>> phases = new ArrayList<>();
   private final List<Edge> edges = new ArrayList<>();
+  private final List<Site> edgeSites = new ArrayList<>();
   private final List<Setting<?>> settings = new ArrayList<>();
   private final Map<String, JsonParameter> parameters = new LinkedHashMap<>();
   private final Map<String, FileParameter> files = new LinkedHashMap<>();
@@ -284,7 +286,19 @@ public final class Definition implements Pipeline {
     require(edges.size() < Envelope.MAX_EDGES, "A job may have %d shuffles", Envelope.MAX_EDGES);
     Edge edge = new Edge(edges.size(), to.stage(), to.index(), fixedKeyWords);
     edges.add(edge);
+    edgeSites.add(to);
     return edge;
+  }
+
+  /** See {@link Plan#edgeNames}. */
+  private List<String> edgeNames() {
+    Map<String, Integer> taken = new HashMap<>();
+    List<String> all = new ArrayList<>();
+    for (Site site : edgeSites) {
+      String operator = operators(site.phase(), site.stage()).get(site.index()).name();
+      all.add(operator + "/" + taken.merge(operator, 1, Integer::sum));
+    }
+    return all;
   }
 
   /** Call it, and {@link #addOwnStore}, just before adding the operator that uses the store. */
@@ -375,6 +389,7 @@ public final class Definition implements Pipeline {
             IntStream.range(0, sources.size()).mapToObj(this::loopOf).toList(),
             phases,
             edges.toArray(Edge[]::new),
+            edgeNames(),
             feedback.iterates() ? List.of() : splittable,
             settings,
             stores,
