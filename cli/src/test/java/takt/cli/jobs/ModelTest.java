@@ -342,7 +342,6 @@ class ModelTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T23", failsWith = "[the failure with small slices]")
   void theLimitOnRejectsHoldsForAPassOfSmallSlices() throws IOException {
     String body =
         """

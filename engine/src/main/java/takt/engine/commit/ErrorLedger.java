@@ -55,23 +55,21 @@ final class ErrorLedger {
   /**
    * Returns the totals to commit, or throws {@link JobFailedException}.
    *
-   * @param iteration whether the batch meets the same records as others, and so counts alone
+   * @param beginsPass whether it is an iteration that meets the loaded records anew, so that their
+   *     earlier errors no longer count
    */
-  Totals admit(Receipt receipt, boolean inputEnded, boolean iteration) {
+  Totals admit(Receipt receipt, boolean inputEnded, boolean iteration, boolean beginsPass) {
     long batch = receipt.batch();
     if (batch <= counted) {
       return receipt.totals();
     }
     long before = debt;
-    boolean forgiven = revision != revisionAt.applyAsInt(batch);
-    Budgets start =
-        forgiven || iteration ? budgets.anew(budgets.restarts(), totals.records()) : budgets;
+    boolean forgiven = beginsPass || revision != revisionAt.applyAsInt(batch);
+    Budgets start = forgiven ? budgets.anew(budgets.restarts(), totals.records()) : budgets;
     GateBudget ofSteps = new GateBudget(start.gates());
     LateBudget lateness = new LateBudget(start.lateness());
     Errors errors = ofSteps.allowingForFanOut(receipt.errors());
-    long after =
-        ErrorBudget.debtAfter(
-            forgiven || iteration ? 0 : before, receipt.totals().records(), errors);
+    long after = ErrorBudget.debtAfter(forgiven ? 0 : before, receipt.totals().records(), errors);
     if (ErrorBudget.isExceeded(after)) {
       throw refusal(batch, iteration, ErrorBudget.complaint(receipt.errors()) + MEND_THROWS);
     }
@@ -90,7 +88,7 @@ final class ErrorLedger {
       throw refusal(batch, iteration, LateBudget.COMPLAINT + MEND_LATENESS);
     }
     revision = revisionAt.applyAsInt(batch);
-    debt = iteration ? 0 : after;
+    debt = after;
     budgets =
         new Budgets(start.restarts(), start.recordsBefore(), ofSteps.balances(), lateness.counts());
     return receipt.totals().withErrorDebt(debt - before);

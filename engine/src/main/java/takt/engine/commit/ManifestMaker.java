@@ -19,6 +19,7 @@ import takt.engine.protocol.ClusterClock;
 import takt.runtime.Advance;
 import takt.runtime.Counts;
 import takt.runtime.Program;
+import takt.runtime.exec.Carries;
 import takt.store.BlockRef;
 
 /**
@@ -96,6 +97,7 @@ final class ManifestMaker {
 
   private void add(Receipt receipt, boolean inputEnded) {
     boolean iteration = !program.readsSource(carry);
+    boolean beginsPass = iteration && Carries.iteration(carry) % program.slices() == 0;
     Advance advance = advances.remove(next);
     if (advance == null) {
       advance =
@@ -114,7 +116,7 @@ final class ManifestMaker {
             next,
             job.mode().paced() && !iteration ? job.closesAtMs(next) : cutAtMs,
             0,
-            errors.admit(receipt, inputEnded, iteration),
+            errors.admit(receipt, inputEnded, iteration, beginsPass),
             receipt.digest() + advance.outputDigest(),
             bySeat(receipt.blocks()),
             discards ? NO_BYTES : Receipt.join(receipt.rows(), advance.rows()),
