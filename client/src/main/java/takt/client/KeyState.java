@@ -137,8 +137,13 @@ public record KeyState(long batch, long committedBatch, @Nullable Object value) 
       return after(answer.batch(), lookup, job, now);
     }
 
-    private static KeyState after(long batch, KeyLookup lookup, JobRecord job, Head head) {
+    private KeyState after(long batch, KeyLookup lookup, JobRecord job, Head head) {
       long shown = batch < head.shownZero(job.mode()) ? -1 : batch - head.shownZero(job.mode());
+      if (shown >= 0 && lookup.isOfLoad()) {
+        throw new IllegalArgumentException(
+            "state '%s' served only the job's load, and is not kept once it iterates; write its values to an output"
+                .formatted(state));
+      }
       return new KeyState(
           shown,
           Math.max(shown, head.shownCommitted(job.mode())),

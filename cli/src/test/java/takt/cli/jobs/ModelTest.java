@@ -318,7 +318,6 @@ class ModelTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T24", failsWith = "[the state of the load]")
   void theStateOfAnIterativeJobsLoadIsShownOrRefused() throws IOException {
     String body =
         """
@@ -336,9 +335,9 @@ class ModelTest {
         .isNotEmpty()
         .doesNotContain("0");
 
-    assertThat(takt("state", "--name", "loaded", "total", "7").out())
-        .as("the state of the load")
-        .doesNotContain("null");
+    var refused = takt("state", "--name", "loaded", "total", "7");
+    assertThat(refused.out()).as("the state of the load").doesNotContain("null");
+    assertThat(refused.err()).contains("served only the job's load");
   }
 
   @Test

@@ -2,6 +2,7 @@ package takt.runtime.plan;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import takt.api.Message;
@@ -83,6 +85,7 @@ public final class Definition implements Pipeline {
   /** Of each store. The stores that are not listed yet belong to the next operator. */
   private final List<Integer> storeStages = new ArrayList<>();
 
+  private final Set<StoreShape> iterationStores = new HashSet<>();
   private final List<Resource<?>> resources = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
   private final List<Runnable> lastSteps = new ArrayList<>();
@@ -258,6 +261,9 @@ public final class Definition implements Pipeline {
    * @param opener makes a lane's task, once the whole definition is known
    */
   Site addOperator(int phase, int stage, String name, Function<Stage, Operator.Task> opener) {
+    if (phase != Feedback.SOURCE_PHASE) {
+      iterationStores.addAll(stores.subList(storeStages.size(), stores.size()));
+    }
     placeNewStores(stage);
     operators(phase, stage).add(new Named(name, opener));
     return new Site(phase, stage, operators(phase, stage).size() - 1);
@@ -383,6 +389,7 @@ public final class Definition implements Pipeline {
     finished = true;
     placeNewStores(0); // Only those of addFixed can be left, and they hold nothing.
 
+    List<Integer> order = storeOrder();
     Plan plan =
         new Plan(
             List.copyOf(inputs),
@@ -392,8 +399,8 @@ public final class Definition implements Pipeline {
             edgeNames(),
             feedback.iterates() ? List.of() : splittable,
             settings,
-            stores,
-            storeStages,
+            order.stream().map(stores::get).toList(),
+            order.stream().map(storeStages::get).toList(),
             outputs,
             new Output(Output.REJECTS, codecs.of(Output.Reject.class), true),
             counting.names(),
@@ -405,6 +412,18 @@ public final class Definition implements Pipeline {
             new RejectRule(semantics, List.copyOf(rejecting)),
             classes);
     return new PlannedProgram(plan, parameters, files, resources, drops, nanoClock);
+  }
+
+  /** Since semantics V5, an iteration's cache stands between the load's stores and its own. */
+  private List<Integer> storeOrder() {
+    ToIntFunction<StoreShape> rank =
+        store -> iterationStores.contains(store) ? 2 : store.isCache() ? 1 : 0;
+    return IntStream.range(0, stores.size())
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(
+                index -> semantics.atLeastV5() ? rank.applyAsInt(stores.get(index)) : 0))
+        .toList();
   }
 
   private Function<Stage, SourceLoop> loopOf(int source) {

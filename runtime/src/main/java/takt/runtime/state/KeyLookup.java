@@ -64,6 +64,7 @@ public final class KeyLookup {
   private final DropCounts drops;
   private final StoreShape shape;
   private final List<StoreShape> searched;
+  private final boolean isOfLoad;
   private final Type keyType;
   private final Words key = new Words();
 
@@ -93,6 +94,7 @@ public final class KeyLookup {
                     new IllegalArgumentException(
                         "the job has no state '%s' that can be shown; it has %s"
                             .formatted(state, shown.stream().map(StoreShape::name).toList())));
+    isOfLoad = stores.stream().skip(stores.indexOf(shape)).anyMatch(StoreShape::isCache);
     List<String> names = List.of(state, state + ELEMENTS, state + PAGES);
     searched = stores.stream().filter(store -> names.contains(store.name())).toList();
     keyType = Shapes.parse(shape.key().split(" ", 2)[0]);
@@ -116,6 +118,11 @@ public final class KeyLookup {
   /** Has it tell of the bytes that it is about to take, or has let go. That may throw. */
   public void reserveWith(LongConsumer room) {
     reserve = room;
+  }
+
+  /** Whether the state serves only an iterative job's load, and so is freed after it. */
+  public boolean isOfLoad() {
+    return isOfLoad;
   }
 
   /** The key, encoded. */

@@ -1,5 +1,6 @@
 package takt.runtime.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -30,6 +31,11 @@ public record StoreShape(String name, String key, String value, long expiryMs) {
 
   public static StoreShape cache(String name, int slices, Type value) {
     return new StoreShape(name, slices + " slices", Shapes.describe(value), StateSpec.NEVER);
+  }
+
+  @JsonIgnore
+  public boolean isCache() {
+    return key.matches("[0-9]+ slices");
   }
 
   /** A key's description starts with its type as JSON, if it has one. */
