@@ -8,9 +8,6 @@ public enum Remainder {
   /** Whatever may still be written to it. */
   LIVE,
 
-  /** Like {@link #LIVE}, but its first record is not waited for. Only the test kit has these. */
-  UNUSED,
-
   /** Nothing, ever. */
   NONE
 }

@@ -140,10 +140,14 @@ public final class JobDriver<T extends Record> {
     return sendTo(0, records);
   }
 
-  /** Adds records to a partition, for the next batch. */
+  /**
+   * Adds records, or none, to a partition, for the next batch. From then on the source has that
+   * partition and all below it, and the watermark waits for them.
+   */
   @SafeVarargs
   public final JobDriver<T> sendTo(int partition, T... records) {
     requireRunning();
+    usualSource.include(partition);
     for (T record : records) {
       usualSource.add(partition, record);
     }
@@ -174,6 +178,7 @@ public final class JobDriver<T extends Record> {
   public JobDriver<T> sendTo(String source, int partition, Record... records) {
     requireRunning();
     SentRecords named = input.named(source);
+    named.include(partition);
     for (Record record : records) {
       named.add(partition, record);
     }

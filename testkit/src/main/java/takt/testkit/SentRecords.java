@@ -15,7 +15,6 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.runtime.LocalRun;
-import takt.runtime.Remainder;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Codecs;
 import takt.runtime.codec.Trees;
@@ -53,6 +52,17 @@ final class SentRecords implements Source, LocalRun.Input {
     return type;
   }
 
+  /** Gives the source all partitions up to this one. */
+  void include(int partition) {
+    if (partition < 0 || partition >= MAX_PARTITIONS) {
+      throw new IllegalArgumentException(
+          "There is no partition " + partition + "; give 0 to " + (MAX_PARTITIONS - 1));
+    }
+    while (partitions.size() <= partition) {
+      partitions.add(new Partition());
+    }
+  }
+
   /** Takes a record of the source's type, or a {@link Message} with one. */
   void add(int partition, Object sent) {
     Message<?> message = sent instanceof Message<?> given ? given : new Message<>(null, sent);
@@ -61,13 +71,7 @@ final class SentRecords implements Source, LocalRun.Input {
       throw new IllegalArgumentException(
           "The source reads %s, not %s".formatted(type.getName(), record));
     }
-    if (partition < 0 || partition >= MAX_PARTITIONS) {
-      throw new IllegalArgumentException(
-          "There is no partition " + partition + "; give 0 to " + (MAX_PARTITIONS - 1));
-    }
-    while (partitions.size() <= partition) {
-      partitions.add(new Partition());
-    }
+    include(partition);
     var metadata =
         new Metadata(message.key(), message.headers(), message.timestampMs(), record == null);
     partitions
@@ -99,13 +103,6 @@ final class SentRecords implements Source, LocalRun.Input {
     for (Sent sent : partitions.get(partition).records) {
       into.accept(offset++, sent.metadata, sent.json, 0, sent.json.length);
     }
-  }
-
-  /** The watermark does not wait for a partition that the test has never sent to. */
-  @Override
-  public Remainder remainder(int partition) {
-    Partition sent = partitions.get(partition);
-    return sent.firstOffset == 0 && sent.records.isEmpty() ? Remainder.UNUSED : Remainder.LIVE;
   }
 
   @Override

@@ -118,7 +118,6 @@ class JobDriverTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A16", failsWith = "[with a partition that was silent]")
   void aPartitionHoldsTheWatermarkBackBeforeItsFirstRecord() {
     assertThat(countedKeysIfTheSecondPartitionBeginsWith(at(0))).contains(2L);
     assertThat(countedKeysIfTheSecondPartitionBeginsWith())
