@@ -2,6 +2,7 @@ package takt.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
+import java.util.Set;
 import takt.api.connector.Source;
 import takt.runtime.input.InputSchema;
 
@@ -117,6 +118,9 @@ public interface Program {
    * a checkpoint of one with that shape.
    */
   void checkUpgrade(String olderShape);
+
+  /** Likewise if it reads one of the earlier code's options, and was not told what that is now. */
+  void checkOptionsAfter(Set<String> olderOptions);
 
   /**
    * Whether this program can work on the live state of one with that shape and those stages, and in

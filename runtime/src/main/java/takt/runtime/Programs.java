@@ -73,7 +73,9 @@ public final class Programs {
     GivenOptions given = new GivenOptions(ofJob);
     define(job, definition, given);
     given.requireAllAsked("job");
-    return definition.finish(job.getClass().getClassLoader(), drops, nanoClock);
+    Set<String> defaulted = given.asked();
+    defaulted.removeAll(ofJob.keySet());
+    return definition.finish(job.getClass().getClassLoader(), drops, defaulted, nanoClock);
   }
 
   /** The names of the options that a job asks for when it is given these. */

@@ -81,7 +81,7 @@ public final class Steering {
       name = "upgrade",
       description = {
         "Gives a job other code at a batch boundary, keeping its state.",
-        "A change that the state does not allow, or code that fails on recent input, is refused, and the job runs on. The old options do not carry over."
+        "A change that the state does not allow, or code that fails on recent input, is refused, and the job runs on. Give each of the job's options again, or --drop it."
       })
   @SuppressWarnings("NullAway.Init")
   public static final class Upgrade extends JobCommand {

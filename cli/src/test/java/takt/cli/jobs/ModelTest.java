@@ -20,7 +20,6 @@ import takt.client.JobReader;
 import takt.client.KeyState;
 import takt.client.Reading;
 import takt.client.RowExport;
-import takt.knownbugs.KnownBug;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
 
@@ -363,7 +362,6 @@ class ModelTest {
   }
 
   @Test
-  @KnownBug(id = "R4-B14", failsWith = "[the fees after the upgrade]")
   void anUpgradeKeepsAForgottenOptionOrIsRefused() throws IOException {
     String body =
         """
@@ -378,12 +376,19 @@ class ModelTest {
         .isNotEmpty()
         .allMatch(row -> row.endsWith("100"));
 
-    takt("upgrade", "--name=charging", jar);
+    assertThat(takt("upgrade", "--name=charging", jar).err()).contains("a value for fee");
     takt("resume", "--name=charging").ok();
     Shared.awaitBatches("charging", 3);
     assertThat(takt("read", "--name=charging", "--output=fees").rows())
         .as("the fees after the upgrade")
         .allMatch(row -> row.endsWith("100"));
+
+    takt("upgrade", "--name=charging", jar, "--drop=fee").ok();
+    Shared.awaitBatches("charging", 3);
+    assertThat(takt("read", "--name=charging", "--output=fees").rows())
+        .anyMatch(row -> !row.endsWith("100"));
+    takt("rollback", "--name=charging").ok();
+    takt("rollback", "--name=charging").ok();
   }
 
   private String loop(String name) throws IOException {

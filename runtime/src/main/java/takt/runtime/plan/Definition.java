@@ -376,9 +376,11 @@ public final class Definition implements Pipeline {
   }
 
   /**
+   * @param defaultedOptions those that the job has asked for, and was not given
    * @param nanoClock measures the load of key groups
    */
-  public Program finish(ClassLoader classes, Drops drops, LongSupplier nanoClock) {
+  public Program finish(
+      ClassLoader classes, Drops drops, Set<String> defaultedOptions, LongSupplier nanoClock) {
     require(!sources.isEmpty(), "The job has no input; call Pipeline.source");
     lastSteps.forEach(Runnable::run);
     List<Splittable> splittable =
@@ -411,7 +413,8 @@ public final class Definition implements Pipeline {
             semantics,
             new RejectRule(semantics, List.copyOf(rejecting)),
             classes);
-    return new PlannedProgram(plan, parameters, files, resources, drops, nanoClock);
+    return new PlannedProgram(
+        plan, parameters, files, resources, drops, defaultedOptions, nanoClock);
   }
 
   /** Since semantics V5, an iteration's cache stands between the load's stores and its own. */

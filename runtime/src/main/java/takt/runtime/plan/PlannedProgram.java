@@ -3,6 +3,7 @@ package takt.runtime.plan;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ final class PlannedProgram implements Program {
   private final Map<String, FileParameter> files;
   private final List<Resource<?>> resources;
   private final Drops drops;
+  private final Set<String> defaultedOptions;
   private final LongSupplier nanoClock;
   private final List<OutputSchema> outputs;
   private final List<List<String>> stageNames;
@@ -41,8 +43,10 @@ final class PlannedProgram implements Program {
       Map<String, FileParameter> files,
       List<Resource<?>> resources,
       Drops drops,
+      Set<String> defaultedOptions,
       LongSupplier nanoClock) {
     this.drops = drops;
+    this.defaultedOptions = defaultedOptions;
     this.files = files;
     this.resources = resources;
     this.plan = plan;
@@ -228,6 +232,18 @@ final class PlannedProgram implements Program {
   @Override
   public void checkUpgrade(String olderShape) {
     jobShape().checkReplaces(JobShape.parse(olderShape), drops);
+  }
+
+  @Override
+  public void checkOptionsAfter(Set<String> olderOptions) {
+    List<String> forgotten =
+        defaultedOptions.stream()
+            .filter(name -> olderOptions.contains(name) && !drops.has(name))
+            .toList();
+    Definition.require(
+        forgotten.isEmpty(),
+        "The job has a value for %s, which the new code reads too; give each again with --option NAME=VALUE, or take its default with --drop NAME",
+        String.join(", ", forgotten));
   }
 
   @Override

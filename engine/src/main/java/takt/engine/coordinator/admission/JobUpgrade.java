@@ -147,6 +147,7 @@ public final class JobUpgrade {
   private void check(LoadedJob loaded, Code code, long committed) {
     Program program = loaded.program();
     program.checkUpgrade(from.shape());
+    program.checkOptionsAfter(from.options().keySet());
     inputFields = loaded.inputFieldsAfter(earlierFields);
     var unused = OutputSchema.afterUpgrade(old.traits().outputs(), program.outputs());
     List<Parameter> coming =
