@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record Counts(int[] ids, long[] sums) {
   public static final Counts NONE = new Counts(new int[0], new long[0]);
 
+  /** How many sums a job keeps of counters that its code no longer has. */
+  public static final int MOST_RESTING = 256;
+
   /**
    * @param counter a name, or a name, a dot and a label
    */
@@ -30,19 +35,32 @@ public record Counts(int[] ids, long[] sums) {
   }
 
   /**
-   * Adds later work, or more of the same batch. Counters that its code does not declare are
-   * dropped, so upgrades cannot heap them up.
+   * Adds later work, or more of the same batch. A counter that its code does not declare keeps its
+   * sum, for code that has it again, as far as there is room.
    */
   public Counts plus(Counts more) {
     if (ids.length == 0 || more.ids.length == 0) {
       return more.ids.length == 0 ? this : more;
     }
-    boolean same = Arrays.equals(ids, more.ids);
-    long[] all = more.sums.clone();
-    for (int i = 0; i < all.length; i++) {
-      all[i] += same ? sums[i] : sumOf(more.ids[i]);
+    if (Arrays.equals(ids, more.ids)) {
+      long[] all = new long[ids.length];
+      Arrays.setAll(all, i -> sums[i] + more.sums[i]);
+      return new Counts(more.ids, all);
     }
-    return new Counts(more.ids, all);
+    IntStream resting =
+        IntStream.of(ids)
+            .filter(id -> Arrays.binarySearch(more.ids, id) < 0 && sumOf(id) != 0)
+            .limit(MOST_RESTING);
+    int[] kept = IntStream.concat(IntStream.of(more.ids), resting).sorted().toArray();
+    return new Counts(
+        kept, IntStream.of(kept).mapToLong(id -> sumOf(id) + more.sumOf(id)).toArray());
+  }
+
+  /** Whether {@link #plus} keeps every sum under code that declares these counters. */
+  public boolean hasRoomUnder(List<String> counters) {
+    return LongStream.of(sums).filter(sum -> sum != 0).count()
+            - named(counters).values().stream().filter(sum -> sum != 0).count()
+        <= MOST_RESTING;
   }
 
   /** These counters' sums, in the same order. */

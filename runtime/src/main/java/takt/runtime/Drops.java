@@ -25,6 +25,9 @@ public record Drops(Set<String> names, DropCounts earlier) {
    */
   public static final String LAYOUT = "takt.layout";
 
+  /** Among them, it lets the sums of former counters go that find no room. */
+  public static final String COUNTERS = "takt.counters";
+
   public static final Drops ALL = parse("*", DropCounts.NONE);
 
   public static Drops parse(String list, DropCounts earlier) {

@@ -122,6 +122,9 @@ public interface Program {
   /** Likewise if it reads one of the earlier code's options, and was not told what that is now. */
   void checkOptionsAfter(Set<String> olderOptions);
 
+  /** Likewise if some of these sums would be lost under it, unasked. */
+  void checkCountersAfter(Counts sums);
+
   /**
    * Whether this program can work on the live state of one with that shape and those stages, and in
    * the middle of its run. Its outputs and parameters may differ.

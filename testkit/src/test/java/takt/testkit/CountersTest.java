@@ -4,7 +4,9 @@ import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -12,7 +14,8 @@ import takt.api.Job;
 import takt.api.RejectedException;
 import takt.api.StateSpec;
 import takt.api.Tally;
-import takt.knownbugs.KnownBug;
+import takt.runtime.Counts;
+import takt.runtime.Programs;
 
 class CountersTest {
   enum Rule {
@@ -92,7 +95,6 @@ class CountersTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A15", failsWith = "[the counter that came back]")
   void anUpgradeAndItsRollbackResetNoCounter() {
     var driver = JobDriver.start(counting("a", "b"), Payment.class);
     driver.send(new Payment(1, null)).runBatch();
@@ -105,5 +107,19 @@ class CountersTest {
 
   private static Job counting(String... names) {
     return (job, options) -> List.of(names).forEach(job.source(Payment.class)::count);
+  }
+
+  @Test
+  void sumsThatWouldFindNoRoomAreLostOnlyOnRequest() {
+    long[] ones = new long[Counts.MOST_RESTING + 1];
+    Arrays.fill(ones, 1);
+    Counts former = new Counts(IntStream.range(0, ones.length).toArray(), ones);
+    assertThatThrownBy(() -> Programs.compile(counting("a"), Map.of()).checkCountersAfter(former))
+        .hasMessageContaining("--drop takt.counters");
+
+    Programs.compile(counting("a"), Map.of("takt.drop", "takt.counters"))
+        .checkCountersAfter(former);
+    Counts added = new Counts(new int[] {Counts.idOf("a")}, new long[] {1});
+    assertThat(former.plus(added).ids()).hasSize(Counts.MOST_RESTING + 1).contains(added.ids());
   }
 }

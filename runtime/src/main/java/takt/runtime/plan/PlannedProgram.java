@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import takt.api.connector.Source;
 import takt.runtime.Advance;
 import takt.runtime.ContextLoader;
+import takt.runtime.Counts;
 import takt.runtime.Drops;
 import takt.runtime.Lane;
 import takt.runtime.OutputSchema;
@@ -244,6 +245,15 @@ final class PlannedProgram implements Program {
         forgotten.isEmpty(),
         "The job has a value for %s, which the new code reads too; give each again with --option NAME=VALUE, or take its default with --drop NAME",
         String.join(", ", forgotten));
+  }
+
+  @Override
+  public void checkCountersAfter(Counts sums) {
+    Definition.require(
+        sums.hasRoomUnder(plan.counters()) || drops.has(Drops.COUNTERS),
+        "A job keeps the sums of %d counters that its code lacks, and this code lacks more; let the others start from 0 with --drop %s",
+        Counts.MOST_RESTING,
+        Drops.COUNTERS);
   }
 
   @Override

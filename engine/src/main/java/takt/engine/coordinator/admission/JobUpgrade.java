@@ -115,14 +115,12 @@ public final class JobUpgrade {
           input -> {
             UpgradeTrial onInput = new UpgradeTrial(term, old, input);
             onInput.fetchFiles(
-                job.scope(),
-                term.context().blocks(),
-                () -> tryOut(next, jar, head.committed(), onInput));
+                job.scope(), term.context().blocks(), () -> tryOut(next, jar, head, onInput));
           });
     }
   }
 
-  private void tryOut(JobSpec next, byte[] jar, long committed, UpgradeTrial onInput) {
+  private void tryOut(JobSpec next, byte[] jar, Head head, UpgradeTrial onInput) {
     CodeTrial trial = new CodeTrial(term, jar);
     trial.run(
         () -> {
@@ -131,7 +129,7 @@ public final class JobUpgrade {
                   next,
                   old.traits().token(),
                   loaded -> {
-                    check(loaded, next.code(), committed);
+                    check(loaded, next.code(), head);
                     onInput.check(loaded);
                   });
           return fitOutputs(
@@ -144,14 +142,15 @@ public final class JobUpgrade {
   }
 
   /** Blocks. */
-  private void check(LoadedJob loaded, Code code, long committed) {
+  private void check(LoadedJob loaded, Code code, Head head) {
     Program program = loaded.program();
     program.checkUpgrade(from.shape());
     program.checkOptionsAfter(from.options().keySet());
+    program.checkCountersAfter(head.counts());
     inputFields = loaded.inputFieldsAfter(earlierFields);
     var unused = OutputSchema.afterUpgrade(old.traits().outputs(), program.outputs());
     List<Parameter> coming =
-        Parameter.notDropped(Parameter.neededFrom(old.parameters(), committed + 1));
+        Parameter.notDropped(Parameter.neededFrom(old.parameters(), head.committed() + 1));
     List<String> kept =
         ParameterChange.keptBy(program, coming).stream().map(Parameter::name).toList();
     droppedParameters =
