@@ -72,12 +72,12 @@ class CountersTest {
   }
 
   @Test
-  void anUpgradeKeepsTheSumsByNameAndDropsThoseThatItLacks() {
+  void anUpgradeKeepsTheSumsByNameAndShowsOnlyItsOwn() {
     var driver = JobDriver.start(counting("a", "b"), Payment.class);
     driver.send(new Payment(1, null)).runBatch();
     driver.upgrade(counting("c", "b", "b")).send(new Payment(1, null)).runBatch();
     assertThat(driver.counters()).containsExactly(entry("c", 1L), entry("b", 3L));
-    assertThat(driver.upgrade(counting("a")).counters()).containsExactly(entry("a", 0L));
+    assertThat(driver.upgrade(counting("a")).counters()).containsExactly(entry("a", 1L));
   }
 
   @Test
