@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,7 +84,7 @@ public final class ReplayCommand extends JobCommand {
           e);
     } finally {
       out.flush();
-      Files.deleteIfExists(scratch);
+      FileUtils.deleteQuietly(scratch.toFile());
     }
     tell(name + ": batches " + fromBatch + " to " + last + " came out as they were committed");
   }

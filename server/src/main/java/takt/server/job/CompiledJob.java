@@ -26,7 +26,7 @@ record CompiledJob(Program program, ClassLoader classes, Semantics semantics) im
           CompiledJob.class.getClassLoader(),
           code.semantics());
     }
-    JarClassLoader classes = JarClassLoader.open(name, jar, scratch);
+    JarClassLoader classes = JarClassLoader.open(name, jar, code.semantics(), scratch);
     classes.belongTo(job);
     try {
       return new CompiledJob(

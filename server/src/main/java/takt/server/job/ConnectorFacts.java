@@ -79,7 +79,9 @@ public final class ConnectorFacts {
     if (jar.length == 0) {
       return of(job, reached, ConnectorFacts.class.getClassLoader());
     }
-    try (JarClassLoader classes = JarClassLoader.open(job.spec().code().name(), jar, scratch)) {
+    try (JarClassLoader classes =
+        JarClassLoader.open(
+            job.spec().code().name(), jar, job.spec().code().semantics(), scratch)) {
       classes.belongTo(job.id());
       return of(job, reached, classes);
     }

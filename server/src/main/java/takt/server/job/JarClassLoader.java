@@ -5,53 +5,79 @@ import static java.util.Objects.requireNonNull;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
 import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URL;
-import java.net.URLConnection;
-import java.net.URLStreamHandler;
+import java.net.URLClassLoader;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.CodeSigner;
+import java.security.CodeSource;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.api.connector.Semantics;
 import takt.base.Strand;
 import takt.platform.JobEnds;
 import takt.runtime.ContextLoader;
 
 /**
- * The classes of one job's jar. The jar's own copy of a library comes before Takt's, but for what
- * the two must share. Unlike a {@link java.net.URLClassLoader}, it leaves nothing behind: its file
- * is deleted as it is opened, and its resources bypass the JDK's cache of open jars.
+ * The classes and files of one job's jar, which lies in a scratch folder until this is closed. Of
+ * the node's own, a jar sees the JDK, Takt and slf4j.
+ *
+ * <p>It is a {@link URLClassLoader} for libraries that list a class path. It looks entries up by
+ * itself, since a jar that holds others often has the index or class path of one of them.
  */
-final class JarClassLoader extends ClassLoader implements Closeable, JobEnds.Classes {
+final class JarClassLoader extends URLClassLoader implements JobEnds.Classes {
   private static final Logger LOG = LoggerFactory.getLogger(JarClassLoader.class);
   private static final List<String> SHARED = List.of("java.", "takt.api.", "org.slf4j.");
+  private static final List<String> LENT = List.of("takt/", "org/slf4j/");
+  private static final String SERVICES = "META-INF/services/";
+  private static final Pattern SIGNATURE = Pattern.compile("(?i)META-INF/[^/]+\\.SF");
   private static final int MAX_CLASS_BYTES = 64 << 20;
 
   static {
     registerAsParallelCapable();
   }
 
+  private final Path file;
   private final JarFile jar;
+  private final CodeSource source;
+
+  /** Batches from before semantics V5 may have run with the node's libraries, and must replay. */
+  private final boolean borrowsLibraries;
+
   private volatile @Nullable Closeable drivers;
 
   private volatile long job = -1;
 
-  private JarClassLoader(JarFile jar) {
-    super(Strand.JOB_LOADER, JarClassLoader.class.getClassLoader());
+  private JarClassLoader(Path file, JarFile jar, Semantics semantics) throws IOException {
+    super(
+        Strand.JOB_LOADER, new URL[] {file.toUri().toURL()}, JarClassLoader.class.getClassLoader());
+    this.file = file;
     this.jar = jar;
+    source = new CodeSource(file.toUri().toURL(), (CodeSigner[]) null);
+    borrowsLibraries = !semantics.atLeastV5();
   }
 
-  static JarClassLoader open(String name, byte[] bytes, Path scratch) throws IOException {
+  static JarClassLoader open(String name, byte[] bytes, Semantics semantics, Path scratch)
+      throws IOException {
     try {
-      JarClassLoader classes = openCopy(name, bytes, scratch);
+      JarClassLoader classes = openCopy(name, bytes, semantics, scratch);
       classes.registerDrivers();
       return classes;
     } catch (IOException e) {
@@ -62,18 +88,26 @@ final class JarClassLoader extends ClassLoader implements Closeable, JobEnds.Cla
     }
   }
 
-  private static JarClassLoader openCopy(String name, byte[] bytes, Path scratch)
-      throws IOException {
+  private static JarClassLoader openCopy(
+      String name, byte[] bytes, Semantics semantics, Path scratch) throws IOException {
     Path file = Files.createTempFile(Files.createDirectories(scratch), "job", ".jar");
+    JarClassLoader classes = null;
     try {
       Files.write(file, bytes);
-      int mode = ZipFile.OPEN_READ | ZipFile.OPEN_DELETE;
-      return new JarClassLoader(new JarFile(file.toFile(), false, mode, Runtime.version()));
+      removeSignatures(file);
+      classes =
+          new JarClassLoader(
+              file,
+              new JarFile(file.toFile(), false, ZipFile.OPEN_READ, Runtime.version()),
+              semantics);
+      return classes;
     } catch (ZipException e) {
       throw new IllegalArgumentException(
           "'" + name + "' is not a jar (" + e.getMessage() + "); build it again", e);
     } finally {
-      Files.deleteIfExists(file);
+      if (classes == null) {
+        Files.deleteIfExists(file);
+      }
     }
   }
 
@@ -96,29 +130,65 @@ final class JarClassLoader extends ClassLoader implements Closeable, JobEnds.Cla
         return loaded;
       }
       JarEntry entry = isShared(name) ? null : entry(name.replace('.', '/') + ".class");
-      return entry == null ? super.loadClass(name, resolve) : define(name, entry);
+      if (entry != null) {
+        return define(name, entry);
+      }
+      return lenderOf(name.replace('.', '/')).loadClass(name);
     }
+  }
+
+  /** Where to look for a file that the jar lacks. */
+  private ClassLoader lenderOf(String path) {
+    boolean isService = path.startsWith(SERVICES);
+    String owner = isService ? path.substring(SERVICES.length()).replace('.', '/') : path;
+    // The node's providers do not fit the jar's own copy of their interface.
+    boolean isLent =
+        LENT.stream().anyMatch(owner::startsWith)
+            || (borrowsLibraries && !(isService && entry(owner + ".class") != null));
+    return isLent ? getParent() : getPlatformClassLoader();
   }
 
   @Override
   public @Nullable URL getResource(String name) {
     URL own = findResource(name);
-    return own != null ? own : super.getResource(name);
+    return own != null ? own : lenderOf(name).getResource(name);
   }
 
   @Override
-  @SuppressWarnings("deprecation") // URL.of, which replaces the constructor, came with Java 20.
-  protected @Nullable URL findResource(String name) {
+  public Enumeration<URL> getResources(String name) throws IOException {
+    List<URL> all = Collections.list(lenderOf(name).getResources(name));
+    all.addAll(Collections.list(findResources(name)));
+    return Collections.enumeration(all);
+  }
+
+  @Override
+  public @Nullable InputStream getResourceAsStream(String name) {
     JarEntry entry = entry(name);
     try {
-      return entry == null ? null : new URL("takt-job", "", -1, "/" + name, new Opener(entry));
-    } catch (MalformedURLException e) {
-      throw new IllegalStateException("no URL for the resource " + name, e);
+      return entry != null ? jar.getInputStream(entry) : lenderOf(name).getResourceAsStream(name);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   @Override
-  protected Enumeration<URL> findResources(String name) {
+  public @Nullable URL findResource(String name) {
+    JarEntry entry = entry(name);
+    return entry == null ? null : addressOf(entry.getRealName());
+  }
+
+  private URL addressOf(String entry) {
+    try {
+      return URI.create(
+              "jar:" + file.toUri() + "!" + new URI(null, null, "/" + entry, null).toASCIIString())
+          .toURL();
+    } catch (MalformedURLException | URISyntaxException e) {
+      throw new IllegalStateException("no URL for the resource " + entry, e);
+    }
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) {
     URL own = findResource(name);
     return Collections.enumeration(own == null ? List.of() : List.of(own));
   }
@@ -126,10 +196,23 @@ final class JarClassLoader extends ClassLoader implements Closeable, JobEnds.Cla
   @Override
   public void close() throws IOException {
     Closeable registered = drivers;
-    try (jar) {
+    try (Closeable unused = this::removeFile;
+        jar) {
       if (registered != null) {
         registered.close();
       }
+    }
+  }
+
+  /** The JDK keeps a jar open once one of its URLs has been read, until that copy is closed. */
+  private void removeFile() throws IOException {
+    try {
+      if (Files.exists(file)) {
+        ((JarURLConnection) addressOf("").openConnection()).getJarFile().close();
+      }
+    } finally {
+      super.close();
+      Files.deleteIfExists(file);
     }
   }
 
@@ -166,30 +249,27 @@ final class JarClassLoader extends ClassLoader implements Closeable, JobEnds.Cla
   private Class<?> define(String name, JarEntry entry) throws ClassNotFoundException {
     try (InputStream in = jar.getInputStream(entry)) {
       byte[] bytes = JobExits.redirected(in.readNBytes(MAX_CLASS_BYTES));
-      return defineClass(name, bytes, 0, bytes.length);
+      return defineClass(name, bytes, 0, bytes.length, source);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
     }
   }
 
-  private final class Opener extends URLStreamHandler {
-    private final JarEntry entry;
-
-    Opener(JarEntry entry) {
-      this.entry = entry;
+  /**
+   * A jar that holds others often has their signatures, for which the JDK would refuse its URLs.
+   */
+  private static void removeSignatures(Path file) throws IOException {
+    List<String> signatures;
+    try (ZipFile zip = new ZipFile(file.toFile())) {
+      signatures =
+          zip.stream().map(ZipEntry::getName).filter(SIGNATURE.asMatchPredicate()).toList();
     }
-
-    @Override
-    protected URLConnection openConnection(URL url) {
-      return new URLConnection(url) {
-        @Override
-        public void connect() {}
-
-        @Override
-        public InputStream getInputStream() throws IOException {
-          return jar.getInputStream(entry);
+    if (!signatures.isEmpty()) {
+      try (FileSystem zip = FileSystems.newFileSystem(file)) {
+        for (String name : signatures) {
+          Files.deleteIfExists(zip.getPath(name));
         }
-      };
+      }
     }
   }
 }

@@ -38,7 +38,7 @@ public final class Loader implements JobLoader {
   private final Path scratch;
   private final Rehearser rehearser;
 
-  /** The scratch folder holds each jar for the moment that it takes to open it. */
+  /** The scratch folder holds each jar while it is loaded. */
   public Loader(Path scratch, Rehearser rehearser) {
     this.scratch = scratch;
     this.rehearser = rehearser;

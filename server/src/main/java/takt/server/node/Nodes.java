@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Coordinator;
@@ -84,7 +85,9 @@ public final class Nodes {
     }
 
     private Loader loader(Loader.Rehearser rehearser) {
-      return new Loader(dir.resolve("scratch"), rehearser);
+      Path scratch = dir.resolve("scratch");
+      FileUtils.deleteQuietly(scratch.toFile()); // The jars of the process before.
+      return new Loader(scratch, rehearser);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.jar.JarOutputStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import takt.api.connector.Semantics;
 
 class JarDriversTest {
   private static final String DRIVER =
@@ -51,7 +52,8 @@ class JarDriversTest {
     }
     for (int loading = 0; loading < 2; loading++) {
       LongSupplier drivers;
-      try (JarClassLoader classes = JarClassLoader.open("own", jar.toByteArray(), dir)) {
+      try (JarClassLoader classes =
+          JarClassLoader.open("own", jar.toByteArray(), Semantics.LATEST, dir)) {
         drivers = (LongSupplier) classes.loadClass("Own$Count").getConstructor().newInstance();
         assertThat(drivers.getAsLong()).isOne();
       }
