@@ -15,10 +15,12 @@ import takt.api.Job;
 import takt.api.StateSpec;
 import takt.api.Timer;
 import takt.api.Windows;
+import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
+import takt.runtime.Remainder;
 import takt.testkit.Jobs.Event;
 
 /** The timers, windows and watermarks that version 1 stored must always open. */
@@ -55,7 +57,19 @@ class StoredTimeTest {
   private LocalRun.Batch runBatch(long... timesMs) throws IOException {
     input.clear();
     Arrays.stream(Jobs.at(timesMs)).forEach(event -> input.add(3, event));
-    return run.run(input, false);
+    var lonePartition =
+        new LocalRun.Input() {
+          @Override
+          public void read(int partition, RecordSink into) {
+            input.read(partition, into);
+          }
+
+          @Override
+          public Remainder remainder(int partition) {
+            return partition == 3 ? Remainder.LIVE : Remainder.NONE;
+          }
+        };
+    return run.run(lonePartition, false);
   }
 
   @Test

@@ -66,10 +66,10 @@ class WatermarksTest {
 
   @Test
   void theSlowestPartitionHoldsItBackUntilItIsIdle() {
-    job.sendTo(0, at(5000, 5000)).sendTo(700, at(9000, 9000));
+    job.sendTo(0, at(5000, 5000)).sendTo(1, at(9000, 9000));
     assertThat(after(SECOND)).isEqualTo(4000);
-    job.advance(Duration.ofMillis(3400)).sendTo(700, at(9200));
-    job.advance(Duration.ofMillis(4500)).sendTo(700, at(9500));
+    job.advance(Duration.ofMillis(3400)).sendTo(1, at(9200));
+    job.advance(Duration.ofMillis(4500)).sendTo(1, at(9500));
     assertThat(after(Duration.ZERO)).isEqualTo(4000);
     assertThat(after(SECOND)).isEqualTo(8500);
   }
