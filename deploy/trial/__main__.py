@@ -33,6 +33,43 @@ def install(plane: ControlPlane) -> str:
     return notes
 
 
+def roll_out(plane: ControlPlane) -> None:
+    def images() -> dict[str, str]:
+        """Also does a scheduler's and a kubelet's part."""
+        pods = plane.objects("pods")
+        for name, pod in pods.items():
+            if "deletionTimestamp" in pod["metadata"]:
+                plane.run(f"kubectl delete pod {name} --force")
+            elif "nodeName" not in pod["spec"]:
+                plane.post(name, "binding", {"apiVersion": "v1", "target": {"name": name}})
+        return {name: pod["spec"]["containers"][0]["image"] for name, pod in pods.items()}
+
+    def refusal(deletion: str) -> str:
+        return plane.refusal(f"kubectl delete pod --dry-run=server {deletion}")
+
+    for pod in images():
+        plane.set_ready(pod, not pod.endswith("-0"))
+    assert "pay-metastore-0 is not ready" in plane.refusal(f"{INSTALL},image=takt:2,rolloutPolicy=false")
+    assert until(lambda: "another pod" in refusal("pay-metastore-2")), refusal("pay-metastore-2")
+    assert not refusal("pay-metastore-0") and not refusal("pay-metastore-2 --force")
+
+    plane.run(f"{INSTALL},image=takt:2")
+    for pod in ("pay-metastore-2", "pay-coordinator-1", "pay-worker-3"):
+        assert until(lambda: re.search(f"{pod}.*another pod", plane.run("kubectl get events")))
+    assert not any("deletionTimestamp" in pod["metadata"] for pod in plane.objects("pods").values())
+
+    plane.set_ready("pay-metastore-0", True)
+    for pod in ("pay-metastore-2", "pay-metastore-1", "pay-metastore-0"):
+        assert until(lambda: images().get(pod) == "takt:2"), f"the rollout did not reach {pod}"
+        plane.set_ready(pod, True)
+    plane.run("kubectl scale statefulsets --all --replicas=0")
+    assert until(lambda: not images()), "the pods cannot be stopped"
+    plane.run(f"helm uninstall pay && sleep 3 && {INSTALL},image=takt:2")
+    assert until(lambda: len(images()) == PODS)
+    plane.set_ready("pay-metastore-2", True)
+    assert until(lambda: "another pod" in refusal("pay-metastore-2")), "no policy after a second install"
+
+
 def evict(plane: ControlPlane) -> None:
     for pod in plane.objects("pods"):
         plane.set_ready(pod, True)
@@ -86,6 +123,7 @@ def main() -> None:
         if network:
             update_under_load(plane, Pods(plane, network, Path(sys.argv[1])), notes)
         else:
+            roll_out(plane)
             evict(plane)
     shutil.rmtree(folder)
 

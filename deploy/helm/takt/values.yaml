@@ -5,6 +5,10 @@ imagePullSecrets: []
 # A Secret with the files of `takt cluster init`. The default is RELEASE-keys.
 keys: ""
 
+# An admission policy lets a rollout take a pod only while the others of its role are up. It needs
+# Kubernetes 1.30, and the right to make one. Without it, only the start of a rollout is checked.
+rolloutPolicy: true
+
 # For coordinators and workers, in Kubernetes' own forms: an archive's endpoint and login, and
 # files that jobs' addresses name, such as Kafka's settings.
 env: []
