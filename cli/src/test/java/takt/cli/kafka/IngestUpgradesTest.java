@@ -178,7 +178,8 @@ class IngestUpgradesTest {
 
     assertThatThrownBy(() -> upgrade("old-broken", "wider"))
         .hasMessageContainingAll("out of order", "--drop takt.layout");
-    cluster.client.upgrade("old-broken", "t.jar", jar, Map.of(Drops.OPTION, Drops.LAYOUT));
+    cluster.client.upgrade(
+        "old-broken", "t.jar", jar, Map.of(Drops.OPTION, Drops.LAYOUT + ",unless"));
   }
 
   @Test
