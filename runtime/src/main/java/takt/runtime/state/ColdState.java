@@ -53,6 +53,7 @@ final class ColdState {
   private final List<Wanted> wanted = new ArrayList<>();
   private long lastSerial;
   private long recalls;
+  private long storedBytes;
 
   ColdState(
       LaneFiles<Run> files, List<KeyedStore> stores, int keyGroups, ByteBufAllocator allocator) {
@@ -71,11 +72,17 @@ final class ColdState {
     return recalls;
   }
 
+  /** All that evictions have ever written. */
+  long storedBytes() {
+    return storedBytes;
+  }
+
   /** Ends the writer's run, and stores it. Returns null if there is no room for it. */
   @Nullable Run store(int group, RunWriter writer) {
     RunWriter.Made made = writer.endRun(++lastSerial);
     try {
       LaneFiles<Run>.Extent extent = hasRoomFor(group, 1) ? files.append(made.bytes()) : null;
+      storedBytes += extent == null ? 0 : extent.sizeBytes();
       return extent == null ? null : add(group, extent, made.summary());
     } finally {
       made.bytes().release();

@@ -88,6 +88,12 @@ final class GroupRuns {
     return bySerial.values();
   }
 
+  List<Run> staleBy(long countedBatch) {
+    return all().stream()
+        .filter(run -> run.staleBatch <= countedBatch && !run.extent.isBorrowed())
+        .toList();
+  }
+
   Collection<Run> after(long serial) {
     return bySerial.tailMap(serial, false).values();
   }

@@ -52,6 +52,8 @@ final class Residency {
   private long nextLookWords;
 
   private int sweptGroup;
+  private long sweptForBatch = Long.MIN_VALUE;
+  private long storedBytesAtLook;
 
   Residency(LaneState lane, List<KeyedStore> stores, StateRoom room, ByteBufAllocator allocator) {
     this.lane = lane;
@@ -128,7 +130,7 @@ final class Residency {
     restored.clear();
     countPinned();
     if (!cold.files.isEmpty() && !lane.isReplaying()) {
-      recallStaleRun();
+      recallStaleRuns();
     }
     makeRoom();
   }
@@ -280,20 +282,31 @@ final class Residency {
     }
   }
 
-  /** Looks at one key group for a run that has mostly expired. */
-  private void recallStaleRun() {
-    int next = lane.groups().nextSetBit(sweptGroup);
-    GroupRuns runs = next < 0 ? null : cold.runsOf(next);
-    sweptGroup = next + 1;
-    if (runs != null) {
-      for (Run run : runs.all()) {
-        if (run.staleBatch <= lane.countedBatch() && !run.extent.isBorrowed()) {
-          sweptGroup = next;
+  /**
+   * Recalls runs that have mostly expired. Half of each may be written again, so it takes three
+   * times what evictions have written since the last look, and at least one.
+   */
+  private void recallStaleRuns() {
+    long leftBytes = 3 * (cold.storedBytes() - storedBytesAtLook);
+    // Runs turn stale when a checkpoint counts, so until then a round without any is not repeated.
+    int visits = lane.countedBatch() == sweptForBatch ? 1 : lane.groups().cardinality() + 1;
+    for (; visits > 0; visits--) {
+      int next = lane.groups().nextSetBit(sweptGroup);
+      GroupRuns runs = next < 0 ? null : cold.runsOf(next);
+      for (Run run : runs == null ? List.<Run>of() : runs.staleBy(lane.countedBatch())) {
+        if (leftBytes >= 0 && run.extent.liveBytes() > 0) {
+          leftBytes -= run.extent.sizeBytes();
           cold.recall(run);
-          return;
+          maybeMakeRoom();
         }
       }
+      if (leftBytes < 0) {
+        break;
+      }
+      sweptGroup = next + 1;
     }
+    sweptForBatch = visits == 0 ? lane.countedBatch() : Long.MIN_VALUE;
+    storedBytesAtLook = cold.storedBytes();
   }
 
   void close() {

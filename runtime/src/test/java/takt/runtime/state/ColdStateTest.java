@@ -12,7 +12,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import takt.knownbugs.KnownBug;
 import takt.runtime.codec.Codecs;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Shapes;
@@ -270,7 +269,6 @@ class ColdStateTest {
   }
 
   @Test
-  @KnownBug(id = "R4-H2", failsWith = "[the disk with large batches]")
   void expiredEntriesLeaveTheDiskAsFastAsNewOnesCome() {
     long key = 0;
     for (int perBatch : new int[] {BLOCK / 10, KEYS / 5}) {
