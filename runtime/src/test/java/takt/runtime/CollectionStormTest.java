@@ -1,6 +1,5 @@
 package takt.runtime;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,7 +23,6 @@ import takt.api.MapSpec;
 import takt.api.MapState;
 import takt.api.RejectedException;
 import takt.api.StateSpec;
-import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
 import takt.runtime.state.DropCounts;
 import takt.runtime.state.KeyLookup;
@@ -75,7 +73,7 @@ class CollectionStormTest {
       lane.assign(all, new Routing(new int[16], 1), false);
       for (int batch = 0, committed = 0; batch < 60; batch++) {
         List<String> lines = randomLines();
-        runOn(lane, new Step(batch, 100, program.firstCarry(), Map.of()), lines);
+        Lines.runOn(lane, new Step(batch, 100, program.firstCarry(), Map.of()), lines);
         var unused = expected(lines, 100L * batch);
         history.add(plain.stream().map(PlainCollections::copy).toList());
         committed = Math.max(committed, batch - random.nextInt(12));
@@ -92,22 +90,6 @@ class CollectionStormTest {
         }
       }
     }
-  }
-
-  private static void runOn(Lane lane, Step step, List<String> lines) throws IOException {
-    StageResult first =
-        lane.runFirst(
-            step,
-            sinks -> {
-              RecordSink into = sinks.apply(0);
-              for (int i = 0; i < lines.size(); i++) {
-                into.accept(
-                    100 * step.batch() + i, lines.get(i).getBytes(UTF_8), 0, lines.get(i).length());
-              }
-            });
-    lane.run(step, 1, first.parcels()).rows().release();
-    first.rows().release();
-    first.parcels().forEach(parcel -> parcel.bytes().release());
   }
 
   private static List<?> read(Program program, Lane lane, String state, int key, long batch) {

@@ -14,6 +14,7 @@ import takt.api.Stream;
 import takt.api.connector.Decoder;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
+import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
@@ -56,6 +57,28 @@ record Lines(@Override int partitions) implements Source {
       return batch.read(
           program.outputs().stream().filter(o -> o.name().equals(output)).findAny().orElseThrow());
     }
+  }
+
+  /** Runs a batch of a job with two stages, and returns the second one's work digest. */
+  static long runOn(Lane lane, Step step, List<String> lines) throws IOException {
+    StageResult first =
+        lane.runFirst(
+            step,
+            sinks -> {
+              RecordSink into = sinks.apply(0);
+              for (int i = 0; i < lines.size(); i++) {
+                into.accept(
+                    1000 * step.batch() + i,
+                    lines.get(i).getBytes(UTF_8),
+                    0,
+                    lines.get(i).length());
+              }
+            });
+    StageResult second = lane.run(step, 1, first.parcels());
+    second.rows().release();
+    first.rows().release();
+    first.parcels().forEach(parcel -> parcel.bytes().release());
+    return second.workDigest();
   }
 
   /** A job that writes what a function makes of the lines to the output {@code out}. */

@@ -62,13 +62,13 @@ abstract class AggregateTask implements Operator.Task {
 
   /** At the first of each block of arrivals, fetches the entries of the block's parts. */
   final void maybeFetch(Arrivals arrivals, int index) {
+    beforePart();
     if (index % Prefetcher.ENTRY_BLOCK == 0) {
-      beforeBlock();
       fetch(arrivals, index, Math.min(arrivals.count(), index + Prefetcher.ENTRY_BLOCK));
     }
   }
 
-  void beforeBlock() {}
+  void beforePart() {}
 
   private void fetch(Arrivals arrivals, int from, int to) {
     Edge edge = aggregation.edge();

@@ -43,7 +43,7 @@ abstract class WindowTask extends AggregateTask {
   }
 
   @Override
-  void beforeBlock() {
+  void beforePart() {
     stage.state().maybeMakeRoom();
   }
 

@@ -3,6 +3,7 @@ package takt.runtime.collect;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
 import takt.api.StateSpec;
@@ -54,6 +55,7 @@ abstract class Elements {
 
   private boolean isLoaded;
   private boolean isChanged;
+  private long fullAtWords;
 
   /** The keys that have been loaded since the last block began, and how many it had. */
   private int keysUsed;
@@ -88,6 +90,18 @@ abstract class Elements {
 
   /** Called when the head's fields have been set anew. */
   void loaded() {}
+
+  /** Lets go of all views of its entries but the head's, and gives the stores that have them. */
+  abstract List<StoreCursor> releaseViews();
+
+  /** Called between elements, so that one record may touch more of them than fit in memory. */
+  final void maybeMakeRoom() {
+    if (stage.state().takenWords() >= fullAtWords) {
+      journal.spill();
+      stage.state().makeRoomIn(releaseViews());
+      fullAtWords = stage.state().nextLookWords();
+    }
+  }
 
   void begin(Step step) {
     heads.begin(step);
@@ -136,6 +150,7 @@ abstract class Elements {
         key.add(due.array, due.at, due.size - due.at);
         load();
         do {
+          maybeMakeRoom();
           dropFirst();
           stage.charge(group, 1);
         } while (size > 0 && nowMs - oldestMs() >= expiryMs);
@@ -159,8 +174,11 @@ abstract class Elements {
       heads.seek(key);
       open(heads.value());
       isLoaded = true;
+      fullAtWords = stage.state().nextLookWords();
     } else if (size == 0) {
       open(null);
+    } else {
+      maybeMakeRoom();
     }
   }
 
@@ -249,6 +267,7 @@ abstract class Elements {
   public final void clear() {
     load();
     while (size > 0) {
+      maybeMakeRoom();
       dropFirst();
     }
     save();

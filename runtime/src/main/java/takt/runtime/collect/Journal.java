@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
+import takt.runtime.state.LaneState;
 import takt.runtime.state.StoreCursor;
 
 /**
@@ -12,23 +13,37 @@ import takt.runtime.state.StoreCursor;
  * them back.
  */
 final class Journal {
-  /**
-   * @param keyAt where the key starts in {@link #saved}. The old value follows it, if there was
-   *     one.
-   */
-  private record Write(StoreCursor store, int keyAt, int valueAt, int end) {}
-
-  private final List<Write> writes = new ArrayList<>();
+  /** Each write leaves its key, the old value if there was one, their sizes, and its store. */
   private final Words saved = new Words();
+
+  private final List<StoreCursor> stores = new ArrayList<>();
+  private final LaneState state;
   private long digest;
+
+  Journal(LaneState state) {
+    this.state = state;
+  }
 
   /** Sets or clears the entry that the cursor is at. */
   void write(StoreCursor store, @Nullable Words value) {
-    int keyAt = saved.size;
-    save(store.key());
-    int valueAt = saved.size;
-    save(store.value());
-    writes.add(new Write(store, keyAt, valueAt, saved.size));
+    if (!stores.contains(store)) {
+      stores.add(store);
+    }
+    Words key = store.key();
+    Words old = store.value();
+    int keyWords = key.size - key.at;
+    int oldWords = old == null ? 0 : old.size - old.at;
+    int number = stores.indexOf(store);
+    // The job's stack may overflow in any call, so the copy counts only once it is whole.
+    int at = saved.extend(keyWords + oldWords + 2);
+    saved.size = at;
+    System.arraycopy(key.array, key.at, saved.array, at, keyWords);
+    if (old != null) {
+      System.arraycopy(old.array, old.at, saved.array, at + keyWords, oldWords);
+    }
+    saved.size += keyWords + oldWords;
+    saved.array[saved.size++] = (long) keyWords << Integer.SIZE | oldWords;
+    saved.array[saved.size++] = number;
     if (value == null) {
       store.clear();
     } else {
@@ -42,33 +57,43 @@ final class Journal {
         value == null ? keyHash : Hashes.of(keyHash, value.array, value.at, value.size - value.at);
   }
 
-  private void save(@Nullable Words words) {
-    if (words != null) {
-      saved.add(words.array, words.at, words.size - words.at);
-    }
-  }
-
   /** Lets the writes stand, and returns their part in the work digest. */
   long keep() {
     long kept = digest;
-    if (!writes.isEmpty()) {
-      writes.clear();
-      saved.clearAndTrim();
-    }
+    saved.clearAndTrim();
+    state.spill().clear();
     digest = 0;
     return kept;
   }
 
+  /** Moves what it has saved to the disk. */
+  void spill() {
+    if (saved.size > 0) {
+      state.spill().push(saved);
+    }
+  }
+
   void takeBack() {
-    for (int i = writes.size() - 1; i >= 0; i--) {
-      Write write = writes.get(i);
-      write.store.seek(new Words(saved.array, write.keyAt, write.valueAt));
-      if (write.valueAt == write.end) {
-        write.store.clear();
-      } else {
-        write.store.set(new Words(saved.array, write.valueAt, write.end));
-      }
+    takeBackSaved();
+    while (state.spill().pop(saved)) {
+      state.makeRoomIn(stores);
+      takeBackSaved();
     }
     keep();
+  }
+
+  private void takeBackSaved() {
+    while (saved.size > 0) {
+      StoreCursor store = stores.get((int) saved.array[saved.size - 1]);
+      int end = saved.size - 2;
+      int valueAt = end - (int) saved.array[end];
+      saved.size = valueAt - (int) (saved.array[end] >>> Integer.SIZE);
+      store.seek(new Words(saved.array, saved.size, valueAt));
+      if (valueAt == end) {
+        store.clear();
+      } else {
+        store.set(new Words(saved.array, valueAt, end));
+      }
+    }
   }
 }

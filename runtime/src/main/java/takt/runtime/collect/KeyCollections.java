@@ -11,12 +11,13 @@ import takt.runtime.state.KeyList;
 /** One operator's lists and maps on one lane. */
 public final class KeyCollections {
   private final Stage stage;
-  private final Journal journal = new Journal();
+  private final Journal journal;
   private final Words key = new Words();
   private final Elements[] all;
 
   public KeyCollections(Stage stage, List<CollectionLayout> layouts) {
     this.stage = stage;
+    journal = new Journal(stage.state());
     all = layouts.stream().map(each -> each.open(stage, journal, key)).toArray(Elements[]::new);
   }
 

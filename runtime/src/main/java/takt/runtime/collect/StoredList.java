@@ -2,6 +2,7 @@ package takt.runtime.collect;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,10 @@ abstract class StoredList extends Elements implements ListState<Object> {
 
   @Override
   void fetchOldest(KeyList keys) {
-    for (int i = 0; pages != null && usesPages && i < keys.size(); i++) {
+    long fullAtWords = stage.state().nextLookWords();
+    for (int i = 0;
+        pages != null && usesPages && i < keys.size() && stage.state().takenWords() < fullAtWords;
+        i++) {
       Words its = keys.get(i);
       heads.seek(its);
       Words head = heads.value();
@@ -125,6 +129,13 @@ abstract class StoredList extends Elements implements ListState<Object> {
     added.clear();
     added.endSlot = last + 1;
     forgetPages();
+  }
+
+  @Override
+  List<StoreCursor> releaseViews() {
+    forgetPages();
+    changes++;
+    return pages == null ? List.of(loose) : List.of(loose, pages);
   }
 
   private void forgetPages() {
@@ -160,6 +171,7 @@ abstract class StoredList extends Elements implements ListState<Object> {
     if (slot == 0) {
       throw new NoSuchElementException();
     }
+    maybeMakeRoom();
     if (pages != null && pageOf(slot) >= fetchedPages && newest.indexOf(slot) < 0) {
       fetchedPages = Math.min(pageOf(slot) + PAGES_AHEAD, pageOf(last));
       for (long page = pageOf(slot); page < fetchedPages; page++) {

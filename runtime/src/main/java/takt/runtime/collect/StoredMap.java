@@ -3,6 +3,7 @@ package takt.runtime.collect;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.api.MapState;
@@ -48,6 +49,11 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
   void begin(Step step) {
     super.begin(step);
     index.begin(step);
+  }
+
+  @Override
+  List<StoreCursor> releaseViews() {
+    return List.of(loose, index);
   }
 
   private boolean isLinked() {
@@ -244,6 +250,7 @@ final class StoredMap extends Elements implements MapState<Object, Object> {
       copy.put(keyCodec.read(newest.keys.view(i)), layout.value.read(newest.values.view(i)));
     }
     for (long slot = first; slot != 0; ) {
+      maybeMakeRoom();
       Words element = element(slot);
       copy.put(layout.element.read(element, KEY), layout.element.read(element, VALUE));
       slot = element.array[element.at + AFTER];

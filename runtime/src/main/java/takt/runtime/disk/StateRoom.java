@@ -165,6 +165,17 @@ public final class StateRoom {
       return Math.max(TRIFLING_BYTES, allowedBytes / SLACK_ONE_IN / lanes.get());
     }
 
+    public long partBytes() {
+      return SLACK_ONE_IN * slackBytes();
+    }
+
+    /**
+     * Whether the lanes last held more than even their slack allows, and the disk would take some.
+     */
+    public boolean isOverfull() {
+      return memoryBytes() - slackBytes() > allowedBytes && canEvict();
+    }
+
     /** Enough to fill all of the room. */
     public long roomBytes() {
       return Math.max(limitBytes, 2 * TRIFLING_BYTES);

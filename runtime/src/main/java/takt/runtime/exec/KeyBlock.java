@@ -15,6 +15,9 @@ public final class KeyBlock {
   private final Edge edge;
   private final Prefetcher prefetcher;
   private final Prefetcher.Admitter admitter;
+  private int begin;
+  private int end;
+  private long fullAtWords;
 
   /**
    * @param edge any of those that the records come by
@@ -29,19 +32,25 @@ public final class KeyBlock {
   /**
    * Fetches for the next few records, and returns where they end.
    *
-   * @param first zero, or what the call before returned
+   * @param first zero, what the call before returned, or the record at which it {@link #isFull}
    */
   public int load(Arrivals arrivals, int first) {
-    int left = arrivals.count() - first;
-    if (first % Prefetcher.BLOCK == 0) {
-      int count = Math.min(Prefetcher.BLOCK, left);
+    if (first == 0 || first == end || isFull()) {
+      int count = Math.min(Prefetcher.BLOCK, arrivals.count() - first);
       state.maybeMakeRoom();
       tightHash(arrivals, first, count);
-      prefetcher.guess(hashes, guesses, count, admitter);
+      begin = first;
+      end = first + prefetcher.guess(hashes, guesses, count, admitter);
+      fullAtWords = state.nextLookWords();
     }
-    int count = Math.min(Prefetcher.ENTRY_BLOCK, left);
-    prefetcher.fetch(guesses, first % Prefetcher.BLOCK, count);
+    int count = Math.min(Prefetcher.ENTRY_BLOCK, end - first);
+    prefetcher.fetch(guesses, first - begin, count);
     return first + count;
+  }
+
+  /** Whether its records have taken so much memory that {@link #load} must come before the next. */
+  public boolean isFull() {
+    return state.takenWords() >= fullAtWords;
   }
 
   private void tightHash(Arrivals arrivals, int first, int count) {
@@ -54,11 +63,11 @@ public final class KeyBlock {
   }
 
   public long hash(int record) {
-    return hashes[record & (Prefetcher.BLOCK - 1)];
+    return hashes[(record - begin) & (Prefetcher.BLOCK - 1)];
   }
 
   /** What to pass to {@link KeyedStore#find}. */
   public int guess(int record) {
-    return guesses[record & (Prefetcher.BLOCK - 1)];
+    return guesses[(record - begin) & (Prefetcher.BLOCK - 1)];
   }
 }

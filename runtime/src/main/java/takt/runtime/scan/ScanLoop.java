@@ -68,7 +68,7 @@ public final class ScanLoop implements Operator.Task {
     long[] words = arrivals.words();
     for (int i = 0; i < arrivals.count(); ) {
       long digest = 0;
-      for (int end = block.load(arrivals, i); i < end; i++) {
+      for (int end = block.load(arrivals, i); i < end && !block.isFull(); i++) {
         digest += process(words, arrivals.start(i), block.hash(i), block.guess(i), 0);
       }
       stage.addWork(digest);

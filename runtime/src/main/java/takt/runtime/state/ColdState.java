@@ -26,7 +26,7 @@ import takt.runtime.disk.StateDisk;
  */
 final class ColdState {
   /** The most that one round of reads asks for, unless a single bundle is larger. */
-  private static final int ROUND_BYTES = 2 << 20;
+  static final int ROUND_BYTES = 2 << 20;
 
   private static final int ROUND_READS = 2048;
 
@@ -54,6 +54,10 @@ final class ColdState {
   private long lastSerial;
   private long recalls;
   private long storedBytes;
+  private long wantedBytes;
+
+  /** The most that is recalled at once ahead of its use. */
+  long aheadBytes = ROUND_BYTES;
 
   ColdState(
       LaneFiles<Run> files, List<KeyedStore> stores, int keyGroups, ByteBufAllocator allocator) {
@@ -142,11 +146,21 @@ final class ColdState {
       Run run = runs.runOf(slots.array[i]);
       int offset = BundleIndex.offsetOf(slots.array[i]);
       long most = BundleIndex.mostBytesOf(slots.array[i]);
+      wantedBytes += most;
       wanted.add(new Wanted(run, offset, (int) Math.min(most, run.extent.sizeBytes() - offset)));
     }
     if (slots.size > 1) {
       wanted.subList(wanted.size() - slots.size, wanted.size()).sort(OLDEST_FIRST);
     }
+  }
+
+  /** Like {@link #want}, but returns false instead if no more may come ahead of its use. */
+  boolean wantAhead(int group, int tag) {
+    boolean fits = wantedBytes < aheadBytes;
+    if (fits) {
+      want(group, tag);
+    }
+    return fits;
   }
 
   /** Reads the wanted bundles together. Returns whether there were any. */
@@ -175,6 +189,7 @@ final class ColdState {
       throw e;
     } finally {
       wanted.clear();
+      wantedBytes = 0;
     }
   }
 
@@ -252,7 +267,10 @@ final class ColdState {
     if (runs.hasLayers()) {
       forEachAlive(run, bytes, offsets::add);
       offsets.removeIf(at -> runs.index.count(BundleReader.tagAt(bytes, at)) == 1);
-      recall(run, bytes, offsets.subList(0, Math.min(offsets.size(), MERGED_AT_ONCE)));
+      offsets.stream()
+          .limit(MERGED_AT_ONCE)
+          .forEach(at -> wantAhead(run.group, BundleReader.tagAt(bytes, at)));
+      recallWanted(new Loaded(run, bytes));
     }
     return !offsets.isEmpty();
   }

@@ -32,11 +32,12 @@ final class Evictor {
 
   /**
    * Evicts a share of the key group's tags, but none that an undo may need. Nobody may hold an
-   * address. Returns false if the disk did not take them all.
+   * address in the movable stores, and a tag with an entry in any other stays. Returns false if the
+   * disk did not take them all.
    */
-  boolean evict(int group, double share) {
-    listEntries(group);
-    int chosen = (int) Math.ceil(share * listTags());
+  boolean evict(int group, double share, List<KeyedStore> movable) {
+    listEntries(group, movable);
+    int chosen = (int) Math.ceil(share * listTags(movable));
     RadixSort.sort(tags.array, tags.size, Integer.SIZE);
     tags.size = Math.min(tags.size, chosen);
     boolean taken = true;
@@ -49,7 +50,7 @@ final class Evictor {
     return taken;
   }
 
-  private void listEntries(int group) {
+  private void listEntries(int group, List<KeyedStore> movable) {
     for (KeyedStore store : stores) {
       Table table = store.tables[group];
       if (table == null || !store.mayGoToDisk()) {
@@ -62,7 +63,7 @@ final class Evictor {
         if (slab[entry] == Table.FREE) {
           continue;
         }
-        if (store.sweeper.mayFree(group, slab[entry])) {
+        if (store.sweeper.mayFree(group, slab[entry]) && movable.contains(store)) {
           store.remove(table, address);
         } else {
           long tag = store.tagOf(slab, entry);
@@ -75,8 +76,12 @@ final class Evictor {
   }
 
   /** Returns the number of all tags, with those that must stay. */
-  private int listTags() {
-    long[] undoable = stores.stream().mapToLong(KeyedStore::firstUndoableBatch).toArray();
+  private int listTags(List<KeyedStore> movable) {
+    long[] undoable =
+        stores.stream()
+            .mapToLong(
+                store -> movable.contains(store) ? store.firstUndoableBatch() : Long.MIN_VALUE)
+            .toArray();
     long origin = lane.newestBatch() - Integer.MAX_VALUE;
     int all = 0;
     for (int first = 0, end; first < byTag.size; first = end, all++) {

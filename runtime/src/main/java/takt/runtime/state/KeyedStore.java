@@ -171,14 +171,18 @@ public final class KeyedStore implements Store {
     return lane.cold();
   }
 
-  /** Recalls the keys for which there is no guess, if their hashes say where they are. */
-  boolean recallMissing(long[] hashes, int[] guesses, int count) {
+  /**
+   * Wants the keys for which there is no guess, if their hashes say where they are. Returns how
+   * many keys it has passed.
+   */
+  int wantMissing(long[] hashes, int[] guesses, int count) {
     for (int i = 0; i < count && keyHash != KeyHash.WITH_TIME; i++) {
-      if (guesses[i] == ABSENT) {
-        cold().want(Hashes.group(hashes[i], tables.length), KeyHash.tagOf(hashes[i]));
+      if (guesses[i] == ABSENT
+          && !cold().wantAhead(Hashes.group(hashes[i], tables.length), KeyHash.tagOf(hashes[i]))) {
+        return i;
       }
     }
-    return cold().recallWanted();
+    return count;
   }
 
   /** Takes back an entry from the disk. */
@@ -265,9 +269,13 @@ public final class KeyedStore implements Store {
     return undo.pinnedBytes();
   }
 
+  long undoBytes() {
+    return undo.sizeBytes() + (copies.equals(undo) ? 0 : copies.sizeBytes());
+  }
+
   /** The memory that the copies for undo and for a checkpoint under way take. */
   long copiesBytes() {
-    long sum = undo.sizeBytes() + (copies.equals(undo) ? 0 : copies.sizeBytes());
+    long sum = undoBytes();
     if (lane.isCheckpointing()) {
       BitSet held = lane.heldGroups();
       for (int group = held.nextSetBit(0); group >= 0; group = held.nextSetBit(group + 1)) {

@@ -87,6 +87,25 @@ public final class LaneState {
     residency.maybeMakeRoom();
   }
 
+  /** Like {@link #makeRoom} within a record, where nobody holds an address or a view of these. */
+  public void makeRoomIn(List<StoreCursor> cursors) {
+    residency.makeRoomIn(cursors.stream().map(StoreCursor::store).toList());
+  }
+
+  /** Rises with all memory that entries and their copies take. */
+  public long takenWords() {
+    return residency.takenWords();
+  }
+
+  /** The {@link #takenWords} at which work that begins now must stop and make room. */
+  public long nextLookWords() {
+    return residency.nextLookWords();
+  }
+
+  public Spill spill() {
+    return residency.spill;
+  }
+
   /** Throws if the disk has lost any state, whoever has caught that before. */
   public void requireWhole() {
     cold().files.requireWhole();
@@ -375,6 +394,7 @@ public final class LaneState {
     abandonCheckpoint();
     Arrays.stream(heldGroups.stream().toArray()).forEach(this::drop);
     keyedStores.forEach(store -> store.committed(Long.MAX_VALUE));
+    spill().clear();
     cold().files.clear();
   }
 

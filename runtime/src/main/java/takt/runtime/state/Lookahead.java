@@ -56,7 +56,7 @@ public final class Lookahead {
   public void fetch() {
     while (tags.at < tags.size) {
       long wanted = tags.next();
-      store.cold().want((int) (wanted >>> Integer.SIZE), (int) wanted);
+      store.cold().wantAhead((int) (wanted >>> Integer.SIZE), (int) wanted);
     }
     store.cold().recallWanted();
     evictionsThen = fetched == 0 ? store.arena.evictions : evictionsThen;

@@ -46,8 +46,9 @@ public final class Prefetcher {
    * Reads the index for up to {@link #BLOCK} keys, and recalls those that are on disk.
    *
    * @param guesses gets for each key what to pass to {@link KeyedStore#find}
+   * @return how many of the first keys are in memory, if they exist; at least one
    */
-  public void guess(long[] hashes, int[] guesses, int count, Admitter admitter) {
+  public int guess(long[] hashes, int[] guesses, int count, Admitter admitter) {
     int groups = store.tables.length;
     for (int i = 0; i < count; i++) {
       arrays[i] = Hashes.group(hashes[i], groups);
@@ -60,9 +61,14 @@ public final class Prefetcher {
     }
     tightTouchSlots();
     tightGuess(guesses, count);
-    if (store.isPartlyOnDisk() && store.recallMissing(hashes, guesses, count)) {
+    if (!store.isPartlyOnDisk()) {
+      return count;
+    }
+    int ready = store.wantMissing(hashes, guesses, count);
+    if (store.cold().recallWanted()) {
       tightGuess(guesses, count);
     }
+    return ready;
   }
 
   /** Reads the entries of up to {@link #ENTRY_BLOCK} of those keys. */

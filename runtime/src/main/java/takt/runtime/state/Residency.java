@@ -34,6 +34,7 @@ final class Residency {
   private static final int FREE_PAGES_ONE_IN = 4;
 
   final ColdState cold;
+  final Spill spill;
   private final LaneState lane;
   private final List<KeyedStore> stores;
   private final StateRoom.Share share;
@@ -45,11 +46,14 @@ final class Residency {
   /** The key groups whose tables have yet to shrink. */
   private final BitSet evicted = new BitSet();
 
+  /** The stores whose entries may move or leave. */
+  private List<KeyedStore> movable;
+
   private long lastFreedBytes;
   private int resting;
 
   /** What the arena will have given out when a stage should next look at the memory. */
-  private long nextLookWords;
+  private long lookAtWords;
 
   private int sweptGroup;
   private long sweptForBatch = Long.MIN_VALUE;
@@ -62,6 +66,8 @@ final class Residency {
     cold = new ColdState(files, stores, lane.keyGroups(), allocator);
     evictor = new Evictor(lane, stores, cold, new RunWriter(files, allocator));
     share = room.newShare();
+    spill = new Spill(files);
+    movable = stores;
   }
 
   void afterChunkOf(int group) {
@@ -70,7 +76,7 @@ final class Residency {
     while (restored.size() > RESTORED_AT_ONCE && resting == 0 && excessBytes() > 0) {
       int complete = restored.iterator().next();
       restored.remove(complete);
-      resting = evictor.evict(complete, 1) ? 0 : RESTING_TURNS;
+      resting = evictor.evict(complete, 1, stores) ? 0 : RESTING_TURNS;
       evicted.set(complete);
       shrinkEvicted();
     }
@@ -105,7 +111,7 @@ final class Residency {
     }
     stores.forEach(store -> store.beforeRestoring(group));
     if (hasEntries(group)) {
-      evictor.evict(group, 1);
+      evictor.evict(group, 1, stores);
       evicted.set(group);
       shrinkEvicted();
     }
@@ -128,6 +134,7 @@ final class Residency {
 
   void beforeStage() {
     restored.clear();
+    spill.clear();
     countPinned();
     if (!cold.files.isEmpty() && !lane.isReplaying()) {
       recallStaleRuns();
@@ -140,6 +147,7 @@ final class Residency {
     if (resting == 0) {
       clean();
     }
+    maybeParkUndo();
     long excessBytes = excessBytes();
     lastFreedBytes = 0;
     if (excessBytes > share.slackBytes() && share.canEvict()) {
@@ -150,12 +158,43 @@ final class Residency {
       lastFreedBytes = evictFromLargest(excessBytes);
       resting = excessBytes() > excessBytes - excessBytes / 16 ? RESTING_TURNS : 0;
     }
-    nextLookWords = lane.arena().takenWords + share.slackBytes() / 2 / Long.BYTES;
+    lookAtWords = lane.arena().takenWords + share.slackBytes() / 2 / Long.BYTES;
+    cold.aheadBytes = Math.max(ColdState.ROUND_BYTES, share.slackBytes() / 4);
+  }
+
+  /** Nobody may hold an address in these stores. */
+  void makeRoomIn(List<KeyedStore> some) {
+    movable = some;
+    try {
+      maybeParkUndo();
+      relieve(excessBytes());
+    } catch (StackOverflowError e) {
+      // It runs on the job's own stack, and the job may go on after that.
+      throw cold.files.lose("an eviction was broken off by " + e);
+    } finally {
+      movable = stores;
+    }
+  }
+
+  long takenWords() {
+    return lane.arena().takenWords;
+  }
+
+  long nextLookWords() {
+    return takenWords() + 2 * cold.aheadBytes / Long.BYTES;
+  }
+
+  /** The copies of removed entries can fill the room while the tables have nothing to give. */
+  private void maybeParkUndo() {
+    if (share.isOverfull()
+        && movable.stream().mapToLong(KeyedStore::undoBytes).sum() > share.partBytes() / 2) {
+      parkUndo();
+    }
   }
 
   /** Like {@link #makeRoom} in the middle of a stage. It costs nothing unless that takes much. */
   void maybeMakeRoom() {
-    if (lane.arena().takenWords >= nextLookWords) {
+    if (lane.arena().takenWords >= lookAtWords) {
       makeRoom();
     }
   }
@@ -180,7 +219,7 @@ final class Residency {
 
   private boolean parkUndo() {
     boolean any = false;
-    for (KeyedStore store : stores) {
+    for (KeyedStore store : movable) {
       any |= store.parkUndo();
     }
     countPinned();
@@ -252,7 +291,7 @@ final class Residency {
       long before = usedBytes(group);
       double part =
           Math.max(EVICTED_SHARE, Math.min(MOST_EVICTED_SHARE, WANTED_RUN_BYTES / before));
-      taken = evictor.evict(group, part);
+      taken = evictor.evict(group, part, movable);
       evicted.set(group);
       freedBytes += before - usedBytes(group) + sum(group, Table::freeBytes);
     }
@@ -262,9 +301,11 @@ final class Residency {
 
   private void shrinkEvicted() {
     lane.arena().evictions++;
-    stores.forEach(store -> store.shrink(evicted));
+    movable.forEach(store -> store.shrink(evicted));
     evicted.clear();
-    maybeFreeSlabs();
+    if (movable.size() == stores.size()) {
+      maybeFreeSlabs();
+    }
   }
 
   /** Free pages serve only this lane's tables of their own size, and others may need the room. */

@@ -43,19 +43,25 @@ final class Restorer {
     block.add(
         new Entry(
             to, store.keyHash.tagOf(key.array, key.at, keyWords), batch, keyWords, valueWords));
-    if (block.size() == BLOCK_ENTRIES) {
+    if (block.size() == BLOCK_ENTRIES
+        || (long) Long.BYTES * words.size > residency.cold.aheadBytes) {
       flush();
     }
   }
 
   void flush() {
-    block.forEach(entry -> residency.cold.want(group, entry.tag()));
+    block.forEach(entry -> residency.cold.wantAhead(group, entry.tag()));
     boolean recalled = residency.cold.recallWanted();
+    long fullAtWords = residency.nextLookWords();
     for (Entry entry : block) {
       Words key = next(entry.keyWords());
       entry
           .to()
           .entry(entry.batch(), key, entry.valueWords() == 0 ? null : next(entry.valueWords()));
+      if (residency.takenWords() >= fullAtWords) {
+        residency.makeRoom();
+        fullAtWords = residency.nextLookWords();
+      }
     }
     block.clear();
     words.clear();

@@ -85,6 +85,10 @@ public final class StoreCursor {
     return new StoreCursor(lane.addKeyed(shape, 1, KeyHash.PARTITION, value), Due.NEVER);
   }
 
+  KeyedStore store() {
+    return store;
+  }
+
   public void begin(Step step) {
     batch = step.batch();
     store.begin(batch, step.intervalMs(), changes);

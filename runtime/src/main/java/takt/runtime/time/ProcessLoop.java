@@ -101,9 +101,9 @@ public final class ProcessLoop extends Relay
       if (collections != null) {
         collections.fetch(keysOf(arrivals, i, end));
       }
-      for (; i < end; i++) {
+      do {
         process(words, arrivals.start(i), block.hash(i), block.guess(i), 0);
-      }
+      } while (++i < end && !block.isFull());
       stage.drainFullTapes();
     }
   }
