@@ -10,4 +10,6 @@
 Recalling all stale runs at once is simpler, but they turn stale together when a checkpoint counts, and one batch would then read ten seconds of input.
 A round through all key groups that finds none is not repeated until the next checkpoint counts.
 
+A first try left out what was evicted during the look itself. But that is when the last batch goes to disk, so the allowance fell to one run again.
+
 **Test.** `ColdStateTest.expiredEntriesLeaveTheDiskAsFastAsNewOnesCome`.

@@ -329,6 +329,7 @@ final class Residency {
    */
   private void recallStaleRuns() {
     long leftBytes = 3 * (cold.storedBytes() - storedBytesAtLook);
+    storedBytesAtLook = cold.storedBytes();
     // Runs turn stale when a checkpoint counts, so until then a round without any is not repeated.
     int visits = lane.countedBatch() == sweptForBatch ? 1 : lane.groups().cardinality() + 1;
     for (; visits > 0; visits--) {
@@ -347,7 +348,6 @@ final class Residency {
       sweptGroup = next + 1;
     }
     sweptForBatch = visits == 0 ? lane.countedBatch() : Long.MIN_VALUE;
-    storedBytesAtLook = cold.storedBytes();
   }
 
   void close() {
