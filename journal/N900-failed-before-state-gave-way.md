@@ -17,7 +17,9 @@ The log does not say which rule held, and we did not find out whether the checkp
 
 So the rule does fail a job whose state could give way. The experiment did not show it at the check's 280 MB.
 
-**Open.** It has no test. Neither option was built:
+**Fix.** A collection counts only if a lane has been told to evict since the last one, and the count starts again whenever the state has shrunk (`Reprieves`). Idle lanes are asked once a second already.
+Dropping the count would not do, since `StateRoom.evictableBytes` includes tables that cannot go. A lane that is stuck never looks, so 30 s without any shrinking end the wait too.
 
-- Dropping the count is not enough. `StateRoom.evictableBytes` includes tables that cannot go, so a worker could collect for ever.
-- Count a collection only if the lanes have tried to evict since the last, and freed nothing. Idle lanes must then be asked to evict, too. This looks right.
+The failure of the outside check was never repeated, so this mends its likely cause only.
+
+**Test.** `ReprievesTest`.

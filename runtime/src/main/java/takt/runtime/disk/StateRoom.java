@@ -34,6 +34,7 @@ public final class StateRoom {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong tableBytes = new AtomicLong();
   private final AtomicLong pinnedBytes = new AtomicLong();
+  private final AtomicLong looks = new AtomicLong();
   private final AtomicInteger lanes = new AtomicInteger();
   private final AtomicInteger losses = new AtomicInteger();
   private volatile String refusal = "";
@@ -90,6 +91,11 @@ public final class StateRoom {
   public boolean isFullOfBatches(long parcelBytes) {
     return memoryBytes() + parcelBytes > allowedBytes - allowedBytes / OPEN_ONE_IN
         && pinnedBytes.get() + parcelBytes > Math.max(TRIFLING_BYTES, allowedBytes / OPEN_ONE_IN);
+  }
+
+  /** Rises whenever a lane hears that it should evict. */
+  public long looks() {
+    return looks.get();
   }
 
   /** The state that is in memory. */
@@ -156,6 +162,7 @@ public final class StateRoom {
       if (all <= allowed || heldBytes < allowed / 2 / lanes.get()) {
         return 0;
       }
+      looks.incrementAndGet();
       long excessBytes = (long) Math.ceil((double) (all - allowed) * heldBytes / all);
       return Math.min(excessBytes, itsTableBytes - (heldBytes - excessBytes) / 4);
     }

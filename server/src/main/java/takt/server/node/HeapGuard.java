@@ -29,9 +29,6 @@ final class HeapGuard {
   private static final long QUIET_MS = 200;
   private static final long MOST_STILL_MS = 120_000;
 
-  /** How many times in a row the heap may be full while state is on its way to the disk. */
-  private static final int MOST_REPRIEVES = 10;
-
   private final RealWorld world;
   private final StateRoom room;
   private final EventLoop loop;
@@ -48,7 +45,7 @@ final class HeapGuard {
   /** What the loop lives on if a job holds all the rest. The world's reserve is for the lanes. */
   private byte @Nullable [] reserve;
 
-  private int reprieves;
+  private final Reprieves reprieves;
   private long lowSinceMs;
   private long lowBytes = Long.MAX_VALUE;
 
@@ -57,6 +54,7 @@ final class HeapGuard {
    */
   HeapGuard(RealWorld world, int lanes, StateRoom room, LongConsumer shedJob) {
     this.room = room;
+    reprieves = new Reprieves(room);
     this.world = world;
     loop = world.loop();
     this.shedJob = shedJob;
@@ -83,7 +81,9 @@ final class HeapGuard {
   /** Call it once, on the loop. */
   void watch() {
     room.heapHasRoomForAtLeast(aimBytes - usedBytes());
-    reprieves = usedBytes() < fullBytes ? 0 : reprieves;
+    if (usedBytes() < fullBytes) {
+      reprieves.heapHasRoom();
+    }
     if (usedBytes() > alarmBytes || isFlooded()) {
       if (!canStateGiveWay()) {
         relieve();
@@ -120,12 +120,15 @@ final class HeapGuard {
     System.gc();
     long usedBytes = usedBytes();
     room.heapHasRoomFor(aimBytes - usedBytes);
-    reprieves = usedBytes > fullBytes ? reprieves + 1 : 0;
     return usedBytes;
   }
 
   private boolean isHopeless(long usedBytes) {
-    return usedBytes - room.evictableBytes() > fullBytes || reprieves > MOST_REPRIEVES;
+    if (usedBytes <= fullBytes) {
+      reprieves.heapHasRoom();
+      return false;
+    }
+    return usedBytes - room.evictableBytes() > fullBytes || reprieves.areUsedUp(loop.millis());
   }
 
   private void relieve() {
