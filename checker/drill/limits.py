@@ -51,7 +51,7 @@ def _trap(site: Site, findings: Findings, trap: str) -> None:
         findings.insist((49,), until(lambda: all(map(site.runs, site.nodes)), 30),
                         f"{[node for node in site.nodes if not site.runs(node)]} have ended")
         job.call("cancel")
-        job.must("upgrade", site.jar, promises=(49,))
+        job.must("upgrade", site.jar, "--drop", "trap", promises=(49,))
         job.must("resume", promises=(49,))
     job.finish((49,))
     sound.finish((49,))
