@@ -66,7 +66,10 @@ public final class TableOwner implements Operator.Task {
       rows.forEachChanged(this::sendRow);
     } else {
       served = stage.addresses();
-      stage.state().groups().stream().forEach(group -> rows.forEach(group, this::sendRow));
+      for (int group : stage.state().groups().stream().toArray()) {
+        stage.state().maybeMakeRoom();
+        rows.forEach(group, this::sendRow);
+      }
       long[] groups = {stage.state().groups().cardinality()};
       send(TableChange.WHOLE_GROUPS, new Words(groups, 0, 1), null);
     }

@@ -14,12 +14,20 @@ public final class Inbox {
   /** Smaller sheets cost more to put in order than {@link Stretches} save. */
   private static final int LEAST_MEAN_SHEET_WORDS = 64;
 
+  /**
+   * One operator runs after another, so each of several unpacks every stretch. Only memory is worth
+   * that.
+   */
+  private static final int MOST_WORDS_AT_ONCE = 1 << 21;
+
   private final Edge[] edges;
   private final Words words = new Words();
   private final List<Arrivals> arrivals = new ArrayList<>();
   private final SheetReader reader = new SheetReader();
   private final Stretches stretches = new Stretches();
   private final OriginSorter sorter = new OriginSorter();
+  private List<ByteBuf> inStretches = List.of();
+  private int reading;
   private int stage;
   private int operators;
   private int dealt;
@@ -52,11 +60,12 @@ public final class Inbox {
               .formatted(Long.BYTES * total));
     }
     boolean large = total > Math.max(Stretches.WORDS, LEAST_MEAN_SHEET_WORDS * sheets.size());
-    // One operator runs after another, so several would each have to unpack every stretch.
-    if (large && inOrder && operators == 1) {
-      stretches.reset(sheets);
+    if (large && inOrder && (operators == 1 || total > MOST_WORDS_AT_ONCE)) {
+      inStretches = sheets;
+      reading = -1;
       return;
     }
+    inStretches = List.of();
     stretches.reset(List.of());
     words.extend((int) total);
     words.clear();
@@ -67,7 +76,13 @@ public final class Inbox {
     }
   }
 
+  /** The operator before must be done with its own. */
   public Arrivals arrivals(int operator) {
+    if (!inStretches.isEmpty() && operator != reading) {
+      reading = operator;
+      clear();
+      stretches.reset(inStretches);
+    }
     return arrivals.get(operator);
   }
 

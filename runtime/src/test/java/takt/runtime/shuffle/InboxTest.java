@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.runtime.DamagedDataException;
 import takt.runtime.Parcel;
@@ -17,7 +18,7 @@ import takt.runtime.Routing;
 import takt.runtime.codec.Words;
 
 class InboxTest {
-  private static final Edge[] EDGES = {new Edge(0, 1, 0, 1)};
+  private static final Edge[] EDGES = {new Edge(0, 1, 0, 1), new Edge(1, 1, 1, 1)};
   private static final ByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
 
   private final Router router = new Router(EDGES, HEAP);
@@ -44,6 +45,37 @@ class InboxTest {
       inStretches += turns > 1 ? 1 : 0;
     }
     assertThat(inStretches).isGreaterThan(20);
+  }
+
+  @Test
+  void aHugeBatchForSeveralOperatorsIsNeverUnpackedWhole() {
+    int records = 400_000;
+    Words tape = new Words();
+    for (int offset = 0; offset < records; offset++) {
+      tape.add(offset);
+      tape.add(Envelope.header(0, offset % 2, 0, 8));
+      tape.addZeros(6);
+      if (offset % 1000 == 999) {
+        router.add(tape, new Routing(new int[1], 1), Router.Diversion.NONE);
+        tape.clear();
+      }
+    }
+    List<Parcel> parcels = new ArrayList<>();
+    router.flush(parcels);
+
+    inbox.load(parcels, 1, 2);
+    for (int operator = 0; operator < 2; operator++) {
+      Arrivals arrivals = inbox.arrivals(operator);
+      LongStream.Builder offsets = LongStream.builder();
+      while (arrivals.next()) {
+        assertThat(arrivals.words().length).isLessThan(records);
+        for (int i = 0; i < arrivals.count(); i++) {
+          offsets.add(arrivals.words()[arrivals.start(i)]);
+        }
+      }
+      assertThat(offsets.build().toArray())
+          .isEqualTo(LongStream.iterate(operator, at -> at < records, at -> at + 2).toArray());
+    }
   }
 
   @Test
