@@ -54,6 +54,8 @@ class LargeKeysTest {
                             long result = value.orElse(new long[1])[0];
                             if (words[1].equals("set")) {
                               value.set(noise(result + 1, 25_000));
+                            } else if (words[1].equals("zero")) {
+                              value.set(new long[25_000]);
                             }
                             result += play(words[1], value.list(LIST), value.map(MAP));
                             onDisk.add(room.diskBytes());
@@ -84,6 +86,18 @@ class LargeKeysTest {
     runWithMostOnDisk(lines);
     runWithMostOnDisk(lines);
     assertThat(onDisk).allMatch(bytes -> bytes > STATE_BYTES / 2);
+  }
+
+  @Test
+  void largeValuesThatAreSmallOnDisk() throws IOException {
+    String[] lines =
+        IntStream.range(0, STATE_BYTES / 200_000)
+            .mapToObj(key -> key + " zero")
+            .toArray(String[]::new);
+    run(lines);
+    long storedBytes = room.diskBytes();
+    run(lines);
+    assertThat(onDisk).allMatch(bytes -> bytes > storedBytes / 2);
   }
 
   /** Elements of 100 words are too large for a page. */

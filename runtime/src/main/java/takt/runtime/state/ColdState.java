@@ -26,9 +26,12 @@ import takt.runtime.disk.StateDisk;
  */
 final class ColdState {
   /** The most that one round of reads asks for, unless a single bundle is larger. */
-  static final int ROUND_BYTES = 2 << 20;
+  private static final int ROUND_BYTES = 2 << 20;
 
   private static final int ROUND_READS = 2048;
+
+  /** On disk, a word of zeros takes half a byte. */
+  private static final int MOST_GROWTH = 2 * Long.BYTES;
 
   /** How many tags with several bundles are recalled in one step of a checkpoint. */
   private static final int MERGED_AT_ONCE = 256;
@@ -56,8 +59,8 @@ final class ColdState {
   private long storedBytes;
   private long wantedBytes;
 
-  /** The most that is recalled at once ahead of its use. */
-  long aheadBytes = ROUND_BYTES;
+  /** The most memory that a recall ahead of its use may take. */
+  long aheadBytes = Residency.LEAST_STRETCH_BYTES;
 
   ColdState(
       LaneFiles<Run> files, List<KeyedStore> stores, int keyGroups, ByteBufAllocator allocator) {
@@ -156,7 +159,7 @@ final class ColdState {
 
   /** Like {@link #want}, but returns false instead if no more may come ahead of its use. */
   boolean wantAhead(int group, int tag) {
-    boolean fits = wantedBytes < aheadBytes;
+    boolean fits = MOST_GROWTH * wantedBytes < aheadBytes;
     if (fits) {
       want(group, tag);
     }

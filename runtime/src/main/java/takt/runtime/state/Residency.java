@@ -33,6 +33,9 @@ final class Residency {
   /** Pages that no table has take room from those that do, so only one in so many may be free. */
   private static final int FREE_PAGES_ONE_IN = 4;
 
+  /** Work may always take so much before it must stop to make room. */
+  static final int LEAST_STRETCH_BYTES = 4 << 20;
+
   final ColdState cold;
   final Spill spill;
   private final LaneState lane;
@@ -159,7 +162,7 @@ final class Residency {
       resting = excessBytes() > excessBytes - excessBytes / 16 ? RESTING_TURNS : 0;
     }
     lookAtWords = lane.arena().takenWords + share.slackBytes() / 2 / Long.BYTES;
-    cold.aheadBytes = Math.max(ColdState.ROUND_BYTES, share.slackBytes() / 4);
+    cold.aheadBytes = Math.max(LEAST_STRETCH_BYTES, share.slackBytes() / 2);
   }
 
   /** Nobody may hold an address in these stores. */
@@ -181,7 +184,7 @@ final class Residency {
   }
 
   long nextLookWords() {
-    return takenWords() + 2 * cold.aheadBytes / Long.BYTES;
+    return takenWords() + cold.aheadBytes / Long.BYTES;
   }
 
   /** The copies of removed entries can fill the room while the tables have nothing to give. */
