@@ -11,3 +11,16 @@ A table that fits once but not three times runs until its first recovery: 800,00
 With the fix, copies of 61 MB beside a second job still filled 400 MB in a run with a kill and a retirement. Only the table's job failed.
 
 **Tests.** `TableMemoryTest` and `ColdStateTest.stateMakesWayForWhatIsReserved`.
+
+## A table that fitted once failed at its first recovery
+
+The independent test under stress showed it with a million rows of 80 bytes in 400 MB.
+
+**Cause.** After a recovery every lane gets the whole table in one batch. `Inbox` unpacked a batch in stretches only for a stage with one operator, and a table's stage has two. So it took one array of about twice the table.
+The owner also recalled all its rows from disk before it made room.
+
+**Fix.** Above 16 MB, each operator of a stage reads the stretches by itself. The owner makes room between key groups. That costs such a batch one unpacking for each operator.
+
+**What is left.** The table still arrives whole, as parcels outside the heap. A stage with records that are out of order, as after timers, is still unpacked whole.
+
+**Test.** `InboxTest.aHugeBatchForSeveralOperatorsIsNeverUnpackedWhole`.
