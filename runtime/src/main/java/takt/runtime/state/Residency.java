@@ -231,8 +231,9 @@ final class Residency {
 
   /** Recalls runs of the emptiest file, a little faster than the evictions write new ones. */
   private void clean() {
+    long fullAtWords = takenWords() + 2 * share.slackBytes() / Long.BYTES;
     for (long leftBytes = Math.min(lastFreedBytes + lastFreedBytes / 4, 2 * share.slackBytes());
-        leftBytes >= 0; ) {
+        leftBytes >= 0 && takenWords() < fullAtWords; ) {
       Run run = cold.files.nextToClean();
       if (run == null) {
         return;
