@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import takt.cli.SeaweedFs;
 import takt.client.ExportFolder;
 import takt.client.JobStatus;
@@ -121,6 +123,38 @@ class SameJobTest {
     BenchCluster.await(
         "the next record", () -> client.job("hidden-heir").records() == replayed + 1);
     client.cancel("hidden-heir");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"halted,partitions=1", "uncut,partitions=1&cuts=none"})
+  void theSinkOfAStoppedJobMakesAnHeirToo(String name, String query) throws Exception {
+    job = name;
+    String source = "--source=kafka://%s/%s?%s".formatted(cluster.kafka(), job, query);
+    String sink = "--sink=kafka://%s/%s-out".formatted(cluster.kafka(), job);
+    assertThat(takt(job, Stream.of(jar, "--option=fee=5", source, sink))).startsWith("0");
+    send();
+    BenchCluster.await("the record", () -> client.job(job).records() == 1);
+    client.stop(job);
+    client.awaitEnd(job, status -> {});
+    while (!description().settled()) {
+      Thread.sleep(100);
+    }
+    String heir = job + "-heir";
+    String restore =
+        "submit --cluster=%s --name=%s --from=%s %s %s --option=fee="
+            .formatted(cluster.folder(), heir, archive(), source, sink);
+
+    assertThat(server.takt((restore + "7 --option=secret_fee=1").split(" ")))
+        .startsWith("1")
+        .contains("archived code");
+    assertThat(server.takt((restore + "7").split(" "))).startsWith("1").contains("another value");
+    assertThat(server.takt((restore + "5").split(" "))).startsWith("0");
+
+    send();
+    BenchCluster.await("the next record", () -> client.job(heir).records() > 0);
+    client.stop(heir);
+    assertThat(client.awaitEnd(heir, status -> {}).state()).isEqualTo(JobState.STOPPED);
+    assertThat(description().growth().owner()).isEqualTo(client.catalog().jobOrThrow(heir).id());
   }
 
   @Test

@@ -3,7 +3,6 @@ package takt.engine.job;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.LogSink;
@@ -107,18 +106,20 @@ public interface JobLoader {
   /**
    * A job's connectors.
    *
-   * @param takenOver the names of the sinks in which it goes on as its forebear
+   * @param continuesASink whether it goes on in a sink of the job that it descends from
+   * @param bequeathed how far an archived job filled those sinks of logs that this one takes over
    * @param moved present if it goes on from an export in a mirror
    * @param outputs those for which its sinks are pinned; none if they are its code's
    */
   record Pinned(
       Endpoint source,
       Endpoint sink,
-      Set<String> takenOver,
+      boolean continuesASink,
+      List<Growth.Progress> bequeathed,
       @Nullable Moved moved,
       List<OutputSchema> outputs) {
     public Pinned(Endpoint source, Endpoint sink) {
-      this(source, sink, Set.of(), null, List.of());
+      this(source, sink, false, List.of(), null, List.of());
     }
   }
 }

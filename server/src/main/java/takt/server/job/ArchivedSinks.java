@@ -99,6 +99,10 @@ record ArchivedSinks(Export from, Growth growth) {
         .toList();
   }
 
+  List<Growth.Progress> progressOf(Collection<String> names) {
+    return growth.sinks().stream().filter(its -> names.contains(its.sink())).toList();
+  }
+
   /** The archived job's outputs. Throws if the code defines one, or a column, that they lack. */
   List<OutputSchema> outputsCovering(List<OutputSchema> defined) {
     if (!growth.outputs().containsAll(OutputSchema.afterUpgrade(growth.outputs(), defined))) {

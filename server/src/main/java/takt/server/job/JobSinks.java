@@ -34,6 +34,9 @@ final class JobSinks {
   private static final String STORE = Endpoint.STORE.label();
   private static final String DISCARD = Endpoint.DISCARD.label();
 
+  /** A sink, and whether it is one of the job that the new one descends from. */
+  private record Part(Endpoint.Member member, boolean isContinued) {}
+
   private final CompiledJob code;
   private final List<OutputSchema> outputs;
 
@@ -71,7 +74,7 @@ final class JobSinks {
     check(addresses, known);
     List<String> names = List.copyOf(addresses.keySet());
     long firstId = from == null ? jobId : from.descent().firstId();
-    List<Endpoint.Member> parts = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
     for (Map.Entry<String, String> each : addresses.entrySet()) {
       String name = each.getKey();
       List<OutputSchema> taken = SinkRoute.outputsOf(name, names, known);
@@ -81,18 +84,19 @@ final class JobSinks {
         Endpoint.Member part = inherited.get(name);
         parts.add(
             part != null
-                ? part
+                ? new Part(part, true)
                 : pin(name, each.getValue(), asName, taken, from, takenOver.contains(name)));
       } catch (IllegalArgumentException e) {
         throw Addresses.naming("the sink of output", name, e);
       }
     }
-    Endpoint all = Endpoint.of(parts);
+    Endpoint all = Endpoint.of(parts.stream().map(Part::member).toList());
     refuseLoops(source, all);
     return new JobLoader.Pinned(
         source,
         all.isOutside() || parts.size() == 1 ? all : Endpoint.STORE,
-        takenOver,
+        !takenOver.isEmpty() || parts.stream().anyMatch(Part::isContinued),
+        archived == null ? List.of() : archived.progressOf(inherited.keySet()),
         moved,
         known);
   }
@@ -177,7 +181,7 @@ final class JobSinks {
   /**
    * @param asName gives the context that this sink would have under a name
    */
-  private Endpoint.Member pin(
+  private Part pin(
       String name,
       String address,
       Function<String, SinkContext> asName,
@@ -186,12 +190,12 @@ final class JobSinks {
       boolean isTakenOver)
       throws IOException {
     if (address.equals(STORE) || address.equals(DISCARD)) {
-      return Addresses.member(name, address, "");
+      return new Part(Addresses.member(name, address, ""), false);
     }
     SinkProvider provider = provider(address);
     SinkContext context = asName.apply(name);
     if (from == null) {
-      return Addresses.member(name, address, provider.pin(address, context));
+      return new Part(Addresses.member(name, address, provider.pin(address, context)), false);
     }
     // The address of a jar's sink has a form of its own, and its provider knows no such option.
     String own =
@@ -199,12 +203,12 @@ final class JobSinks {
     SinkSeam seam = new SinkSeam(from, name, !own.equals(address), from.settled() || isTakenOver);
     Endpoint.Member part =
         Addresses.member(name, own, provider.pinFrom(own, seam.facts(provider.scheme()), context));
-    boolean hasRows =
+    boolean isContinued =
         seam.check(part, taken, its -> provider.open(part.pinned(), asName.apply(its)));
-    if (hasRows && !(provider instanceof HeritableLogs.Provider)) {
+    if (isContinued && !(provider instanceof HeritableLogs.Provider)) {
       new ExportedSinks(from).requireSameIndexes(part, taken);
     }
-    return part;
+    return new Part(part, isContinued);
   }
 
   static SinkContext context(

@@ -64,13 +64,14 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
    * A sink keeps its progress under its name. So it is also asked under each other name by which
    * these outputs may have reached it.
    *
-   * @return whether it has rows of the exported job
+   * @return whether it has rows or topics of the exported job
    */
   boolean check(Endpoint.Member sink, List<OutputSchema> taken, Opener opener) throws IOException {
     Filled filled = filled(opener, name);
     ShardProgress own = filled.progress();
     requireSeam(sink, own);
-    if (hasExportedTopics(sink) && own.equals(ShardProgress.START) && !isStill) {
+    boolean hasItsTopics = hasExportedTopics(sink);
+    if (hasItsTopics && own.equals(ShardProgress.START) && !isStill) {
       throw new IllegalArgumentException(
           ("%s is the sink of job '%s', and lists none of its batches, so rows could be repeated or lost;"
                   + " stop the job that fills it with 'takt stop' and export that, or give another sink")
@@ -98,7 +99,7 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
                   + " have the sink implement ShardWriter.lastWriter before the export, or if no such job will run, end its address with ?%s")
               .formatted(sink.label(), from.job(), ACCEPTANCE));
     }
-    return !own.equals(ShardProgress.START);
+    return hasItsTopics || !own.equals(ShardProgress.START);
   }
 
   /** Refuses a sink that has them, and would write them in another way. */

@@ -7,10 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
 import takt.api.connector.Source;
@@ -77,15 +75,19 @@ public final class SimLoader implements JobLoader {
     List<Endpoint.Member> parts =
         sinksOf(submission.name()).stream().map(its -> its.route().sink()).toList();
     Endpoint sink = parts.isEmpty() ? Endpoint.STORE : Endpoint.of(parts);
+    List<Growth.Progress> taken = takenOver(submission);
     return new Pinned(
-        new Endpoint("sim", submission.source(), ""), sink, takenOver(submission), null, List.of());
+        new Endpoint("sim", submission.source(), ""),
+        sink,
+        !taken.isEmpty(),
+        taken,
+        null,
+        List.of());
   }
 
-  private static Set<String> takenOver(Submission submission) {
+  private static List<Growth.Progress> takenOver(Submission submission) {
     Growth growth = submission.from() == null ? null : submission.from().growth();
-    return growth == null || submission.fromArchive().isEmpty()
-        ? Set.of()
-        : growth.sinks().stream().map(Growth.Progress::sink).collect(Collectors.toSet());
+    return growth == null || submission.fromArchive().isEmpty() ? List.of() : growth.sinks();
   }
 
   @Override

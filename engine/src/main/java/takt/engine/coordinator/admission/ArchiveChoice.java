@@ -35,7 +35,7 @@ final class ArchiveChoice {
   private volatile @Nullable Growth inherited;
 
   private volatile boolean isInMirror;
-  private volatile Set<String> takenOver = Set.of();
+  private volatile List<Growth.Progress> bequeathed = List.of();
   private volatile List<OutputSchema> outputs = List.of();
 
   ArchiveChoice(Submission submission) {
@@ -43,18 +43,18 @@ final class ArchiveChoice {
   }
 
   /**
-   * A job is an heir if it takes over a sink or the archive of the job that it goes on from. Unless
-   * it is given another, it then keeps that archive. Blocks.
+   * A job is an heir if it goes on in a sink or in the archive of the archived job. Unless it is
+   * given another, it then keeps that archive. Blocks.
    */
   @Nullable Archiving choose(JobLoader loader, JobLoader.Pinned pinned, long job, long nowMs)
       throws IOException {
-    takenOver = pinned.takenOver();
+    bequeathed = pinned.bequeathed();
     outputs = pinned.outputs();
     String asked = canonical(loader, submission.archive());
     String source = submission.fromArchive();
     Growth growth = source.isEmpty() ? null : growth();
     Archiving archiving = null;
-    if (growth != null && (!takenOver.isEmpty() || asked.equals(source))) {
+    if (growth != null && (pinned.continuesASink() || asked.equals(source))) {
       Title.checkNotMoved(loader, growth);
       long sinceMs = nowMs - ArchiveTuning.RECENT_DEEDS_MS;
       if (Deeds.outdate(loader, pinned.source(), requireNonNull(submission.from()), sinceMs)) {
@@ -146,13 +146,12 @@ final class ArchiveChoice {
       entries.add(new Metastore.Create(MetastorePaths.archived(job.id()), nothing));
     }
     for (SinkRoute route : SinkRoute.of(job)) {
-      String name = route.sink().name();
-      byte[] stored =
-          takenOver.contains(name) ? requireNonNull(growth()).progressOf(name).orElse(null) : null;
-      if (stored != null) {
-        byte[] bequeathed =
-            AppendProgress.FORMAT.encode(AppendProgress.FORMAT.decode(stored).bequeathed());
-        entries.add(new Metastore.Create(route.appendedPath(job.id()), bequeathed));
+      for (Growth.Progress its : bequeathed) {
+        if (its.sink().equals(route.sink().name())) {
+          byte[] stored =
+              AppendProgress.FORMAT.encode(AppendProgress.FORMAT.decode(its.stored()).bequeathed());
+          entries.add(new Metastore.Create(route.appendedPath(job.id()), stored));
+        }
       }
     }
     return entries;
