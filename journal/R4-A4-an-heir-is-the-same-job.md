@@ -38,8 +38,12 @@ Beyond 30,000 runs of batches, the commit compares a sample, and `Takeover` the 
 
 `SameJobTest` once met the first of these on busy cores. It cancelled its job before the sink had listed a batch, and a sparse job fills no page of lineage, so the wrong heir ran on. It now waits for the listing.
 
-**Still open.** The independent test of these fixes found that a wrong heir with the sink `store` and the same archive bars the right one, though it fails with no record.
-Its description has its own sinks, progress and facts, so the right heir is refused: "the export does not say what the job wrote to topic".
-Keeping the forebear's is not enough: a new sink writes once the archive has its opening, so it would have to wait for the probation's end, and a stop must not wait for it. No fix has been tried.
+**A wrong heir with other sinks.** The independent test of these fixes found that a wrong heir with the sink `store` and the same archive barred the right one, though it failed with no record.
+Its description had its own sinks, progress and facts, so the right heir was refused: "the export does not say what the job wrote to topic".
+
+| on probation, the description has | |
+| --- | --- |
+| The forebear's sinks alone | A new sink writes once the archive has its opening. It would wait for the probation's end, and a stop with it. |
+| **The heir's, and the forebears' as `FormerSinks`** | Chosen. The submit takes those of which it can take over most. Nothing waits, and the description is larger meanwhile. |
 
 **Tests.** `SameJobTest`, `WrongHeirTest`, `FingerprintTest`, `PrecedentsTest`, and `RestoreTest.anOptionThatTheCodeAsksForIsNeededWhetherOrNotTheJarIsNamed`.

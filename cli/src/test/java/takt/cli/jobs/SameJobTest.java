@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -27,6 +28,7 @@ import takt.engine.job.ArchiveStore;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
+import takt.engine.job.Pack;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.AppendProgress;
 import takt.s3.Bucket;
@@ -155,6 +157,42 @@ class SameJobTest {
     client.stop(heir);
     assertThat(client.awaitEnd(heir, status -> {}).state()).isEqualTo(JobState.STOPPED);
     assertThat(description().growth().owner()).isEqualTo(client.catalog().jobOrThrow(heir).id());
+  }
+
+  @Test
+  void wrongHeirsWithOtherSinksLeaveTheArchivedOneToTheRightHeir() throws Exception {
+    job = "barred";
+    String sink = "--sink=kafka://" + cluster.kafka() + "/barred-out";
+    assertThat(submit(job, jar, "--option=secret_fee=5", sink, "--checkpoint=10m", "--batch=20ms"))
+        .startsWith("0");
+    while (!cancelWithArchivedLineage()) {
+      client.resume(job);
+    }
+    long last = client.job(job).committedBatch();
+
+    for (String other : List.of("--sink=store", sink + "2")) {
+      assertThat(heir("--option=secret_fee=6", other)).startsWith("0");
+      BenchCluster.await("its end", () -> client.job("barred-heir").state() == JobState.FAILED);
+      assertThat(client.job("barred-heir").failure()).contains("has come out otherwise");
+      client.delete("barred-heir");
+    }
+
+    assertThat(heir("--option=secret_fee=5", sink)).startsWith("0");
+    awaitBatch("barred-heir", last + 1);
+    client.stop("barred-heir");
+    assertThat(client.awaitEnd("barred-heir", status -> {}).state()).isEqualTo(JobState.STOPPED);
+  }
+
+  /** False if a checkpoint has come to cover those batches. */
+  private boolean cancelWithArchivedLineage() throws Exception {
+    awaitBatch(job, 1);
+    while (description().packsOf(Pack.LINEAGE).size() < 2) {
+      send();
+    }
+    long archived = description().descent().checkpointBatch();
+    client.cancel(job);
+    return client.catalog().head(client.catalog().jobOrThrow(job)).checkpoint().batch() == archived
+        && description().packsOf(Pack.LINEAGE).size() >= 2;
   }
 
   @Test

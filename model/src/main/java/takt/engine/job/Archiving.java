@@ -1,5 +1,6 @@
 package takt.engine.job;
 
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,4 +16,15 @@ public record Archiving(String address, int generation, @Nullable Forebear foreb
    * @param terms see {@link Growth#terms}
    */
   public record Forebear(String address, long job, long terms) {}
+
+  /**
+   * The forebear, and then those whom a description lists. One that an earlier release has moved
+   * lists none.
+   */
+  public LongStream formerOwners(@Nullable Growth growth) {
+    return LongStream.concat(
+            forebear == null ? LongStream.empty() : LongStream.of(forebear.job()),
+            growth == null ? LongStream.empty() : LongStream.of(growth.formerOwners()))
+        .distinct();
+  }
 }

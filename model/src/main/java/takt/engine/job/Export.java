@@ -1,5 +1,7 @@
 package takt.engine.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Collection;
@@ -268,16 +270,36 @@ public record Export(
     return with(code.with(code.outputs, fingerprint), growth, connectors);
   }
 
+  /** An archive's description as if its job had these sinks, and had not stopped. */
+  public Export with(FormerSinks former) {
+    Growth own = requireNonNull(growth);
+    return with(
+        false,
+        former.label(),
+        code,
+        own.withSinks(own.serial(), former.progress(), former.outputs()),
+        new Connectors(requireNonNull(connectors).sources(), former.notes()));
+  }
+
   private Export with(CodeNote note, @Nullable Growth next, @Nullable Connectors facts) {
+    return with(settled, sink, note, next, facts);
+  }
+
+  private Export with(
+      boolean isSettled,
+      String sinks,
+      CodeNote note,
+      @Nullable Growth next,
+      @Nullable Connectors facts) {
     return new Export(
         job,
         jobId,
         exportedAtMs,
-        settled,
+        isSettled,
         descent,
         note,
         source,
-        sink,
+        sinks,
         intervalMs,
         keyGroups,
         firstIteration,

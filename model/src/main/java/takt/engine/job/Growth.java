@@ -37,7 +37,8 @@ public record Growth(
     List<Progress> sinks,
     List<OutputSchema> outputs,
     String movedTo,
-    @Since(4) @Nullable EarlierCheckpoints earlier) {
+    @Since(4) @Nullable EarlierCheckpoints earlier,
+    @Since(4) List<FormerSinks> formerSinks) {
   private static final int MOST_FORMER_OWNERS = 64;
 
   /**
@@ -75,7 +76,8 @@ public record Growth(
         sinks,
         outputs,
         movedTo,
-        null);
+        null,
+        List.of());
   }
 
   /** Changes with all that an heir must know. A later checkpoint alone does not change it. */
@@ -105,7 +107,8 @@ public record Growth(
         sinks,
         outputs,
         elsewhere,
-        earlier);
+        earlier,
+        formerSinks);
   }
 
   /** The next description's, in which only the sinks have changed. */
@@ -123,10 +126,19 @@ public record Growth(
         opened,
         all,
         movedTo,
-        earlier);
+        earlier,
+        formerSinks);
   }
 
   Growth with(@Nullable EarlierCheckpoints next) {
+    return with(next, formerSinks);
+  }
+
+  public Growth withFormerSinks(List<FormerSinks> former) {
+    return with(earlier, former);
+  }
+
+  private Growth with(@Nullable EarlierCheckpoints next, List<FormerSinks> former) {
     return new Growth(
         owner,
         generation,
@@ -140,6 +152,7 @@ public record Growth(
         sinks,
         outputs,
         movedTo,
-        next);
+        next,
+        former);
   }
 }

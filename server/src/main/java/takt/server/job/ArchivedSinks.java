@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import takt.api.connector.HeritableLogs;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.Export.ConnectorNote;
+import takt.engine.job.FormerSinks;
 import takt.engine.job.Growth;
 import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
@@ -27,8 +28,11 @@ import takt.runtime.OutputSchema;
  * heir must give it just those, whatever its code defines by now.
  */
 record ArchivedSinks(Export from, Growth growth) {
-  /** Null unless the submitted job makes an archived job's batches again. */
-  static @Nullable ArchivedSinks of(Submission submission, Endpoint source) {
+  /**
+   * The archived job's, and then its {@link FormerSinks}. None unless the submitted job makes that
+   * job's batches again.
+   */
+  static List<ArchivedSinks> of(Submission submission, Endpoint source) {
     Export from = submission.from();
     Growth growth = from == null || submission.fromArchive().isEmpty() ? null : from.growth();
     return from != null
@@ -36,8 +40,10 @@ record ArchivedSinks(Export from, Growth growth) {
             && growth.repeatable()
             && from.code().describes(submission)
             && from.sourceCount() == source.parts().size()
-        ? new ArchivedSinks(from, growth)
-        : null;
+        ? Stream.concat(Stream.of(from), growth.formerSinks().stream().map(from::with))
+            .map(one -> new ArchivedSinks(one, requireNonNull(one.growth())))
+            .toList()
+        : List.of();
   }
 
   /** Pins those addresses that are the archived job's, by their names. Blocks. */

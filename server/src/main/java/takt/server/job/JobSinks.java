@@ -48,17 +48,25 @@ final class JobSinks {
   JobLoader.Pinned pin(
       long jobId, Submission submission, Endpoint source, JobLoader.@Nullable Moved moved)
       throws IOException {
-    Export from = submission.from();
+
     Map<String, String> addresses = new TreeMap<>(submission.sinks());
     addresses.put("", submission.sink());
+
+    ArchivedSinks archived = null;
+    Map<String, Endpoint.Member> inherited = Map.of();
+    for (ArchivedSinks those :
+        moved == null ? ArchivedSinks.of(submission, source) : List.<ArchivedSinks>of()) {
+      Map<String, Endpoint.Member> taken =
+          those.takeOver(submission.name(), jobId, addresses, this::provider);
+      if (archived == null || taken.size() > inherited.size()) {
+        archived = those;
+        inherited = taken;
+      }
+    }
+    Export from = archived == null ? submission.from() : archived.from();
     if (from != null) {
       new ExportedSinks(from).requireEach(addresses, outputs);
     }
-    ArchivedSinks archived = moved == null ? ArchivedSinks.of(submission, source) : null;
-    Map<String, Endpoint.Member> inherited =
-        archived == null
-            ? Map.of()
-            : archived.takeOver(submission.name(), jobId, addresses, this::provider);
     Set<String> takenOver = new TreeSet<>(inherited.keySet());
     if (archived != null) {
       takenOver.addAll(archived.unopened(addresses, this::provider));
@@ -69,7 +77,9 @@ final class JobSinks {
     } else {
       known = archived.outputsCovering(outputs);
       archived.storedOutputs().forEach(name -> addresses.putIfAbsent(name, STORE));
-      inherited.keySet().forEach(name -> archived.requireSameOutputs(name, addresses.keySet()));
+      for (String name : inherited.keySet()) {
+        archived.requireSameOutputs(name, addresses.keySet());
+      }
     }
     check(addresses, known);
     List<String> names = List.copyOf(addresses.keySet());

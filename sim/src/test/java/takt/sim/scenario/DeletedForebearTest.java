@@ -4,12 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static takt.sim.scenario.ArchivedRun.NAME;
 
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.sim.cluster.SimNode;
 
 /** An archive outlives its job, and so must the input that it needs. */
 class DeletedForebearTest {
+  @Test
+  void anHeirThatMovesTheArchiveFreesTheInputOfAllBeforeIt() {
+    ArchivedRun run = new ArchivedRun(1);
+    run.until(run.trial, 70);
+    Trial first = run.heir();
+    run.until(first, 100);
+    Set<Long> before = Set.of(run.trial.cluster().job(NAME).id(), first.cluster().job(NAME).id());
+
+    Trial second = run.heirFrom(run.bucket.description(), log -> {}, run.otherBucket);
+    Set<Long> atFirst = run.ask(second, admin -> admin.deletedAmong(before));
+    run.until(second, 300);
+    Set<Long> later = run.ask(second, admin -> admin.deletedAmong(before));
+
+    assertThat(atFirst).isEmpty();
+    assertThat(later).isEqualTo(before);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itsInputIsFreeOnlyIfTheOperatorSaidSo(boolean freesInput) {

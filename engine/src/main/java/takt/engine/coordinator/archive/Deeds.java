@@ -9,7 +9,6 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.HeritableCuts.Deed;
-import takt.engine.job.Archiving;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.Growth;
@@ -103,15 +102,13 @@ public final class Deeds {
     }
   }
 
-  /** An archive that has moved lists no former owner. */
   private static Deed deedOf(JobSpec job, Growth growth) {
-    Archiving.Forebear forebear = requireNonNull(job.archiving()).forebear();
-    LongStream last = forebear == null ? LongStream.empty() : LongStream.of(forebear.job());
+
     return new Deed(
         job.id(),
         growth.serial(),
         growth.terms(),
-        LongStream.concat(last, LongStream.of(growth.formerOwners())).distinct().boxed().toList());
+        requireNonNull(job.archiving()).formerOwners(growth).boxed().toList());
   }
 
   /** When the first batch after its checkpoint opens. */

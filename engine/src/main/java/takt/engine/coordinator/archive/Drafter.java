@@ -16,9 +16,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.engine.archive.StoreCall;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.Archiving;
 import takt.engine.job.Code;
 import takt.engine.job.Export;
 import takt.engine.job.Fingerprint;
+import takt.engine.job.FormerSinks;
 import takt.engine.job.Growth;
 import takt.engine.job.JarBlocks;
 import takt.engine.job.JobLoader;
@@ -77,7 +79,7 @@ final class Drafter {
   private final Lookups<List<BlockRef>, String> references;
   private final Lookups<Occasion, Export.Connectors> facts;
   private final Lookups<Map<String, String>, String> fingerprints;
-  private final Lookups<Long, Export.CodeNote> notes;
+  private final Lookups<Long, Export> taken;
 
   /** The state that was drafted last, and a later one that is on its way. */
   private @Nullable State kept;
@@ -108,7 +110,7 @@ final class Drafter {
     references = new Lookups<>(scope, changed);
     facts = new Lookups<>(scope, changed);
     fingerprints = new Lookups<>(scope, changed);
-    notes = new Lookups<>(scope, changed);
+    taken = new Lookups<>(scope, changed);
   }
 
   /** Starts from a description that was read, or from an empty archive. */
@@ -152,14 +154,17 @@ final class Drafter {
             : uploads.name(pagesFrom(now.head(), batch), origin);
     String fingerprint = fingerprintOf(job.spec());
     Export.Connectors connectors = factsOf(now, batch);
-    Export.CodeNote inherited = probation.lasts() ? inheritedCode(described, job.spec()) : null;
+    boolean inherits =
+        probation.lasts()
+            || (serial == 1 && requireNonNull(job.spec().archiving()).forebear() != null);
+    Export before = described == null && inherits ? takenBy(job.spec()) : described;
 
     wanted.addAll(files);
     wanted.addAll(pages);
     Stream.of(state, coming).filter(Objects::nonNull).forEach(its -> wanted.addAll(its.packs()));
     wanted.removeIf(pack -> !uploads.isStored(pack) && !pack.isMadeOf(job.id()));
     uploads.want(wanted, described == null ? List.of() : described.packs());
-    Stream.of(indexes, points, sums, references, facts, fingerprints, notes)
+    Stream.of(indexes, points, sums, references, facts, fingerprints, taken)
         .forEach(Lookups::endRound);
     Export outdated = described != null && hasOlderCode(described, job) ? described : null;
     if (state == null
@@ -167,7 +172,7 @@ final class Drafter {
         || parameters == null
         || fingerprint == null
         || connectors == null
-        || (probation.lasts() && inherited == null)
+        || (inherits && before == null)
         || !files.stream().allMatch(uploads::isStored)
         || (outdated != null && (job.upgrade() != null || batch != now.head().committed()))) {
       return outdated == null ? null : withSinks(outdated, now, connectors, serial);
@@ -178,13 +183,19 @@ final class Drafter {
     Export.Contents contents = new Export.Contents(jar, parameters, packs, connectors);
     Export description =
         Export.of(job, now.head(), state.point(), contents, now.hasStoppedAt(batch), now.atMs())
-            .with(growth(now, described, serial))
+            .with(growth(now, before, serial))
             .withFingerprint(fingerprint);
     return new Draft(
-        // A wrong option may give the code another shape, which the right heir would not fit.
-        inherited == null ? description : description.withCode(inherited),
+        probation.lasts() ? onProbation(description, requireNonNull(before)) : description,
         state.packs().stream().allMatch(uploads::isStored) ? state.asOf() : null,
         job.upgrade() != null);
+  }
+
+  /** Keeps what the next heir needs if this one is wrong: the sinks, and the code's shape. */
+  private static Export onProbation(Export own, Export before) {
+    return own.withCode(before.code())
+        .with(
+            requireNonNull(own.growth()).withFormerSinks(FormerSinks.besides(own.sink(), before)));
   }
 
   private static boolean hasOlderCode(Export described, JobRecord job) {
@@ -411,14 +422,11 @@ final class Drafter {
   }
 
   /** A new prefix has no description yet, so that of the old one is read. Null until then. */
-  private Export.@Nullable CodeNote inheritedCode(@Nullable Export described, JobSpec heir) {
-    return described != null
-        ? described.code()
-        : notes.get(
-            heir.id(),
-            (scope, done) ->
-                StoreCall.run(
-                    scope, () -> Title.taken(loader, heir).code(), done, why -> scope.close()));
+  private @Nullable Export takenBy(JobSpec heir) {
+    return taken.get(
+        heir.id(),
+        (scope, done) ->
+            StoreCall.run(scope, () -> Title.taken(loader, heir), done, why -> scope.close()));
   }
 
   /** Null until it is worked out. */
@@ -482,13 +490,14 @@ final class Drafter {
         });
   }
 
-  private static Growth growth(JobAtRoundStart now, @Nullable Export described, long serial) {
+  private static Growth growth(JobAtRoundStart now, @Nullable Export before, long serial) {
     JobRecord job = now.job();
+    Archiving archiving = requireNonNull(job.spec().archiving());
     return new Growth(
         job.id(),
-        requireNonNull(job.spec().archiving()).generation(),
+        archiving.generation(),
         serial,
-        described == null ? new long[0] : requireNonNull(described.growth()).formerOwners(),
+        archiving.formerOwners(before == null ? null : before.growth()).toArray(),
         job.decisions(),
         job.spec().code().revision(),
         job.traits().repeatsBatches(),
