@@ -10,6 +10,6 @@
 That tells winner from loser in any stretch of the cuts, also one without their first deeds: a description is stale if a job outside its line follows any of its former owners and has a serial above 0.
 So the loser's replica gives no heir, and the loser's deed does not make the winner's archive stale. No format changes.
 
-**Left open.** N971 and U6 need a change to count only once its deed is read back. That alone is not enough: an heir that loses to such a deed has already fenced its forebear, so readers of the cuts must learn to pass over a void deed.
+**Left for [later](R4-N971-a-change-counts-with-its-deed.md).** N971 and U6 need a change to count only once its deed is read back. That alone is not enough: an heir that loses to such a deed has already fenced its forebear, so readers of the cuts must learn to pass over a void deed.
 
-**Tests.** `StaleReplicaTest.ofTwoHeirsTheOneWithTheLaterDeedFailsAndItsReplicaGivesNoOther` and `thatDeedHarmsNeitherTheFirstHeirNorItsOwnHeir`. N971 and U6 have marked tests there.
+**Tests.** `StaleReplicaTest.ofTwoHeirsTheOneWithTheLaterDeedFailsAndItsReplicaGivesNoOther` and `thatDeedHarmsNeitherTheFirstHeirNorItsOwnHeir`.

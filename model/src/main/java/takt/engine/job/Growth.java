@@ -14,7 +14,8 @@ import takt.runtime.OutputSchema;
  * @param owner the only job that may write the archive. It is the described one, unless an heir has
  *     just taken over.
  * @param generation the owner's; see {@link Archiving}
- * @param serial how many descriptions the owner has written
+ * @param serial how many descriptions the owner has written. Before its first, it is minus the
+ *     described job's, or 0 from an earlier release.
  * @param formerOwners the latest few, whose packs the owner may delete
  * @param decisions see {@link JobRecord#decisions}
  * @param revision of the described code
@@ -97,7 +98,7 @@ public record Growth(
     return new Growth(
         heir,
         generation + 1,
-        0,
+        -Math.abs(serial),
         former,
         decisions,
         revision,

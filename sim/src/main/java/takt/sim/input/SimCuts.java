@@ -53,6 +53,12 @@ public final class SimCuts implements HeritableCuts {
     return acceptsOtherAnswers;
   }
 
+  /** As when the topic is deleted, and a job restores the cuts. */
+  public void loseDeeds() {
+    deeds.clear();
+    fencedAtMs.clear();
+  }
+
   public void acceptOtherAnswers() {
     acceptsOtherAnswers = true;
   }

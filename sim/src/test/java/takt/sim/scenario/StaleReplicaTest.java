@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.HeritableCuts.Deed;
+import takt.engine.job.Growth;
+import takt.engine.policy.ArchiveTuning;
 import takt.knownbugs.KnownBug;
 import takt.sim.input.SimCuts;
 
@@ -93,10 +96,66 @@ class StaleReplicaTest {
   }
 
   @Test
-  @KnownBug(id = "N971", failsWith = "[the forebear's refusal]")
   void aForebearTakesNoChangeOnceAReplicaHasGivenAnHeir() {
+    assertTheForebearRefusesAfter(heir -> {});
+  }
+
+  @Test
+  void norWhenTheFirstDeedsOfAnHeirAtRestHaveExpired() {
+    assertTheForebearRefusesAfter(
+        heir -> {
+          run.ask(heir, admin -> admin.cancel(ArchivedRun.NAME));
+          run.runFor(3_000);
+          cuts.loseDeeds();
+          run.runFor(ArchiveTuning.DEED_MS);
+        });
+  }
+
+  @Test
+  @KnownBug(id = "U6", failsWith = "[the forebear's refusal]")
+  void norJustAfterTheTopicOfCutsWasDeleted() {
+    assertTheForebearRefusesAfter(heir -> cuts.loseDeeds());
+  }
+
+  /** The bid comes after the job has looked for one. */
+  @Test
+  void aChangeWhoseDeedFollowsAnHeirsBidIsNotConfirmedAndRunsNoBatch() {
+    Growth before = run.bucket.description().growth();
+    cuts.beforeFiling(
+        deed -> {
+          if (deed.job() == before.owner() && deed.terms() != before.terms()) {
+            cuts.file(new Deed(~before.owner(), 0, before.decisions(), List.of()), 0);
+          }
+        });
+
+    assertThatThrownBy(() -> run.setWeights(run.trial, 1)).hasMessageContaining("not confirmed");
+
+    assertThat(run.awaitEnd(run.trial)).contains("from a copy of its archive");
+    assertThat(run.archived().decisions()).isEqualTo(before.decisions());
+  }
+
+  /** The change's deed comes after the heir has taken the replica over. */
+  @Test
+  void anHeirWhoseBidFollowsAChangeEndsOnlyItselfAndItsReplicaGivesNoOther() {
+    Growth before = run.bucket.description().growth();
+    cuts.beforeFiling(
+        deed -> {
+          if (deed.job() != before.owner()) {
+            cuts.file(new Deed(before.owner(), before.serial() + 1, 7, List.of()), 0);
+          }
+        });
+
+    assertThat(run.awaitEnd(run.heirOfTheReplica())).contains("has just been changed");
+
+    assertThatThrownBy(run::heirOfTheReplica).hasMessageContaining(STALE);
+    assertFillsTheSink(run.trial);
+  }
+
+  private void assertTheForebearRefusesAfter(Consumer<Trial> step) {
     run.ask(run.trial, admin -> admin.cancel(ArchivedRun.NAME));
-    run.until(run.heirOfTheReplica(), 150);
+    Trial heir = run.heirOfTheReplica();
+    run.until(heir, 150);
+    step.accept(heir);
 
     assertThat(catchThrowable(() -> run.setWeights(run.trial, 1)))
         .as("the forebear's refusal")
@@ -104,7 +163,6 @@ class StaleReplicaTest {
   }
 
   @Test
-  @KnownBug(id = "U6", failsWith = "[the refusal of the change or the heir]")
   void oneThatLacksAChangeIsRefusedThoughTheLeaderCouldFileNoDeed() {
     cuts.beforeFiling(
         deed -> {

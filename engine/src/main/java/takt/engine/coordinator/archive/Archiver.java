@@ -47,6 +47,11 @@ import takt.engine.protocol.Heartbeat;
  */
 public final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+  private static final String NO_CHANGE = "the job takes no change, as ";
+  private static final String NO_DEED =
+      "a change must be noted in the source's topic of cuts, and the leader cannot do that";
+  private static final String OUTBID =
+      "another job has taken over from a copy of its archive, and goes on in its place; delete this one";
 
   /** A value that is in the job's record, and is confirmed once the archive has it. */
   private record Unconfirmed(long fromBatch, CompletableFuture<Long> done) {}
@@ -295,7 +300,7 @@ public final class Archiver {
             judge(
                 new Title.Verdict(
                     null,
-                    "another job has taken over first, from another copy of the archive; delete this one, which has written nothing"),
+                    "another job has taken over first, from another copy of the archive, or the archived job has just been changed; delete this one, which has written nothing"),
                 before);
             return;
           }
@@ -347,7 +352,7 @@ public final class Archiver {
             }
           });
     } else {
-      note(noteOf(draft, now, before, before.serial()));
+      register(described, served, () -> note(noteOf(draft, now, before, before.serial())));
     }
   }
 
@@ -367,9 +372,40 @@ public final class Archiver {
         () -> Title.write(store(), found, next),
         written -> {
           hold(written);
-          served.forEach(changes::begin);
-          note(noteOf(draft, now, before, before.serial() + 1));
+          register(next, served, () -> note(noteOf(draft, now, before, before.serial() + 1)));
         });
+  }
+
+  /**
+   * A change begins, and later counts, only if the source's cuts show that no replica has given an
+   * heir.
+   */
+  private void register(Export written, List<ChangeRequests.Request> served, Runnable then) {
+    Archived before = requireNonNull(noted);
+    boolean isChanged =
+        before.decisions() != 0
+            && before.decisions() != requireNonNull(written.growth()).decisions();
+    if (!isChanged && served.isEmpty()) {
+      then.run();
+      return;
+    }
+    changes.hinder(served, NO_DEED + "; the job goes on unchanged, so try again later");
+    deeds.contend(
+        job.record().spec(),
+        written,
+        before.decisions(),
+        isFirst -> {
+          if (isFirst) {
+            served.forEach(changes::begin);
+            then.run();
+          } else if (isChanged) {
+            judge(new Title.Verdict(null, OUTBID), before);
+          } else {
+            served.forEach(each -> changes.refuse(each, NO_CHANGE + OUTBID));
+            then.run();
+          }
+        },
+        why -> giveUp(NO_DEED + ": " + why));
   }
 
   /** Whether the job's batches or a sink's first rows wait for it. */
@@ -450,7 +486,7 @@ public final class Archiver {
   private void endRound() {
     JobRecord now = job.record();
     if (lostTo != null) {
-      changes.all().forEach(each -> changes.refuse(each, "the job takes no change, as " + lostTo));
+      changes.all().forEach(each -> changes.refuse(each, NO_CHANGE + lostTo));
       if (now.state().isActive()) {
         job.fail(lostTo);
       }

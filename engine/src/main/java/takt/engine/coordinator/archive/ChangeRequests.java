@@ -125,6 +125,11 @@ public final class ChangeRequests {
         : "";
   }
 
+  /** Says why these are refused, if they do not begin in time. */
+  void hinder(List<Request> ready, String why) {
+    ready.forEach(each -> each.hindrance = why);
+  }
+
   void begin(Request request) {
     try {
       if (waiting.remove(request)) {

@@ -1,18 +1,21 @@
 package takt.engine.coordinator.archive;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.archive.StoreCall;
 import takt.engine.coordinator.CoordinatorContext;
+import takt.engine.job.Export;
 import takt.engine.job.Growth;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
 import takt.engine.meta.Scope;
 import takt.engine.policy.ArchiveTuning;
 
 /**
- * Files a job's {@linkplain Deeds deed} after each change, and now and then while the job runs,
- * since cuts expire. Nothing waits for it. Used on the loop.
+ * Files a job's {@linkplain Deeds deed} for each change. Cuts expire, so it repeats that now and
+ * then, while the job runs or fences a forebear. Used on the loop.
  */
 final class DeedFiler {
   private static final Logger LOG = LoggerFactory.getLogger(DeedFiler.class);
@@ -22,17 +25,43 @@ final class DeedFiler {
   private @Nullable Growth filed;
   private long filedAtMs;
   private boolean isFiling;
+  private long clearMs;
 
   DeedFiler(Scope scope, CoordinatorContext node) {
     this.scope = scope;
     this.node = node;
   }
 
+  /** See {@link Deeds#comesFirst}. */
+  void contend(
+      JobSpec job,
+      Export written,
+      long decisions,
+      Consumer<Boolean> isFirst,
+      Consumer<String> failed) {
+    long nowMs = node.clock().millis();
+    long sinceMs = clearMs;
+    StoreCall.run(
+        scope,
+        () -> Deeds.comesFirst(node.loader(), job, written, decisions, sinceMs, nowMs),
+        hasWon -> {
+          if (hasWon) {
+            clearMs = nowMs;
+            filed = written.growth();
+            filedAtMs = scope.millis();
+          }
+          isFirst.accept(hasWon);
+        },
+        failed);
+  }
+
+  /** Nothing waits for this. */
   void archiveHas(JobRecord job, Growth written) {
+    boolean mustLast = job.state().isActive() || written.generation() > 0;
     boolean isDue =
         filed == null
             || filed.terms() != written.terms()
-            || (job.state().isActive() && scope.millis() - filedAtMs >= ArchiveTuning.DEED_MS);
+            || (mustLast && scope.millis() - filedAtMs >= ArchiveTuning.DEED_MS);
     if (isFiling || !isDue || written.serial() == 0) {
       return;
     }

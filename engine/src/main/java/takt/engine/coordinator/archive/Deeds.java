@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.HeritableCuts.Deed;
 import takt.engine.job.Endpoint;
@@ -16,10 +17,15 @@ import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.log.Archived;
+import takt.engine.policy.ArchiveTuning;
 
 /**
  * Says among a source's {@linkplain HeritableCuts cuts} who has an archive. That reaches a forebear
  * which the store cannot, and a submit from a replica that lags. Calls block.
+ *
+ * <p>A job's change and an heir that lacks it each write there and then read, so one sees the
+ * other, and the first wins. The heir writes a {@linkplain #bidFor bid} for that, since its deed
+ * would end the job even if it came second.
  */
 public final class Deeds {
   private Deeds() {}
@@ -31,10 +37,8 @@ public final class Deeds {
   public static boolean outdate(JobLoader loader, Endpoint source, Export described, long sinceMs)
       throws IOException {
     JobLoader.InputCuts input = loader.cutsOf(source);
-    Growth growth = requireNonNull(described.growth());
     return input != null
-        && input.cuts().readFrom(Math.max(sinceMs, openMs(described))).deeds().stream()
-            .anyMatch(deed -> outdates(deed, growth));
+        && outdate(input.cuts().readFrom(Math.max(sinceMs, openMs(described))).deeds(), described);
   }
 
   /** Why a description that deeds {@link #outdate} gives no heir. */
@@ -43,14 +47,29 @@ public final class Deeds {
         .formatted(address);
   }
 
-  private static boolean outdates(Deed deed, Growth growth) {
+  private static boolean outdate(List<Deed> deeds, Export described) {
+    Growth growth = requireNonNull(described.growth());
     List<Long> line =
         LongStream.concat(LongStream.of(growth.owner()), LongStream.of(growth.formerOwners()))
             .boxed()
             .toList();
-    return deed.job() == growth.owner()
-        ? deed.serial() > growth.serial() && deed.terms() != growth.terms()
-        : supplants(deed, line);
+    // The described job can still be changed until its heir has filed a deed.
+    boolean isOpen =
+        growth.serial() < 0
+            && deeds.stream()
+                .noneMatch(
+                    deed ->
+                        line.contains(deed.job()) && deed.forebears().contains(described.jobId()));
+    return deeds.stream()
+        .anyMatch(
+            deed ->
+                supplants(deed, line)
+                    || changes(deed, growth.owner(), growth.serial(), growth)
+                    || (isOpen && changes(deed, described.jobId(), -growth.serial(), growth)));
+  }
+
+  private static boolean changes(Deed deed, long job, long serial, Growth growth) {
+    return deed.job() == job && deed.serial() > serial && deed.terms() != growth.terms();
   }
 
   /**
@@ -70,7 +89,7 @@ public final class Deeds {
    * Keeps an heir's forebears from all cuts that are not yet decided.
    *
    * @param taken the description as the heir has taken it over
-   * @return see {@link Archived#fencedAt}; empty if another heir's deed came first
+   * @return see {@link Archived#fencedAt}; empty if a change or another heir came first
    */
   static OptionalLong fence(JobLoader loader, JobRecord heir, Export taken, long nowMs)
       throws IOException {
@@ -78,20 +97,65 @@ public final class Deeds {
     if (input == null) {
       return OptionalLong.of(Archived.UNFENCED);
     }
-    Deed deed = deedOf(heir.spec(), requireNonNull(taken.growth()));
-    input.cuts().file(deed, Math.max(nowMs, openMs(taken)));
-    HeritableCuts.Tail tail = input.cuts().readFrom(openMs(taken));
-    if (!tail.deeds().contains(deed)) {
-      throw new IOException("the source's cuts end before this job's deed, so their reads lag");
+    long timeMs = Math.max(nowMs, openMs(taken));
+    Growth growth = requireNonNull(taken.growth());
+    Deed bid = bidFor(taken.jobId(), growth.decisions());
+    List<Deed> found = fileAndRead(input, bid, timeMs, openMs(taken)).deeds();
+    if (outdate(found.subList(0, found.lastIndexOf(bid)), taken)) {
+      return OptionalLong.empty();
     }
-    if (tail.deeds().stream()
-        .takeWhile(one -> !one.equals(deed))
-        .anyMatch(one -> supplants(one, deed.forebears()))) {
+    Deed deed = deedOf(heir.spec(), growth);
+    HeritableCuts.Tail tail = fileAndRead(input, deed, timeMs, openMs(taken));
+    if (before(deed, tail).anyMatch(one -> supplants(one, deed.forebears()))) {
       return OptionalLong.empty();
     }
     // Where the forebear has left no cuts, as in a mirror, only the submit tells how far it came.
     long reachedMs = tail.decidedMs() == 0 ? heir.traits().submittedAtMs() : tail.decidedMs();
     return OptionalLong.of(heir.batchesClosedBy(Math.max(reachedMs, openMs(taken))));
+  }
+
+  /**
+   * Files the deed of a description that the job has written, and says whether no heir came first.
+   *
+   * @param decisions those that the job had before
+   * @param clearMs the time of the last deed that came first, or 0
+   */
+  static boolean comesFirst(
+      JobLoader loader, JobSpec job, Export written, long decisions, long clearMs, long nowMs)
+      throws IOException {
+    JobLoader.InputCuts input = loader.cutsOf(job.source());
+    if (input == null) {
+      return true;
+    }
+    // No checkpoint passes an heir's deed, which follows its bid at once.
+    long sinceMs =
+        Math.max(clearMs, Math.min(openMs(written), nowMs - ArchiveTuning.RECENT_DEEDS_MS));
+    Deed deed = deedOf(job, requireNonNull(written.growth()));
+    Deed bid = bidFor(job.id(), decisions);
+    return before(deed, fileAndRead(input, deed, nowMs, Math.min(sinceMs, nowMs)))
+        .noneMatch(one -> one.equals(bid) || one.forebears().contains(job.id()));
+  }
+
+  /**
+   * Says that an heir is about to go on with these decisions of a job. It is of no job, and ends
+   * none.
+   */
+  private static Deed bidFor(long job, long decisions) {
+    return new Deed(~job, 0, decisions, List.of());
+  }
+
+  private static HeritableCuts.Tail fileAndRead(
+      JobLoader.InputCuts input, Deed deed, long timeMs, long sinceMs) throws IOException {
+    input.cuts().file(deed, timeMs);
+    HeritableCuts.Tail tail = input.cuts().readFrom(sinceMs);
+    if (!tail.deeds().contains(deed)) {
+      throw new IOException("the source's cuts end before this job's deed, so their reads lag");
+    }
+    return tail;
+  }
+
+  private static Stream<Deed> before(Deed deed, HeritableCuts.Tail tail) {
+    return tail.deeds().stream().takeWhile(one -> !one.equals(deed));
   }
 
   /** Files the deed of a description that the job has written. */
@@ -106,7 +170,7 @@ public final class Deeds {
 
     return new Deed(
         job.id(),
-        growth.serial(),
+        Math.max(0, growth.serial()),
         growth.terms(),
         requireNonNull(job.archiving()).formerOwners(growth).boxed().toList());
   }
