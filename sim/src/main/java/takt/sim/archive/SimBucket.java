@@ -142,7 +142,7 @@ public final class SimBucket implements ArchiveStore {
 
   @Override
   public Optional<String> replace(String name, String version, byte[] bytes) throws IOException {
-    if (takeoverMs > 0 && requireNonNull(Export.FORMAT.decode(bytes).growth()).serial() == 0) {
+    if (takeoverMs > 0 && requireNonNull(Export.FORMAT.decode(bytes).growth()).serial() <= 0) {
       if (sim.millis() - describedAtMs < takeoverMs) {
         return Optional.empty();
       }
