@@ -45,7 +45,7 @@ mounted there so never started, and was told to use an empty folder. It now also
   No note can close that. A commit is confirmed, and read, once most members have it. Take one run in which the members are copied, commit, and are put back after a power loss, and another in
   which that commit's request is lost. Until another disk has synced news of the commit, both leave the same bytes everywhere, and the second must start. A disk that each commit waits for is
   one more member, and can be put back with the others. Notes can only be made more often.
-- They also pass for a worker that starts only after 16 more leaders have led the copy.
+- They also passed for a worker that started only after 16 more leaders had led the copy. That is [fixed](R4-U1-forgotten-leaders.md).
 - A copy of a whole cluster has the same id.
 - A worker without an id and without blocks joins any cluster, also a wrong one, and must then be emptied.
 

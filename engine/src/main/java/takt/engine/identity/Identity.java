@@ -116,6 +116,10 @@ public final class Identity {
         found -> {
           if (found != null && lease.raise(found)) {
             goOn.run();
+          } else if (LeaseNote.isForgotten(found, lease.latest())) {
+            refuse(
+                "this node has been away for too many leaders to tell whether the metastore was put back from a copy meanwhile."
+                    + " If it was not, remove the file data/lease-* in this node's folder");
           } else {
             refuseOldCopy("this node");
           }

@@ -50,6 +50,13 @@ public final class LeaseNote {
             && LeaseRecord.FORMAT.decode(lease.data()).follows(seen, lease.version()));
   }
 
+  /** See {@link LeaseRecord#hasForgotten}. */
+  static boolean isForgotten(@Nullable Found lease, LeaseRecord.@Nullable Mark seen) {
+    return seen != null
+        && lease != null
+        && LeaseRecord.FORMAT.decode(lease.data()).hasForgotten(seen);
+  }
+
   /** Raises the note, or gives false if the lease does not follow it. */
   boolean raise(Found lease) {
     if (!follows(lease, latest)) {

@@ -48,14 +48,19 @@ public final class LeaseWitnesses {
         .latest(
             MetastorePaths.LEASE,
             found -> {
-              for (Heartbeat one : waiting) {
+              // A forgotten note proves nothing, and its worker ends at its next look.
+              List<Heartbeat> witnesses =
+                  waiting.stream()
+                      .filter(one -> !LeaseNote.isForgotten(found, one.lease()))
+                      .toList();
+              for (Heartbeat one : witnesses) {
                 if (!LeaseNote.follows(found, one.lease())) {
                   identity.refuseOldCopy(one.self().id());
                   return;
                 }
               }
               reading = false;
-              waiting.forEach(hear);
+              witnesses.forEach(hear);
               maybeRead();
             });
   }

@@ -19,7 +19,10 @@ public record LeaseRecord(
   public static final int MOST = Integer.MAX_VALUE;
 
   /** Past this many, the oldest is forgotten. */
-  private static final int EARLIER_KEPT = 16;
+  public static final int EARLIER_KEPT = 1024;
+
+  /** Releases up to c9991584 kept this many, so a list as long may lack leaders of their time. */
+  private static final int ONCE_KEPT = 16;
 
   /** One write of the lease: the entry's version, and the token of the leader that made it. */
   public record Mark(int version, long token) {}
@@ -39,13 +42,22 @@ public record LeaseRecord(
    * from a copy reaches the same versions again, but under another leader. Versions wrap around.
    */
   public boolean follows(Mark seen, int version) {
-    boolean forgotten =
-        earlier.size() >= EARLIER_KEPT && seen.version() - earlier.get(0).version() <= 0;
-    return forgotten
+    return (mayPrecedeTheList(seen) && !hasForgotten(seen))
         || marks(version)
             .filter(last -> seen.version() - last.version() <= 0)
             .limit(1)
             .anyMatch(last -> last.token() == seen.token());
+  }
+
+  /** Whether a write lies too many leaders back to tell if this record follows it. */
+  public boolean hasForgotten(Mark seen) {
+    return earlier.size() >= EARLIER_KEPT && mayPrecedeTheList(seen);
+  }
+
+  private boolean mayPrecedeTheList(Mark seen) {
+    return earlier.size() >= ONCE_KEPT
+        && seen.version() - earlier.get(0).version() <= 0
+        && seen.token() != earlier.get(0).token();
   }
 
   private Stream<Mark> marks(int version) {

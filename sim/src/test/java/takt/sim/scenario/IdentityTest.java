@@ -14,6 +14,7 @@ import takt.base.Metastore;
 import takt.base.Roster;
 import takt.engine.identity.FolderMark;
 import takt.engine.identity.LeaseNote;
+import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Tombstone;
 import takt.engine.policy.SpaceTuning;
@@ -149,6 +150,53 @@ class IdentityTest {
       assertThat(worker.machine().refusal()).contains("is older");
       assertThat(worker.machine().disk().names()).isEqualTo(before.get(worker.id()));
     }
+  }
+
+  @Test
+  void workersRefuseAnOldCopyThatManyLeadersHaveLed() {
+    Run run =
+        Runs.paced(trial, new Fraud(500), Traffic.steady(8, 200, 3), Runs.ONE_ATTEMPT).until(20);
+    SimMetastore old = sim.metastore().copy(path -> true);
+    run.finish();
+    sim.runFor(10_000);
+    nodes().forEach(node -> node.machine().kill());
+    cluster.coordinators().forEach(IdentityTest::unmark);
+    for (int round = 0; round < 40; round++) {
+      cluster.coordinators().forEach(node -> node.restartWith(old));
+      sim.runFor(20_000);
+    }
+    Map<String, List<String>> before = files();
+
+    cluster.workers().forEach(node -> node.restartWith(old));
+    sim.runFor(30_000);
+
+    for (SimNode worker : cluster.workers()) {
+      assertThat(worker.machine().refusal()).contains("is older");
+      assertThat(worker.machine().disk().names()).isEqualTo(before.get(worker.id()));
+    }
+  }
+
+  @Test
+  void aWorkerWhoseLastLeaderIsForgottenEndsAloneAndSaysWhy() {
+    finishedJob();
+    sim.runFor(10_000);
+    SimNode away = cluster.workers().get(0);
+    away.machine().kill();
+    for (int round = 0; round < LeaseRecord.EARLIER_KEPT + 20; round++) {
+      cluster.coordinators().forEach(node -> node.machine().kill());
+      cluster.coordinators().forEach(SimNode::start);
+      sim.runFor(5_000);
+    }
+
+    away.start();
+    sim.runFor(10_000);
+
+    assertThat(away.machine().refusal()).contains("too many leaders", "data/lease-*");
+    assertThat(nodes()).filteredOn(node -> !node.machine().isRunning()).containsExactly(away);
+
+    SimDisk disk = away.machine().disk();
+    disk.names().stream().filter(name -> name.startsWith(LeaseNote.PREFIX)).forEach(disk::lose);
+    startAll();
   }
 
   @Test
