@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
+import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
@@ -84,6 +85,20 @@ class SinkLossTest {
     run.finish();
     assertThat(sink.lacksNothing()).isTrue();
     assertThat(sink.skipped(1)).isBetween(1, before - 1);
+  }
+
+  @Test
+  @KnownBug(id = "E4", failsWith = "what a refill waits for")
+  void rowsPastTheRetentionAreWrittenAgainIfTheInputIsWhole() {
+    submit(600, SETTINGS.withRetain(5_000));
+    run.until(250);
+    sink.elect(1, sink.seen(1));
+    run.until(500);
+
+    assertThat(waitingFor()).as("what a refill waits for").isEmpty();
+    run.finish();
+    assertThat(sink.skipped(1)).isZero();
+    assertThat(sink.lacksNothing()).isTrue();
   }
 
   @Test
