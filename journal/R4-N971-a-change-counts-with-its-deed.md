@@ -18,6 +18,7 @@ The job does the same before a request begins, so the usual outcome is a refusal
 The takeover used to erase the forebear's serial, without which no deed can be told to be later. It now keeps it, negated. So the replica of an heir that has lost gives no other.
 
 **Cost.** A change needs the brokers of the cuts: it is refused after 15 s without them, and a job that loses them in mid-change waits. It takes two writes and reads of the cuts, one of them while the job pauses.
+Each opens connections of its own. A `set` over HTTP took 508 ms in place of 95 ms (medians of 11, one run each, with one of Takt's brokers and all nodes on 4 cores).
 The first read reaches back five minutes, or to the archived checkpoint. An heir writes and reads once more.
 
 **Limits.** Both clusters need this release. An heir's leader that freezes for over five minutes between reading its bid and filing its deed can be missed by a running job.

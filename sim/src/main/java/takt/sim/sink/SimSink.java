@@ -70,6 +70,7 @@ public final class SimSink {
   private boolean hasRival;
   private boolean isJudged = true;
   private int generation;
+  private boolean hidesClaims;
   private boolean holdsBackListing;
   private boolean delaysListing;
   private @Nullable Runnable delayed;
@@ -395,6 +396,11 @@ public final class SimSink {
                     : CompletableFuture.completedFuture(null));
   }
 
+  /** As a deposed broker does, which still answers for the claims. */
+  public void hideOthersClaims() {
+    hidesClaims = true;
+  }
+
   /** Raises it to this one, if it is lower. */
   CompletableFuture<Long> latestGeneration(String from, int least) {
     return call(
@@ -403,7 +409,7 @@ public final class SimSink {
             new Tip(0, 0, 0),
             answer -> {
               generation = Math.max(generation, least);
-              answer.accept(generation);
+              answer.accept(hidesClaims ? least : generation);
             })
         .thenApply(Tip::entries);
   }

@@ -2,6 +2,7 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.sim.scenario.ArchivedRun.NAME;
 
 import java.util.Set;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.Export;
+import takt.knownbugs.KnownBug;
 import takt.runtime.JobFailedException;
 import takt.runtime.Step;
 import takt.sim.input.SimCuts;
@@ -207,6 +209,22 @@ class HeirTest {
     cuts.acceptOtherAnswers();
 
     assertThatThrownBy(() -> run.setWeights(heir, 1)).hasMessageContaining("sink has that batch");
+  }
+
+  @Test
+  @KnownBug(id = "U9", failsWith = "[the heir's refusal]")
+  void anHeirTakesAChangeWhereItsForebearWasStuckToo() {
+    ArchivedRun run = new ArchivedRun(1, new SimCuts());
+    run.until(run.trial, 70);
+    run.setUpHeirs(cluster -> failOncePast(200, cluster));
+    Trial stuck = run.heir();
+    assertThat(run.awaitEnd(stuck)).contains("it lacks room here");
+    run.runFor(3_000);
+    stuck.cluster().nodes().forEach(node -> node.machine().kill());
+    Trial heir = run.heirFrom(run.bucket.description(), log -> log.setCost(3_000_000));
+    assertThat(run.awaitEnd(heir)).contains("it lacks room here");
+
+    assertThat(catchThrowable(() -> run.setWeights(heir, 1))).as("the heir's refusal").isNull();
   }
 
   /** Its forebear has listed about 70 batches, and committed 120. */
