@@ -1,7 +1,5 @@
 # A2: with all defaults, a fault changed decisions
 
-**This fix is not in force.** It is commit de48efcf, which the next one takes back. No independent test has tried it, and it makes a job wait for an open transaction, for a leader that only Takt cannot reach (P45), and for a broker that does not name its log's end.
-
 **Found by** the independent test of input. [K6](K6-the-brokers-clock.md) and [N720](N720-stamped-but-not-appended.md) had left it open.
 
 **How it showed.** Each card paid twice, into different partitions. After a broker's cut or freeze of 3 s, a slow append on unchanged Kafka, or with a clock 20 ms behind, the live job approved the later payment. A job that read the same log afterwards approved the earlier.

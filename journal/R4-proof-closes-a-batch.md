@@ -1,7 +1,5 @@
 # Proof closes a Kafka batch
 
-**This fix is not in force.** It is commit de48efcf, which the next one takes back. No independent test has tried it, and it makes a job wait for an open transaction, for a leader that only Takt cannot reach (P45), and for a broker that does not name its log's end.
-
 **The problem.** The same log must give the same batches ([A2](R4-A2-guesses-closed-batches.md)). A record's time is the highest stamp up to it, so a committed record of a later batch proves that a batch has ended. A quiet partition has no such record, and Takt guessed.
 
 **The rule.** With `LogAppendTime`, a batch that ends at T closes only if every broker that could stamp a record has said, after T, that it has none that the reader lacks.
@@ -33,6 +31,18 @@ No read-only rule covers that clock. Take two runs that are alike until the read
 | --- | --- |
 | Date records by the marker that makes them readable | Other partitions would go on while one is open. It changes what jobs compute, so it needs version 2 of the cuts, a new `Semantics`, and all jobs of a topic to change together. Not built. |
 | **Keep their stamps, and wait for the marker** | Kept. It is what a backfill computes already, on any brokers. The job is as late as the longest open transaction. |
+
+Dating by the marker was weighed again once a new `Semantics` was to be had. A record's time would then be that of the last marker of all transactions that are open at its offset. A reader that starts in mid-log cannot see which those are, and the marker can lie gigabytes ahead of a record that it must date first. Waiting stays. So a producer that commits once a minute makes all of a job's sources a minute late. Such a topic is better off with `CreateTime`.
+
+## Brokers that give no proof
+
+| option | verdict |
+| --- | --- |
+| Wait, as de48efcf did | A broker that refuses the question stops a quiet partition for good. This was one reason to take that commit back. |
+| Take an empty fetch for the end after any error, as c9991584 did | One passing error moves records. |
+| **Guess only where no proof has ever come, and refusals have lasted a second** | Kept (`RefusedProof`), and never on Takt's brokers. It costs such brokers a second in each attempt. A proof is tried again 2.5 s after the last refusal. Tested on scripted brokers only, and not on Redpanda or an old Kafka. |
+
+de48efcf had two more stalls, found by reading. A copy that had not yet heard of a new leader counted as having answered, confirmed nothing, and was never asked again. And a copy with a failed disk confirmed nothing, though it cannot lead.
 
 ## Formats, and c9991584 side by side
 

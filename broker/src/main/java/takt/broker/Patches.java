@@ -57,6 +57,11 @@ final class Patches {
           Patches::tellLeaderlessFromDeleted);
       define(
           "org.apache.kafka.storage.internals.log.",
+          "LogValidator",
+          "OffsetPosition",
+          validator -> redirect(validator, "/Time", "milliseconds", StampClock.class));
+      define(
+          "org.apache.kafka.storage.internals.log.",
           "UnifiedLog",
           "OffsetPosition",
           Patches::guard);
@@ -306,6 +311,14 @@ final class Patches {
     MethodNode lookUp = method(partition, "$anonfun$fetchOffsetForTimestamp$1");
     lookUp.instructions.set(
         step(lookUp, isCall("logEndOffset")), call(StampedAppends.class, "logEndOffset"));
+    int isolation = 3;
+    int soughtTime = 4;
+    beforeReturns(
+        lookUp,
+        new VarInsnNode(Opcodes.ALOAD, isolation),
+        new MethodInsnNode(Opcodes.INVOKEVIRTUAL, "scala/Option", "isEmpty", "()Z"),
+        new VarInsnNode(Opcodes.LLOAD, soughtTime),
+        call(StampedAppends.class, "withTick"));
   }
 
   private static void guard(ClassNode log) {
@@ -382,6 +395,7 @@ final class Patches {
     }
     for (MethodInsnNode call : calls) {
       call.setOpcode(Opcodes.INVOKESTATIC);
+      call.itf = false;
       call.desc = "(L" + call.owner + ";" + call.desc.substring(1);
       call.owner = Type.getInternalName(to);
     }

@@ -15,10 +15,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NodeApiVersions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
@@ -29,6 +31,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -68,6 +71,7 @@ public final class BrokerRequests implements Closeable {
   private final SlowAnswers slowAnswers;
   private final Metrics metrics = new Metrics();
   private final Metadata metadata;
+  private final ApiVersions versions = new ApiVersions();
   private final NetworkClient client;
 
   /** When each broker that owes an answer becomes overdue. */
@@ -104,6 +108,7 @@ public final class BrokerRequests implements Closeable {
               metrics,
               log,
               metadata,
+              versions,
               id -> connections.put(id, LAST_CONNECTION.incrementAndGet()));
     } catch (KafkaException e) {
       metrics.close();
@@ -216,7 +221,14 @@ public final class BrokerRequests implements Closeable {
     }
   }
 
-  private boolean isOutOfReach(Node broker) {
+  /** Whether a broker that {@link #isReady} knows such requests. */
+  public boolean offers(Node broker, ApiKeys request) {
+    NodeApiVersions known = versions.get(broker.idString());
+    return known == null || known.apiVersion(request) != null;
+  }
+
+  /** Whether a broker has been wanted for seconds, and has not answered. */
+  public boolean isOutOfReach(Node broker) {
     long nowMs = TIME.milliseconds();
     if (isReady(broker) || isThrottled(broker) || isExcused(broker)) {
       return false;

@@ -83,6 +83,7 @@ public final class Detours {
       Metrics metrics,
       LogContext log,
       Metadata metadata,
+      ApiVersions versions,
       Consumer<String> connecting) {
     List<String> bootstrap = config.getList("bootstrap.servers");
     var start = ClientUtils.bootstrapConfiguration(config, bootstrap);
@@ -101,7 +102,7 @@ public final class Detours {
         config.getLong("socket.connection.setup.timeout.max.ms"),
         Time.SYSTEM,
         true,
-        new ApiVersions(),
+        versions,
         null,
         log,
         new DefaultHostResolver(),

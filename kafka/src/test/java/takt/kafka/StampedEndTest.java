@@ -19,6 +19,9 @@ class StampedEndTest {
   /** The last time at which a question was asked that got each end. */
   private final Map<Long, Long> askedAtMs = new TreeMap<>();
 
+  /** The last tick that came with each end. */
+  private final Map<Long, Long> ticksMs = new TreeMap<>();
+
   /** The broker has to compress each record after it has stamped it. */
   @Test
   void aLogsEndCoversAllThatWasStampedBeforeTheQuestion() throws Exception {
@@ -43,6 +46,9 @@ class StampedEndTest {
         assertThat(askedAtMs.getOrDefault(offset, 0L))
             .as("the last question whose end lacked record %d", offset)
             .isLessThanOrEqualTo(sent.get().timestamp());
+        assertThat(ticksMs.getOrDefault(offset, 0L))
+            .as("the tick in the answer to that question")
+            .isBetween(askedAtMs.getOrDefault(offset, 0L), sent.get().timestamp());
       }
     }
     assertThat(askedAtMs).containsKey(4L);
@@ -63,7 +69,9 @@ class StampedEndTest {
         ListOffsetsResponse.class,
         answer -> {
           if (answer != null) {
-            askedAtMs.put(answer.topics().get(0).partitions().get(0).offset(), nowMs);
+            var part = answer.topics().get(0).partitions().get(0);
+            askedAtMs.put(part.offset(), nowMs);
+            ticksMs.put(part.offset(), part.timestamp());
           }
         });
   }

@@ -127,7 +127,7 @@ final class Fetcher implements FetchThread.Work {
   public boolean isPatient() {
     return count.isOutgrown()
         || fetches.awaitsOnlySlowBrokers()
-        || (ends.waitsForProducers() && fetches.waitingFor().isEmpty());
+        || (ends.isPatient() && fetches.waitingFor().isEmpty());
   }
 
   @Override

@@ -72,7 +72,8 @@ final class Fetches implements AutoCloseable {
    * @param endOffset where it ended, past any markers and aborted records
    * @param atEnd whether its leader, or the stand-in for that, had no more at some moment after
    *     {@code askedAtMs}
-   * @param brokersTime whether a broker stamped the last of the records
+   * @param brokersTime whether a broker stamped the last of the records; for an end that {@link
+   *     PartitionEnds} vouches for, whether its time is by the ticks of all its brokers
    */
   record Fetched(
       int partition,

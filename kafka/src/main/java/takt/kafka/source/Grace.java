@@ -3,14 +3,14 @@ package takt.kafka.source;
 /**
  * How long after its interval a batch waits for a partition in which no later record has come.
  *
- * <p>A record that its producer stamps has yet to travel. One that a broker stamps is in the log
- * within a moment, so the grace has only to cover that moment and the difference of two clocks. It
- * is then short, and grows where records show that it was too short. No I/O.
+ * <p>A record that its producer stamps has yet to travel. Where a broker stamps, the grace covers
+ * the difference between its clock and the reader's. Only where the brokers' own ticks date a log's
+ * end is it short. It then grows where records come late all the same. No I/O.
  */
 final class Grace {
   static final long DEFAULT_MS = 50;
 
-  /** Where brokers stamp. See journal/kafka-rounds.md. */
+  /** Where brokers tick. See journal/kafka-rounds.md. */
   static final long SHORT_MS = 5;
 
   /**
@@ -23,7 +23,7 @@ final class Grace {
   private static final long HALVES_EVERY_MS = 60_000;
 
   private final long fullMs;
-  private boolean brokersStamp;
+  private boolean brokersTick;
   private long raisedMs;
   private long raisedAtMs;
 
@@ -34,13 +34,13 @@ final class Grace {
     this.fullMs = fullMs;
   }
 
-  void brokersStamp(boolean theyDo) {
-    brokersStamp = theyDo;
+  void brokersTick(boolean theyDo) {
+    brokersTick = theyDo;
   }
 
   /** Whether each record has lately surfaced just as it was stamped. */
   boolean isCalm(long nowMs) {
-    return brokersStamp && raisedMs(nowMs) <= SHORT_MS;
+    return brokersTick && raisedMs(nowMs) <= SHORT_MS;
   }
 
   /** Hears that the batch which opened at this time got a late record. */
@@ -61,7 +61,7 @@ final class Grace {
    * @param hasRival a rival runs a busy batch ahead of its seal, and relies on the full grace
    */
   long ms(long nowMs, boolean busy, boolean hasRival) {
-    boolean isShort = brokersStamp && fullMs <= DEFAULT_MS;
+    boolean isShort = brokersTick && fullMs <= DEFAULT_MS;
     long quietMs = isShort ? Math.min(fullMs, Math.max(SHORT_MS, raisedMs(nowMs))) : fullMs;
     return busy ? Math.max(BUSY_GRACES * quietMs, hasRival ? fullMs : 0) : quietMs;
   }

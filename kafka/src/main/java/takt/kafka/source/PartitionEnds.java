@@ -5,22 +5,19 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
 import takt.kafka.BrokerRequests;
-import takt.kafka.TopicEnds;
 
 /**
  * Finds out when a quiet partition has really ended, so that the clock may close its batch. An
@@ -29,7 +26,10 @@ import takt.kafka.TopicEnds;
  * knowing, so the other copies are asked whether its epoch still stands. For one thread.
  *
  * <p>Where producers stamp the records, it also waits for those that a broker has held up. A record
- * that its broker stamps belongs in no batch before its arrival, so none is waited for.
+ * that its broker stamps belongs in no batch before its arrival, so none is waited for. There an
+ * end counts only with an {@link EndProof}, and once all records before it have been read, those of
+ * open transactions too. Where producers stamp, no end is proof, so a stand-in's will do, and so
+ * will a leader that was confirmed a moment ago. The same goes for a {@link RefusedProof}.
  */
 final class PartitionEnds implements AutoCloseable {
   private static final long CONFIRM_EVERY_MS = 250;
@@ -41,10 +41,19 @@ final class PartitionEnds implements AutoCloseable {
   private static final long WORTH_TELLING_MS = 1_000;
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** The errors of a copy that takes no records. */
+  private static final Set<Errors> NOT_LEADING =
+      Set.of(
+          Errors.NOT_LEADER_OR_FOLLOWER,
+          Errors.UNKNOWN_LEADER_EPOCH,
+          Errors.UNKNOWN_TOPIC_OR_PARTITION,
+          Errors.REPLICA_NOT_AVAILABLE,
+          Errors.KAFKA_STORAGE_ERROR);
+
   /** Where a copy's log ended, committed or not, at some moment after {@code atMs}. */
   private record End(long offset, long atMs) {}
 
-  private record Question(Watch watch, int epoch, boolean forEnd) {}
+  private record Question(Watch watch, int epoch, boolean forEnd, boolean forProof) {}
 
   private static final class Watch {
     final Cursor cursor;
@@ -74,6 +83,18 @@ final class PartitionEnds implements AutoCloseable {
     /** Whether its brokers refuse to say, as some that only speak Kafka's protocol may. */
     boolean unsupported;
 
+    /** The leader's last answer. */
+    Errors refusal = Errors.NONE;
+
+    final EndProof proof = new EndProof();
+    final RefusedProof refusedProof = new RefusedProof();
+
+    /** The other copies that owe an answer. */
+    final Set<Node> confirming = new HashSet<>();
+
+    /** The word that dated its last end, while the next is due. */
+    EndProof.@Nullable Word slowest;
+
     /** Of the last fetch. */
     boolean atEnd;
 
@@ -97,6 +118,14 @@ final class PartitionEnds implements AutoCloseable {
   private final TimestampsWatch timestamps;
   private final FormerLeaders formerLeaders;
   private final BrokerPauses pauses;
+  private final EndQuestions requests;
+  private final boolean ownBrokers;
+
+  /** The brokers that have answered since the last {@link #ask}. */
+  private final Set<Node> justAnswered = new HashSet<>();
+
+  /** When to ask again whether a copy that was down is back. */
+  private long lookForCopiesAtMs;
 
   PartitionEnds(
       BrokerRequests wire,
@@ -106,6 +135,8 @@ final class PartitionEnds implements AutoCloseable {
       LongSupplier clockMs) {
     this.pauses = pauses;
     this.wire = wire;
+    ownBrokers = !topic.pinned.ownCluster().isEmpty();
+    requests = new EndQuestions(wire, ownBrokers);
     history = topic.history;
     timestamps = topic.timestamps;
     formerLeaders = new FormerLeaders(history);
@@ -126,6 +157,8 @@ final class PartitionEnds implements AutoCloseable {
   void ask(Predicate<Cursor> due) throws IOException {
     long nowMs = clockMs.getAsLong();
     Map<Node, List<Question>> questions = new HashMap<>();
+    Set<Node> owingFetches = new HashSet<>();
+    requests.goOn();
     watches.values().forEach(watch -> noteEpoch(watch, nowMs));
     history.note(wire, nowMs);
     formerLeaders.watch(nowMs);
@@ -137,6 +170,10 @@ final class PartitionEnds implements AutoCloseable {
       boolean isDue = due.test(watch.cursor);
       if (!isDue) {
         watch.deferredSinceMs = NEVER;
+        watch.slowest = null;
+        if (needsProof(watch)) {
+          forgetEnd(watch);
+        }
       }
       boolean wanted =
           isDue
@@ -144,20 +181,26 @@ final class PartitionEnds implements AutoCloseable {
               && (watch.patience.wantsWord(nowMs) || !isPatient(watch, nowMs));
       watch.dueSinceMs = wanted ? Math.min(watch.dueSinceMs, nowMs) : NEVER;
       watch.patience.isAwaited(wanted, nowMs);
-      boolean unconfirmed = nowMs - watch.confirmedMs >= CONFIRM_EVERY_MS;
+      boolean unconfirmed = !needsProof(watch) && nowMs - watch.confirmedMs >= CONFIRM_EVERY_MS;
       Node leader = wanted || unconfirmed ? wire.leader(watch.cursor.partition) : null;
       if (leader == null) {
         continue;
       }
       watch.leader = leader;
-      Node standIn = wire.standIn(watch.cursor.partition);
+      Node standIn = needsProof(watch) ? null : wire.standIn(watch.cursor.partition);
       Node read = standIn == null ? leader : standIn;
+      if (needsProof(watch)) {
+        seekProof(watch, leader, questions, nowMs);
+        if (watch.owesFetch || (watch.end != null && !hasReached(watch, watch.end))) {
+          owingFetches.add(leader);
+        }
+      }
       if (wanted
           && watch.end == null
           && !watch.owesFetch
           && nowMs >= watch.askAtMs
           && !read.equals(watch.asked)) {
-        add(questions, read, new Question(watch, watch.epoch, true));
+        add(questions, read, question(watch, true));
       }
       if (unconfirmed) {
         List<Node> others = othersThan(leader, watch);
@@ -166,11 +209,60 @@ final class PartitionEnds implements AutoCloseable {
         } else {
           others.stream()
               .filter(other -> nowMs >= confirmAtMs.getOrDefault(other, 0L))
-              .forEach(other -> add(questions, other, new Question(watch, watch.epoch, false)));
+              .forEach(other -> add(questions, other, question(watch, false)));
         }
       }
     }
+    // Questions about the partitions that a broker follows must leave it turns for those it leads.
+    owingFetches.retainAll(justAnswered);
+    justAnswered.clear();
+    questions.keySet().removeAll(owingFetches);
     questions.forEach((broker, its) -> send(broker, its, nowMs));
+  }
+
+  private void seekProof(
+      Watch watch, Node leader, Map<Node, List<Question>> questions, long nowMs) {
+    int partition = watch.cursor.partition;
+    if (!watch.proof.has(leader)) {
+      watch.end = null;
+    }
+    if (ownBrokers) {
+      wire.passLeadOn(partition);
+    }
+    if (nowMs >= lookForCopiesAtMs && wire.copies(partition).stream().anyMatch(Node::isEmpty)) {
+      lookForCopiesAtMs = nowMs + CONFIRM_EVERY_MS;
+      wire.refresh();
+    }
+    if (!watch.owesFetch && nowMs >= watch.askAtMs) {
+      for (Node other : othersThan(leader, watch)) {
+        if (!watch.proof.isConfirmedBy(other) && !watch.confirming.contains(other)) {
+          add(questions, other, question(watch, false));
+        }
+      }
+    }
+  }
+
+  private Question question(Watch watch, boolean forEnd) {
+    return new Question(watch, watch.epoch, forEnd, needsProof(watch));
+  }
+
+  /** The records tell too, since brokers may hide the setting. */
+  private boolean needsProof(Watch watch) {
+    return (timestamps.areBrokers() || watch.cursor.hasBrokersTime())
+        && (ownBrokers || !watch.refusedProof.isHopeless(clockMs.getAsLong()));
+  }
+
+  private boolean isProven(Watch watch) {
+    Node leader = watch.leader;
+    return leader != null
+        && watch.proof.has(leader)
+        && (watch.epoch < 0
+            || watch.proof.isConfirmedBy(othersThan(leader, watch), wire::isOutOfReach));
+  }
+
+  private static void forgetEnd(Watch watch) {
+    watch.end = null;
+    watch.proof.clear();
   }
 
   /** What was fetched, in which only the ends that are known by now count as ends. */
@@ -188,8 +280,16 @@ final class PartitionEnds implements AutoCloseable {
       if (end == null || watch.deposed || !hasReached(watch, end)) {
         continue;
       }
-      if (end.atMs() <= watch.confirmedMs + TRUSTED_MS) {
-        watch.end = null;
+      boolean byProof = needsProof(watch);
+      if (byProof ? isProven(watch) : end.atMs() <= watch.confirmedMs + TRUSTED_MS) {
+        watch.slowest = byProof ? watch.proof.earliest() : null;
+        if (byProof) {
+          watch.refusedProof.given();
+        }
+        long atMs = watch.slowest == null ? end.atMs() : watch.slowest.untilMs();
+        boolean ticked =
+            timestamps.areBrokers() && watch.slowest != null && watch.proof.hasAllTicks();
+        forgetEnd(watch);
         watch.owesFetch = true;
         watch.dueSinceMs = NEVER;
         hear(watch, List.of(), nowMs);
@@ -202,12 +302,7 @@ final class PartitionEnds implements AutoCloseable {
           Cursor cursor = watch.cursor;
           vouched.add(
               new Fetches.Fetched(
-                  cursor.partition,
-                  List.of(),
-                  cursor.offset(),
-                  true,
-                  end.atMs(),
-                  timestamps.areBrokers()));
+                  cursor.partition, List.of(), cursor.offset(), true, atMs, ticked));
         }
       }
     }
@@ -248,18 +343,37 @@ final class PartitionEnds implements AutoCloseable {
         return "the producers of " + place(watch) + ", which its brokers have held up";
       }
       if (nowMs - watch.dueSinceMs >= WORTH_TELLING_MS && watch.atEnd) {
+        if (awaitsTransaction(watch)) {
+          return "the end of the transaction that is open at offset %d of %s"
+              .formatted(watch.cursor.offset(), place(watch));
+        }
+        if (watch.unsupported) {
+          return "the end of %s, for which its broker answers \"%s\""
+              .formatted(place(watch), watch.refusal);
+        }
+        if (end == null && watch.leader != null && wire.isOutOfReach(watch.leader)) {
+          return wire.describeSilence(watch.cursor.partition);
+        }
         return end != null && !watch.deposed && !hasReached(watch, end)
             ? "the brokers to replicate the last records of " + place(watch)
             : "another broker to confirm who leads " + place(watch);
+      }
+      EndProof.Word slow = slowClock(watch, nowMs);
+      if (slow != null) {
+        return "the clock of broker %d, which is %d s behind"
+            .formatted(slow.broker(), slow.behindMs() / 1_000);
       }
     }
     return "";
   }
 
-  boolean waitsForProducers() {
+  /** Whether it waits for something that any other reader would have to wait for too. */
+  boolean isPatient() {
     long nowMs = clockMs.getAsLong();
     for (Watch watch : watches.values()) {
-      if (waitsForProducers(watch, nowMs)) {
+      if (waitsForProducers(watch, nowMs)
+          || awaitsTransaction(watch)
+          || slowClock(watch, nowMs) != null) {
         return true;
       }
     }
@@ -270,11 +384,28 @@ final class PartitionEnds implements AutoCloseable {
     return "partition " + watch.cursor.partition + " of " + wire;
   }
 
-  private static boolean hasReached(Watch watch, End end) {
-    // What lies between a cursor at its end and the high watermark is in an open transaction.
+  private static EndProof.@Nullable Word slowClock(Watch watch, long nowMs) {
+    EndProof.Word word = watch.slowest;
+    return word != null
+            && word.behindMs() >= WORTH_TELLING_MS
+            && nowMs - word.askedAtMs() < WORTH_TELLING_MS
+        ? word
+        : null;
+  }
+
+  private boolean awaitsTransaction(Watch watch) {
+    return watch.end != null && isReplicated(watch, watch.end) && !hasReached(watch, watch.end);
+  }
+
+  /** What lies between a cursor at its end and the high watermark is in an open transaction. */
+  private static boolean isReplicated(Watch watch, End end) {
+    return watch.atEnd && watch.cursor.highWatermark() >= end.offset();
+  }
+
+  private boolean hasReached(Watch watch, End end) {
     return !watch.cursor.isDoubting()
         && (watch.cursor.offset() >= end.offset()
-            || (watch.atEnd && watch.cursor.highWatermark() >= end.offset()));
+            || (!needsProof(watch) && isReplicated(watch, end)));
   }
 
   private void note(Watch watch, Fetches.Fetched fetched, long nowMs) {
@@ -290,7 +421,7 @@ final class PartitionEnds implements AutoCloseable {
       watch.dueSinceMs = NEVER;
       hear(watch, fetched.messages(), nowMs);
     }
-    if (watch.unsupported && fetched.atEnd()) {
+    if (watch.unsupported && fetched.atEnd() && !needsProof(watch)) {
       watch.end = new End(fetched.endOffset(), fetched.askedAtMs());
     }
   }
@@ -349,7 +480,7 @@ final class PartitionEnds implements AutoCloseable {
       watch.confirmedMs = 0;
       watch.highWatermark = NEVER;
       watch.atEnd = false;
-      watch.end = null;
+      forgetEnd(watch);
     }
   }
 
@@ -364,7 +495,7 @@ final class PartitionEnds implements AutoCloseable {
   }
 
   private void send(Node broker, List<Question> questions, long nowMs) {
-    boolean ready = wire.isReady(broker);
+    boolean ready = requests.mayAsk(broker);
     if (ready || wire.isDisconnected(broker)) {
       if (questions.stream().anyMatch(question -> !question.forEnd())) {
         confirmAtMs.put(broker, nowMs + CONFIRM_EVERY_MS / 2);
@@ -373,29 +504,28 @@ final class PartitionEnds implements AutoCloseable {
     if (!ready) {
       return;
     }
-    ListOffsetsTopic topic = new ListOffsetsTopic().setName(wire.topic());
+    Map<Integer, Integer> epochs = new HashMap<>();
+    List<Integer> stamped = new ArrayList<>();
     for (Question question : questions) {
-      question.watch().asked = question.forEnd() ? broker : question.watch().asked;
-      topic
-          .partitions()
-          .add(
-              new ListOffsetsPartition()
-                  .setPartitionIndex(question.watch().cursor.partition)
-                  .setCurrentLeaderEpoch(question.epoch())
-                  .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+      Watch watch = question.watch();
+      epochs.put(watch.cursor.partition, question.epoch());
+      if (!question.forEnd()) {
+        watch.confirming.add(broker);
+        continue;
+      }
+      watch.asked = broker;
+      if (question.forProof()) {
+        stamped.add(watch.cursor.partition);
+      }
     }
-    wire.send(
+    requests.ask(
         broker,
-        TopicEnds.toAnyCopy().setTargetTimes(List.of(topic)),
-        0,
-        ListOffsetsResponse.class,
-        answer -> {
-          Map<Integer, ListOffsetsPartitionResponse> parts = new HashMap<>();
-          if (answer != null) {
+        epochs,
+        stamped,
+        parts -> {
+          if (!parts.isEmpty()) {
+            justAnswered.add(broker);
             pauses.answered(broker, nowMs, 0, clockMs.getAsLong());
-            answer.topics().stream()
-                .flatMap(its -> its.partitions().stream())
-                .forEach(part -> parts.put(part.partitionIndex(), part));
           }
           questions.forEach(
               its -> take(its, broker, parts.get(its.watch().cursor.partition), nowMs));
@@ -408,10 +538,24 @@ final class PartitionEnds implements AutoCloseable {
     if (question.forEnd() && broker.equals(watch.asked)) {
       watch.asked = null;
     }
+    watch.confirming.remove(broker);
     if (question.epoch() != watch.epoch) {
       return;
     }
     Errors error = part == null ? Errors.NETWORK_EXCEPTION : Errors.forCode(part.errorCode());
+    if (part != null && question.forProof()) {
+      if (error == Errors.NONE || (!question.forEnd() && NOT_LEADING.contains(error))) {
+        boolean confirms = error != Errors.UNKNOWN_LEADER_EPOCH;
+        watch.proof.add(new EndProof.Word(broker.id(), askedAtMs, part.timestamp(), confirms));
+      }
+      if (!watch.proof.isConfirmedBy(broker)) {
+        watch.askAtMs = clockMs.getAsLong() + RETRY_MS;
+      }
+    }
+    boolean refused = error != Errors.NONE && !(error.exception() instanceof RetriableException);
+    if (refused) {
+      watch.refusedProof.refused(clockMs.getAsLong());
+    }
     if (error == Errors.FENCED_LEADER_EPOCH) {
       watch.deposed = true;
     } else if (!question.forEnd()) {
@@ -423,10 +567,12 @@ final class PartitionEnds implements AutoCloseable {
       watch.end = new End(part.offset(), askedAtMs - (leads ? 0 : Fetches.FOLLOWER_LAG_MS));
       watch.unsupported = false;
     } else {
-      watch.unsupported = !(error.exception() instanceof RetriableException);
+      watch.refusal = error;
+      watch.unsupported = refused;
     }
     if (question.forEnd() && error != Errors.NONE) {
-      watch.askAtMs = clockMs.getAsLong() + (watch.unsupported ? WORTH_TELLING_MS : RETRY_MS);
+      boolean doesWithout = watch.unsupported && !question.forProof();
+      watch.askAtMs = clockMs.getAsLong() + (doesWithout ? WORTH_TELLING_MS : RETRY_MS);
     }
   }
 }

@@ -151,7 +151,6 @@ final class PartitionSealer {
   void add(Fetches.Fetched fetched, long nowMs) {
     if (!fetched.messages().isEmpty()) {
       brokersTime = fetched.brokersTime();
-      grace.brokersStamp(brokersTime);
     }
     fetchedAtMs = nowMs;
     rivals.fetched(fetched, nowMs);
@@ -172,7 +171,7 @@ final class PartitionSealer {
     fetchedTo = Math.max(fetchedTo, fetched.endOffset());
     if (fetched.atEnd()) {
       endSeenMs = Math.max(endSeenMs, fetched.askedAtMs());
-      grace.brokersStamp(fetched.brokersTime());
+      grace.brokersTick(fetched.brokersTime());
     }
     applySeals();
   }

@@ -4,7 +4,6 @@ import static org.apache.kafka.common.record.TimestampType.CREATE_TIME;
 import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,21 +111,6 @@ class BrokersTimestampsTest extends ScriptedPartition {
     }
     cutUntil(() -> batches.size() == timesMs.size(), 50);
     assertThat(batches).isEqualTo(timesMs.stream().map(ScriptedPartition::batchOf).toList());
-  }
-
-  private void startStampedBy(TimestampType type) throws Exception {
-    stamps = type;
-    startOver();
-    awaitSettingHeard();
-    cutUntil(() -> batch >= 1);
-  }
-
-  /** A reader has taken in a broker's answer by the time that it next fetches from it. */
-  private void awaitSettingHeard() throws Exception {
-    int asked = askedForSettings.get();
-    cutUntil(() -> askedForSettings.get() > asked, 0);
-    askedBytes = 0;
-    cutUntil(() -> askedBytes > 0, 0);
   }
 
   private void assertClosesAllThatIsDue() throws Exception {

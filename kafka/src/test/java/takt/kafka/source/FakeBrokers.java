@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClust
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -73,6 +74,12 @@ abstract class FakeBrokers implements Closeable {
   TimestampType timestamps() {
     return TimestampType.CREATE_TIME;
   }
+
+  /** Hears of any request. The broker answers once this returns. */
+  void heard(int id) {}
+
+  /** Returns once no append is under way. */
+  void lockLog() {}
 
   /** Hears that a client has hung up. The broker does so too once this returns. */
   void hungUp(int id) {}
@@ -134,6 +141,7 @@ abstract class FakeBrokers implements Closeable {
   }
 
   private ApiMessage answer(int id, RequestHeader request, ByteBuffer body) {
+    heard(id);
     var in = new ByteBufferAccessor(body);
     return switch (request.apiKey()) {
       case API_VERSIONS ->
@@ -142,6 +150,13 @@ abstract class FakeBrokers implements Closeable {
       case METADATA -> metadata(epoch(id));
       case DESCRIBE_CONFIGS -> settings();
       case DESCRIBE_CLUSTER -> allBrokers();
+      case DESCRIBE_PRODUCERS -> {
+        lockLog();
+        var part = new DescribeProducersResponseData.PartitionResponse();
+        var topic = new DescribeProducersResponseData.TopicResponse().setName(TOPIC);
+        yield new DescribeProducersResponseData()
+            .setTopics(List.of(topic.setPartitions(List.of(part))));
+      }
       case FETCH -> {
         var asked = new FetchRequestData(in, request.apiVersion()).topics().get(0).partitions();
         var topic = new FetchableTopicResponse().setTopicId(ID);

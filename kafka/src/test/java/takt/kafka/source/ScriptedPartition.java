@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -57,6 +59,17 @@ abstract class ScriptedPartition {
   volatile int stored = Integer.MAX_VALUE;
 
   volatile int committed = Integer.MAX_VALUE;
+
+  /** The offset at which a transaction is open. */
+  volatile int stable = Integer.MAX_VALUE;
+
+  /** The stamps of records that the leader has yet to write. */
+  final BlockingQueue<Long> appending = new LinkedBlockingQueue<>();
+
+  /** By broker, how far its clock is behind. Only Takt's brokers tell. */
+  final Map<Integer, Long> behindMs = new ConcurrentHashMap<>();
+
+  final AtomicInteger fetchesOfFollowers = new AtomicInteger();
   volatile boolean frozen;
   volatile boolean fenced;
 
@@ -64,6 +77,9 @@ abstract class ScriptedPartition {
   volatile boolean aborted;
 
   volatile boolean paused;
+
+  /** Whether a paused broker does not even greet. */
+  volatile boolean outOfReach;
 
   /** By how much the reader's clock leaps during each fetch. */
   volatile long fetchLeapMs;
@@ -77,6 +93,7 @@ abstract class ScriptedPartition {
   volatile Errors leaderSays = Errors.NONE;
 
   private Brokers brokers;
+  private KafkaConnection connection;
   private String pinned;
   Source source;
   SourceReader reader;
@@ -86,7 +103,8 @@ abstract class ScriptedPartition {
   @BeforeEach
   void readOneRecord() throws Exception {
     brokers = new Brokers();
-    pinned = pin(brokers.start(0), FakeBrokers.TOPIC, FakeBrokers.ID.toString());
+    connection = brokers.start(0);
+    pinned = pin(connection, FakeBrokers.TOPIC, FakeBrokers.ID.toString());
     timesMs.add(clock.get());
     clock.addAndGet(200);
     open();
@@ -104,6 +122,17 @@ abstract class ScriptedPartition {
 
   /** A topic with one partition, a grace of 50 ms and no stored cuts. */
   static String pin(KafkaConnection connection, String topic, String topicId) throws IOException {
+    return pin(connection, topic, topicId, "");
+  }
+
+  /** From the next {@link #open} on. */
+  void takeBrokersForTakts() throws IOException {
+    pinned = pin(connection, FakeBrokers.TOPIC, FakeBrokers.ID.toString(), "fake");
+  }
+
+  private static String pin(
+      KafkaConnection connection, String topic, String topicId, String ownCluster)
+      throws IOException {
     return new PinnedTopic(
             connection,
             topic,
@@ -117,7 +146,7 @@ abstract class ScriptedPartition {
             1 << 20,
             "group",
             0,
-            "",
+            ownCluster,
             0,
             0,
             false,
@@ -145,6 +174,21 @@ abstract class ScriptedPartition {
     batch = 0;
     batches.clear();
     open();
+  }
+
+  void startStampedBy(TimestampType type) throws Exception {
+    stamps = type;
+    startOver();
+    awaitSettingHeard();
+    cutUntil(() -> batch >= 1);
+  }
+
+  /** A reader has taken in a broker's answer by the time that it next fetches from it. */
+  void awaitSettingHeard() throws Exception {
+    int asked = askedForSettings.get();
+    cutUntil(() -> askedForSettings.get() > asked, 0);
+    askedBytes = 0;
+    cutUntil(() -> askedBytes > 0, 0);
   }
 
   void idle() throws Exception {
@@ -233,6 +277,18 @@ abstract class ScriptedPartition {
     }
 
     @Override
+    void heard(int id) {
+      if (outOfReach) {
+        sitOutPause(id);
+      }
+    }
+
+    @Override
+    void lockLog() {
+      appending.drainTo(timesMs);
+    }
+
+    @Override
     boolean isFenced(int id) {
       return id == 0 && fenced;
     }
@@ -256,7 +312,11 @@ abstract class ScriptedPartition {
       LockSupport.parkNanos(fetchTakesMs * 1_000_000);
       sitOutPause(id);
       clock.addAndGet(fetchLeapMs);
-      int end = highWatermark(id);
+      if (id != epoch - 1) {
+        fetchesOfFollowers.incrementAndGet();
+      }
+      int watermark = highWatermark(id);
+      int end = Math.min(stable, watermark);
       int from = (int) asked.fetchOffset();
       if (from > 100) {
         fetchesAtEnd.incrementAndGet();
@@ -277,7 +337,7 @@ abstract class ScriptedPartition {
       return new PartitionData()
           .setAbortedTransactions(aborted ? List.of(transaction) : List.of())
           .setLogStartOffset(Math.max(0, from - 1))
-          .setHighWatermark(end)
+          .setHighWatermark(watermark)
           .setLastStableOffset(end)
           .setRecords(MemoryRecords.readableRecords(bytes.flip()));
     }
@@ -294,6 +354,7 @@ abstract class ScriptedPartition {
               : id == epoch(id) - 1 ? leaderSays : othersSay;
       return new ListOffsetsPartitionResponse()
           .setErrorCode(error.code())
+          .setTimestamp(clock.get() - behindMs.getOrDefault(id, 0L))
           .setOffset(ofLog ? logEnd(id) : highWatermark(id));
     }
 
