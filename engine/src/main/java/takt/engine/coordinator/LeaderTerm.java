@@ -28,6 +28,7 @@ public final class LeaderTerm {
   /** By job, what a worker last answered about its lost state. */
   private final Map<Long, StateIs> stateAnswers = new TreeMap<>();
 
+  private final ActiveJobs activeJobs;
   private final Tombstones tombstones;
   private final StoreWaits storeWaits;
   private @Nullable Membership membership;
@@ -39,6 +40,7 @@ public final class LeaderTerm {
   LeaderTerm(Reign reign, Collection<? extends LedJob> jobs) {
     this.reign = reign;
     this.jobs = jobs;
+    activeJobs = new ActiveJobs(jobs);
     defects = new Defects(reign.scope().world());
     tombstones = new Tombstones(reign, reserved.keySet());
     storeWaits = new StoreWaits(reign, this::roster);
@@ -108,6 +110,10 @@ public final class LeaderTerm {
 
   public Collection<? extends LedJob> jobs() {
     return jobs;
+  }
+
+  public ActiveJobs activeJobs() {
+    return activeJobs;
   }
 
   /** See {@link Reign#write}. */

@@ -31,6 +31,7 @@ final class LeadingCoordinator {
   private final Jobs jobs = new Jobs((term, job) -> new SemanticsUpgrader(term, job).review());
   private final LeaderTerm term;
   private final Reign reign;
+  private final HeartbeatRounds rounds;
   private final Set<CompletableFuture<?>> open = new LinkedHashSet<>();
 
   /** Jobs of which workers hold blocks, and the metastore knows nothing. */
@@ -39,6 +40,7 @@ final class LeadingCoordinator {
   LeadingCoordinator(Reign reign) {
     this.reign = reign;
     term = new LeaderTerm(reign, jobs.all());
+    rounds = new HeartbeatRounds(term, jobs);
     MetastoreCalls meta = new MetastoreCalls(reign.scope());
     term.tombstones().load(meta, () -> load(meta));
   }
@@ -87,7 +89,7 @@ final class LeadingCoordinator {
     if (seat < 0) {
       return;
     }
-    jobs.all().forEach(job -> job.heard(seat, heartbeat));
+    rounds.heard(seat, heartbeat);
     for (Heartbeat.Job held : heartbeat.jobs()) {
       if (isGone(held.id())) {
         term.send(seat, new Control.Unload(term.epoch(), held.id()));

@@ -72,5 +72,11 @@ public final class Intervals {
    */
   public static final long ABSENT_FROM_UPGRADE_MS = 300_000;
 
+  /** How many jobs the leader tells of a heartbeat before its loop does anything else. */
+  public static final int JOBS_A_TURN = 200;
+
+  /** A heartbeat lists all of a worker's jobs, so for every so many it waits 1 ms for more news. */
+  public static final int JOBS_A_REPORT_MS = 25;
+
   private Intervals() {}
 }

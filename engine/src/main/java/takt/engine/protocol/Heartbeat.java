@@ -49,6 +49,10 @@ public record Heartbeat(
     List<Trail> trails,
     List<Trail> outlived,
     @Added(5) int protocol) {
+  public Heartbeat {
+    jobs = new JobsById(jobs);
+  }
+
   /**
    * The time between a worker's heartbeats: 8 ms for each worker, and at least 500 ms. So a
    * coordinator gets at most 125 a second.
@@ -222,6 +226,6 @@ public record Heartbeat(
   }
 
   public @Nullable Job job(long id) {
-    return jobs.stream().filter(job -> job.id() == id).findFirst().orElse(null);
+    return ((JobsById) jobs).withId(id);
   }
 }

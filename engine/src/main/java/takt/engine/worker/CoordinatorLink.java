@@ -69,6 +69,7 @@ public final class CoordinatorLink {
   private Roster roster = Roster.EMPTY;
   private int seat = -1;
   private long sequence;
+  private int toldJobs;
   private long listStoredAtMs = Long.MIN_VALUE;
   private CpuUse cpu = CpuUse.UNKNOWN;
   private boolean begun;
@@ -250,11 +251,16 @@ public final class CoordinatorLink {
   public void report() {
     if (opened && !reporting) {
       reporting = true;
-      scope.execute(
+      Runnable tell =
           () -> {
             reporting = false;
             tellLeader(heartbeat(ping));
-          });
+          };
+      if (toldJobs < Intervals.JOBS_A_REPORT_MS) {
+        scope.execute(tell);
+      } else {
+        scope.after(toldJobs / Intervals.JOBS_A_REPORT_MS, tell);
+      }
     }
   }
 
@@ -324,6 +330,8 @@ public final class CoordinatorLink {
             health.blocksShort());
     toldReasons = reasons.lasting();
     toldMissing = missingBlocks();
+    List<Heartbeat.Job> states = jobs.get();
+    toldJobs = states.size();
     return new Heartbeat(
         stopping ? self.with(Roster.Standing.LEAVING) : self,
         machine,
@@ -335,7 +343,7 @@ public final class CoordinatorLink {
         disk,
         store.hasPlacedEarlierBlocks(),
         cpu,
-        jobs.get(),
+        states,
         stored,
         toldMissing,
         toldReasons,

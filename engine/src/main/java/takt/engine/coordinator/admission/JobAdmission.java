@@ -15,7 +15,6 @@ import takt.base.Roster;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.admission.CodeTrial.Tried;
-import takt.engine.coordinator.balance.Spread;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Jobs;
 import takt.engine.job.Archiving;
@@ -81,7 +80,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
     ExportImporter importer =
         submission.from() == null ? null : new ExportImporter(submission.from());
     Descent descent = importer == null ? null : importer.from().descent();
-    boolean amongMany = Spread.activeJobs(term).size() >= SpreadTuning.FEW_JOBS;
+    boolean amongMany = term.activeJobs().count() >= SpreadTuning.FEW_JOBS;
     int keyGroups =
         amongMany
             ? JobSizing.keyGroupsAmongMany(term.roster())

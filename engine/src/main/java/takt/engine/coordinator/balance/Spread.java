@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
-import takt.engine.coordinator.LedJob;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.policy.SpreadTuning;
@@ -124,7 +123,7 @@ public final class Spread {
 
   /** Whether the job's share is the whole cluster. */
   boolean hasFewJobs() {
-    return activeJobs(term).size() <= SpreadTuning.FEW_JOBS;
+    return term.activeJobs().count() <= SpreadTuning.FEW_JOBS;
   }
 
   /** Whether the job's state is too large for the workers that have it. */
@@ -152,10 +151,6 @@ public final class Spread {
 
   Room room() {
     return new Room(term.roster(), term.context().heartbeatTable());
-  }
-
-  public static List<JobRecord> activeJobs(LeaderTerm term) {
-    return term.jobs().stream().map(LedJob::record).filter(j -> j.state().isActive()).toList();
   }
 
   /**
@@ -195,7 +190,7 @@ public final class Spread {
     int workers = term.roster().seats(standing -> standing == Roster.Standing.UP).length;
     return hasFewJobs()
         ? Math.max(1, candidates.cardinality() - reserve(candidates, holders).cardinality())
-        : Math.max(1, SpreadTuning.JOBS_A_WORKER * workers / activeJobs(term).size());
+        : Math.max(1, SpreadTuning.JOBS_A_WORKER * workers / term.activeJobs().count());
   }
 
   /** Drops the workers in reserve that are not asked, unless the job has nobody else. */
@@ -248,8 +243,7 @@ public final class Spread {
                     .thenComparingInt(grid::column))
             .toList();
     long submittedAtMs = job.get().traits().submittedAtMs();
-    long earlier =
-        activeJobs(term).stream().filter(j -> j.traits().submittedAtMs() < submittedAtMs).count();
+    long earlier = term.activeJobs().submittedBefore(submittedAtMs);
     long turning = placed.stream().filter(seat -> !roster.isSpare(seat)).count();
     long first = count < turning ? earlier * count : 0;
     return IntStream.range(0, placed.size())

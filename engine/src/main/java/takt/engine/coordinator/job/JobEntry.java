@@ -129,6 +129,7 @@ final class JobEntry {
         () -> {
           if (next.state() != record.state()) {
             announceState(next);
+            term.activeJobs().changed();
           }
           record = next;
           version = Metastore.versionAfter(version);

@@ -29,6 +29,7 @@ public final class Jobs implements SupervisorReplacement.Registry {
   public void add(LeaderTerm term, JobRecord record, int version) {
     JobSupervisor job = new JobSupervisor(term, this, record, version);
     byId.put(record.id(), job);
+    term.activeJobs().changed();
     onAdded.accept(term, job);
   }
 
