@@ -13,7 +13,6 @@ import takt.base.Metastore;
 import takt.engine.coordinator.admission.SemanticsUpgrader;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Jobs;
-import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.MetastoreCalls;
@@ -169,8 +168,7 @@ final class LeadingCoordinator {
         roster,
         () -> jobs.all().forEach(JobSupervisor::rosterChanged),
         () -> jobs.all().forEach(JobSupervisor::roomChanged));
-    records.forEach(
-        found -> jobs.add(term, JobRecord.FORMAT.decode(found.data()), found.version()));
+    jobs.takeOver(term, records);
     term.membership().begin(this::heard);
   }
 }

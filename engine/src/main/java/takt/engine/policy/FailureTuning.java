@@ -120,6 +120,9 @@ public final class FailureTuning {
    */
   public static final int QUIET_LOOKS = 8;
 
+  /** It waits one more look for every so many running jobs. */
+  public static final int JOBS_A_QUIET_LOOK = 50;
+
   /**
    * A standby takes over after so many looks at a leader that renews its lease but cannot reach the
    * workers.

@@ -75,6 +75,9 @@ public final class Intervals {
   /** How many jobs the leader tells of a heartbeat before its loop does anything else. */
   public static final int JOBS_A_TURN = 200;
 
+  /** The pace at which a new leader takes on the jobs beyond those. */
+  public static final long TAKEOVER_MS_A_JOB = 4;
+
   /** A heartbeat lists all of a worker's jobs, so for every so many it waits 1 ms for more news. */
   public static final int JOBS_A_REPORT_MS = 25;
 

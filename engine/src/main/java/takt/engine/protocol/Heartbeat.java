@@ -228,4 +228,13 @@ public record Heartbeat(
   public @Nullable Job job(long id) {
     return ((JobsById) jobs).withId(id);
   }
+
+  /** Of all its jobs. */
+  public double busyLanes() {
+    return ((JobsById) jobs).microsPerSecond / 1e6;
+  }
+
+  public long stateBytes() {
+    return ((JobsById) jobs).stateBytes;
+  }
 }

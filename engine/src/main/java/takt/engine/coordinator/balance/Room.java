@@ -41,9 +41,8 @@ final class Room {
       lanes += member.lanes();
       if (heartbeat != null && own != null) {
         double left = cpuOf(seat).leftMillicores() / 1e3 / sharers.getOrDefault(coresOf(seat), 1);
-        double allBusy = heartbeat.jobs().stream().mapToDouble(Room::busyLanes).sum();
-        double othersBytes =
-            heartbeat.jobs().stream().mapToDouble(Room::stateBytes).sum() - stateBytes(own);
+        double allBusy = heartbeat.busyLanes();
+        double othersBytes = heartbeat.stateBytes() - stateBytes(own);
         double roomBytes = SpreadTuning.HEAP_TIGHT * heartbeat.machine().heapBytes() - othersBytes;
         busy += busyLanes(own);
         available += Math.min(member.lanes(), allBusy + left);

@@ -214,7 +214,15 @@ public final class LeaderElection {
     if (refusedEpoch == seenEpoch) {
       return resetEpoch == seenEpoch ? 0 : 1;
     }
-    return ownEarlierProcess ? 1 : FailureTuning.QUIET_LOOKS;
+    if (ownEarlierProcess) {
+      return 1;
+    }
+    // A takeover of many jobs is itself the longest pause that a leader has.
+    int forJobs =
+        quietLooks < FailureTuning.QUIET_LOOKS
+            ? 0
+            : heartbeatTable.attempts() / FailureTuning.JOBS_A_QUIET_LOOK;
+    return FailureTuning.QUIET_LOOKS + forJobs;
   }
 
   private byte[] encode(Leader leader, List<LeaseRecord.Mark> earlier) {

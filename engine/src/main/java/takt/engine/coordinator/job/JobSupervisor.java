@@ -98,6 +98,10 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     expiry = new InactiveJobExpiry(term, scope, this);
     archiver =
         stored.spec().archiving() == null ? null : new Archiver(term, scope, new ArchivedJob());
+  }
+
+  /** Loads the job's code, and takes its attempt on. */
+  void begin() {
     scope.run(this::fitToState);
     scope.execute(this::takeOn);
   }

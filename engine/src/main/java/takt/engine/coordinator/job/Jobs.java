@@ -1,12 +1,16 @@
 package takt.engine.coordinator.job;
 
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
+import takt.engine.policy.Intervals;
 
 /** The supervisors of a leader's jobs. */
 public final class Jobs implements SupervisorReplacement.Registry {
@@ -27,9 +31,44 @@ public final class Jobs implements SupervisorReplacement.Registry {
 
   @Override
   public void add(LeaderTerm term, JobRecord record, int version) {
+    begin(term, list(term, record, version));
+  }
+
+  /**
+   * Takes over the stored jobs. All are known at once. If they are many, they begin one after
+   * another, those with short batches first, or the loop would be too late for the lease.
+   */
+  public void takeOver(LeaderTerm term, Collection<Metastore.Found> stored) {
+    List<JobSupervisor> all =
+        stored.stream()
+            .map(found -> list(term, JobRecord.FORMAT.decode(found.data()), found.version()))
+            .sorted(Comparator.comparingLong(Jobs::patienceMs))
+            .toList();
+    for (int i = 0; i < all.size(); i++) {
+      JobSupervisor job = all.get(i);
+      if (i < Intervals.JOBS_A_TURN) {
+        begin(term, job);
+      } else {
+        job.scope().after(i * Intervals.TAKEOVER_MS_A_JOB, () -> begin(term, job));
+      }
+    }
+  }
+
+  private static long patienceMs(JobSupervisor job) {
+    return job.record().state().isActive()
+        ? job.record().spec().settings().intervalMs()
+        : Long.MAX_VALUE;
+  }
+
+  private JobSupervisor list(LeaderTerm term, JobRecord record, int version) {
     JobSupervisor job = new JobSupervisor(term, this, record, version);
     byId.put(record.id(), job);
     term.activeJobs().changed();
+    return job;
+  }
+
+  private void begin(LeaderTerm term, JobSupervisor job) {
+    job.begin();
     onAdded.accept(term, job);
   }
 

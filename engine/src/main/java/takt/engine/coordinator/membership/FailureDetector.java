@@ -265,7 +265,7 @@ final class FailureDetector {
    * that starts many jobs at once.
    */
   private int patience(int seat, boolean canWait) {
-    int cold = (int) jobs.stream().filter(LedJob::isCold).count();
+    int cold = (int) jobs.stream().filter(LedJob::isCold).limit(FailureTuning.MAX_PATIENCE).count();
     int forCold =
         cold == 0 ? 1 : cold + (latestRoster.get().members().size() - 1) / Grid.DIRECT_LIMIT;
     int forLoad = Math.max(forCold, canWait ? FailureTuning.BUSY_PATIENCE : 1);

@@ -91,6 +91,15 @@ public final class HeartbeatTable {
     return (int) byWorker.keySet().stream().filter(id -> !isOverdue(id, byWorker.size())).count();
   }
 
+  /** How many attempts the workers ran when they were last heard. */
+  public int attempts() {
+    return (int)
+        byWorker.values().stream()
+            .flatMap(last -> last.heartbeat().jobs().stream())
+            .filter(job -> job.committer() != null)
+            .count();
+  }
+
   public Map<String, Heartbeat> all() {
     Map<String, Heartbeat> all = new TreeMap<>();
     byWorker.forEach((id, sighting) -> all.put(id, sighting.heartbeat()));
