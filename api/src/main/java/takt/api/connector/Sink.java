@@ -12,8 +12,9 @@ import java.io.IOException;
  *
  * <p>Several shards divide a batch by the workers that made its rows. So they keep a key's order
  * only if one keyed step, other than a {@code scan}, made all its rows, and a key may go to another
- * shard in the next batch. Each batch with rows then takes a transaction of its own, so that
- * batches show in order.
+ * shard in the next batch. Each batch with rows then takes a transaction of its own, which begins
+ * once all shards have committed the batches before. So batches show in order, and none waits for a
+ * later one's locks.
  *
  * <p>Of the jobs that go on from one export, the first to commit shard 0 keeps the sink, and the
  * others fail with no row written. So after a submit or a resume, the other shards wait for that

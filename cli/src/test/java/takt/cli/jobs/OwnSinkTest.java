@@ -109,6 +109,7 @@ class OwnSinkTest {
 
             public void write(long batch, int output, takt.api.connector.Rows rows) throws java.io.IOException {
               if (new java.io.File(file + ".threw").createNewFile()) throw new java.io.IOError(new java.io.IOException("passing"));
+              if (of(1 - shard).nextBatch() < batch) new java.io.File(file + ".early").createNewFile();
               while (rows.next()) open.add(batch);
             }
 
@@ -236,6 +237,9 @@ class OwnSinkTest {
         .hasSizeGreaterThanOrEqualTo(8)
         .isSorted();
     assertThat(folder.resolve("commits.threw")).exists();
+    assertThat(folder.resolve("commits.early"))
+        .as("a write that could lock an earlier batch's key")
+        .doesNotExist();
     takt("delete", "--name=shards").ok();
   }
 

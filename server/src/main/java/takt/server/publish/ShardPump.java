@@ -1,6 +1,7 @@
 package takt.server.publish;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,10 +18,10 @@ import takt.runtime.OutputSchema;
 /**
  * Moves batches from the commit log to one claimed shard.
  *
- * <p>A batch with rows is committed at once; empty batches wait up to a second. No shard commits
- * before all others have committed every batch with rows that precedes its transaction. So batches
- * show in order if a transaction has only one with rows. A sink's only shard needs no such bound,
- * and lets the batches that are at hand share a transaction.
+ * <p>A batch with rows is committed at once; empty batches wait up to a second. No shard writes or
+ * commits before all others have committed every batch with rows that precedes its transaction. So
+ * batches show in order if a transaction has only one with rows. A sink's only shard needs no such
+ * bound, and lets the batches that are at hand share a transaction.
  */
 final class ShardPump {
   private static final Duration LONGEST_TRANSACTION = Duration.ofMillis(250);
@@ -48,6 +49,7 @@ final class ShardPump {
   private long afterRows;
 
   private long afterCommittedRows;
+  private long othersReached;
   private long committedNanos = System.nanoTime();
 
   /** The reader starts at the claimed progress's {@code nextWhole}. */
@@ -134,6 +136,8 @@ final class ShardPump {
   }
 
   private void write(long batch, byte[] rows) throws IOException {
+    // A row may lock a key that another shard has yet to write for an earlier batch.
+    awaitOthers();
     for (int output = 0; output < outputs.size(); output++) {
       writer.write(batch, output, outputs.get(output).open(rows));
       afterRows = outputs.get(output).hadRows() ? batch + 1 : afterRows;
@@ -150,13 +154,18 @@ final class ShardPump {
     }
   }
 
-  private void commit() throws IOException, InterruptedException {
-    permit.cover(nextBatch, !reader.isCaughtUp());
-    while (writer.othersNextBatch(afterCommittedRows) < afterCommittedRows) {
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
+  private void awaitOthers() throws IOException {
+    while (othersReached < afterCommittedRows) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException();
       }
+      othersReached = writer.othersNextBatch(afterCommittedRows);
     }
+  }
+
+  private void commit() throws IOException {
+    permit.cover(nextBatch, !reader.isCaughtUp());
+    awaitOthers();
     long nextWhole = tellsWhole ? committed.nextWhole() : nextBatch;
     long others = writer.othersNextBatch(0);
     while (!untold.isEmpty() && untold.getFirst().batch() < others) {
