@@ -33,6 +33,7 @@ import takt.engine.meta.Coordinators;
 import takt.engine.meta.Leader;
 import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.SpentTokens;
 import takt.engine.meta.Tokens;
 import takt.engine.publish.AppendProgress;
 import takt.engine.publish.ShardBound;
@@ -48,6 +49,7 @@ final class SampleRecords {
           LeaseRecord.FORMAT,
           Coordinators.FORMAT,
           Tokens.FORMAT,
+          SpentTokens.FORMAT,
           Head.FORMAT,
           LogSegment.FORMAT,
           Checkpoint.Index.FORMAT,

@@ -216,7 +216,14 @@ public final class AdminRequests implements Admin {
 
   @Override
   public CompletableFuture<Void> delete(String job, boolean freesInput) {
-    return inTerm((leader, done) -> find(leader, job).delete(freesInput, done));
+    return inTerm(
+        (leader, done) -> {
+          if (leader.term().tombstones().has(token)) {
+            done.complete(null);
+          } else {
+            find(leader, job).delete(token, freesInput, done);
+          }
+        });
   }
 
   @Override
@@ -424,7 +431,8 @@ public final class AdminRequests implements Admin {
                 () ->
                     new IllegalArgumentException(
                         "there is no job " + name + "; `takt status` lists them"));
-    if (jobId.isPresent() && jobId.getAsLong() != found.record().id()) {
+    if ((jobId.isPresent() && jobId.getAsLong() != found.record().id())
+        || leader.term().tombstones().has(token)) {
       throw new IllegalArgumentException(
           "job " + name + " has been deleted, and another job has its name now");
     }

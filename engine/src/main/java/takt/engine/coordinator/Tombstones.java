@@ -15,8 +15,11 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
+import takt.engine.job.ChangeToken;
+import takt.engine.job.JobRecord;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.SpentTokens;
 import takt.engine.meta.Tombstone;
 import takt.engine.policy.SpaceTuning;
 
@@ -26,7 +29,6 @@ import takt.engine.policy.SpaceTuning;
  * stored, so one that is cut short leaves nothing behind.
  */
 public final class Tombstones {
-  private static final byte[] EMPTY = {};
 
   private final Reign reign;
   private final Set<Long> reserved;
@@ -38,11 +40,17 @@ public final class Tombstones {
   private final Deque<Addition> additions = new ArrayDeque<>();
 
   private long lastNumber;
+  private SpentTokens spent = SpentTokens.NONE;
 
   /** Of the tombstones' parent. Each addition raises it, so that none is applied twice. */
   private int version;
 
-  private record Addition(long job, boolean holdsInput, List<Change> also, Runnable done) {}
+  private record Addition(
+      long job,
+      boolean holdsInput,
+      List<JobRecord.Change> tokens,
+      List<Change> also,
+      Runnable done) {}
 
   Tombstones(Reign reign, Set<Long> reserved) {
     this.reign = reign;
@@ -62,6 +70,7 @@ public final class Tombstones {
               parent -> {
                 // It is missing only from a metastore that was replaced, which ends this node.
                 version = parent == null ? Metastore.NO_VERSION : parent.version();
+                spent = parent == null ? SpentTokens.NONE : SpentTokens.of(parent.data());
                 done.run();
               });
         });
@@ -69,6 +78,11 @@ public final class Tombstones {
 
   boolean has(long job) {
     return stored.containsKey(job);
+  }
+
+  /** Whether a request with this token has changed a job that is deleted now. */
+  boolean has(ChangeToken token) {
+    return spent.has(token);
   }
 
   /** Finds those of these jobs that were deleted, and hold no input. */
@@ -94,8 +108,13 @@ public final class Tombstones {
   /**
    * Stores a job's tombstone, in one write with other changes, and drops the oldest of too many.
    */
-  public void add(long job, boolean holdsInput, List<Change> also, Runnable done) {
-    additions.add(new Addition(job, holdsInput, also, done));
+  public void add(
+      long job,
+      boolean holdsInput,
+      List<JobRecord.Change> tokens,
+      List<Change> also,
+      Runnable done) {
+    additions.add(new Addition(job, holdsInput, tokens, also, done));
     if (additions.size() == 1) {
       write(additions.element());
     }
@@ -104,7 +123,9 @@ public final class Tombstones {
   private void write(Addition addition) {
     Tombstone next = new Tombstone(++lastNumber, addition.job());
     List<Change> changes = new ArrayList<>(addition.also());
-    changes.add(new Metastore.Update(MetastorePaths.DELETED, version, EMPTY));
+    SpentTokens more = spent.with(addition.tokens());
+    changes.add(
+        new Metastore.Update(MetastorePaths.DELETED, version, SpentTokens.FORMAT.encode(more)));
     byte[] content = Tombstone.content(addition.holdsInput());
     changes.add(new Metastore.Create(next.path(), content));
     if (stored.size() >= SpaceTuning.TOMBSTONES_KEPT) {
@@ -120,6 +141,7 @@ public final class Tombstones {
         () -> {
           version = Metastore.versionAfter(version);
           stored.put(next.job(), next);
+          spent = more;
           additions.remove();
           if (!additions.isEmpty()) {
             write(additions.element());
@@ -131,7 +153,7 @@ public final class Tombstones {
   /** Runs a task that stores blocks of a job, once they are sure to be deleted with it. */
   public void beforeBlocksOf(long job, Runnable task) {
     if (reserved.contains(job)) {
-      add(job, false, List.of(), task);
+      add(job, false, List.of(), List.of(), task);
     } else {
       task.run();
     }

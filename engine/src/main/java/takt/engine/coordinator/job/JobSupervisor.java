@@ -256,7 +256,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     }
   }
 
-  public void delete(boolean freesInput, CompletableFuture<Void> done) {
+  public void delete(ChangeToken token, boolean freesInput, CompletableFuture<Void> done) {
     if (!scope.isOpen()
         && term.jobs().stream().noneMatch(job -> job.record().id() == record().id())) {
       done.complete(null);
@@ -264,7 +264,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
       done.completeExceptionally(new NotLeaderException());
     } else if (writing) {
       // In the term's scope, since another request may delete the job meanwhile.
-      term.scope().after(Intervals.QUICK_LOOK_MS, () -> delete(freesInput, done));
+      term.scope().after(Intervals.QUICK_LOOK_MS, () -> delete(token, freesInput, done));
     } else if (record().state().isActive()) {
       done.completeExceptionally(
           new IllegalArgumentException(
@@ -273,7 +273,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
       writing = true;
       deleting = true;
       cleaner.delete(
-          record(),
+          token.addedTo(record(), 0),
           freesInput,
           () -> {
             jobs.remove(record().id());

@@ -1,0 +1,36 @@
+package takt.engine.meta;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import takt.base.StoredFormat;
+import takt.engine.job.ChangeToken;
+import takt.engine.job.JobRecord;
+
+/**
+ * The latest {@link ChangeToken}s of deleted jobs, oldest first. A repeat of such a request must
+ * not reach a later job of the same name.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record SpentTokens(long[] hashes) {
+  public static final StoredFormat<SpentTokens> FORMAT =
+      new StoredFormat<>("spent tokens", 1, SpentTokens.class);
+  public static final SpentTokens NONE = new SpentTokens(new long[0]);
+  private static final int KEPT = 2048;
+
+  /** Earlier releases left the entry empty. */
+  public static SpentTokens of(byte[] stored) {
+    return stored.length == 0 ? NONE : FORMAT.decode(stored);
+  }
+
+  public boolean has(ChangeToken token) {
+    return LongStream.of(hashes).anyMatch(hash -> hash == token.hash());
+  }
+
+  public SpentTokens with(List<JobRecord.Change> changes) {
+    return new SpentTokens(
+        LongStream.concat(
+                LongStream.of(hashes), changes.stream().mapToLong(JobRecord.Change::token))
+            .skip(Math.max(0, hashes.length + changes.size() - KEPT))
+            .toArray());
+  }
+}

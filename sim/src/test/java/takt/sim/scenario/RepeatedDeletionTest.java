@@ -1,0 +1,44 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import takt.engine.job.ChangeToken;
+import takt.engine.job.JobState;
+import takt.sim.cluster.SimJob;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.workload.Fraud;
+
+class RepeatedDeletionTest {
+  private final Trial trial = Runs.cluster(1, 3);
+
+  @Test
+  void aRepeatedRequestDoesNotReachALaterJobOfTheSameName() {
+    Supplier<@Nullable Object> cancel =
+        () -> Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("c")).cancel("pay"));
+    Supplier<@Nullable Object> delete =
+        () -> Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("d")).delete("pay", false));
+    submit();
+    assertThat(cancel.get()).isNull();
+    assertThat(delete.get()).isNull();
+    submit();
+    trial.cluster().leader().machine().kill();
+    trial.sim().runFor(5_000);
+
+    assertThat(cancel.get()).asString().contains("another job has its name");
+    assertThat(trial.cluster().job("pay").state()).isEqualTo(JobState.RUNNING);
+    assertThat(Runs.refusalOf(trial, admin -> admin.cancel("pay"))).isNull();
+    assertThat(delete.get()).isNull();
+    assertThat(trial.cluster().job("pay")).as("the later job").isNotNull();
+  }
+
+  private void submit() {
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(1, 1000, 1), 100, 7);
+    SimJob job = new SimJob("pay", new Fraud(5), log, Runs.ONE_ATTEMPT, 0);
+    trial.cluster().loader().add(job);
+    assertThat(Runs.refusalOf(trial, admin -> admin.submit(job.submission()))).isNull();
+  }
+}
