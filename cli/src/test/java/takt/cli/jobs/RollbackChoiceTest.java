@@ -16,6 +16,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
+import takt.knownbugs.KnownBug;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 
@@ -73,6 +74,18 @@ class RollbackChoiceTest {
     assertThatThrownBy(() -> RollbackCommand.choose(job, null))
         .hasMessageContainingAll("cannot go back", "--to");
     assertThat(RollbackCommand.choose(job, 0).revision()).isZero();
+  }
+
+  @Test
+  @KnownBug(id = "N246", failsWith = "cannot go back")
+  void itGoesBackToARevisionThatWasReplacedBeforeItRan() {
+    Code ran = code(0, BAD, Semantics.LATEST);
+    JobRecord job =
+        after(ran)
+            .withCode(ran, code(1, GOOD, Semantics.LATEST))
+            .withCode(ran, code(2, 3, Semantics.LATEST));
+
+    assertThat(RollbackCommand.choose(job, null).revision()).isOne();
   }
 
   @Test
