@@ -3,11 +3,13 @@ package takt.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.base.Roster;
 import takt.engine.job.Settings;
 import takt.engine.log.Head;
+import takt.knownbugs.KnownBug;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -19,9 +21,19 @@ class ThreeDisksTest {
   @ParameterizedTest
   @CsvSource({"4,0,1,2", "6,0,1,4", "8,0,1,2"})
   void onASmallCluster(int workers, int a, int b, int c) {
+    requireRecoveryWithout(workers, List.of(a, b, c));
+  }
+
+  @Test
+  @KnownBug(id = "E9", failsWith = "is lost and cannot be made again")
+  void andFourWhichLeaveTheLineageAndTheInput() {
+    requireRecoveryWithout(6, List.of(0, 1, 3, 4));
+  }
+
+  private static void requireRecoveryWithout(int workers, List<Integer> seats) {
     Trial trial = Runs.cluster(1, workers);
     Run run = olderThanItsRetention(trial);
-    for (int seat : List.of(a, b, c)) {
+    for (int seat : seats) {
       SimNode worker = seated(trial, seat);
       worker.machine().kill();
       worker.machine().disk().wipe();
