@@ -165,8 +165,7 @@ public final class BlockPlacement {
   private int[] choose(int shelf) {
     int copies = roster.copies();
     if (Shelves.isOfGroup(shelf) && copies > 1 && up.length > copies) {
-      int[] onSide = chooseOnSide(shelf);
-      return Shelves.side(shelf) == 1 && roster.hasLevel(5) ? widened(shelf, onSide) : onSide;
+      return chooseOnSide(shelf);
     }
     int[] spares = Shelves.isWide(shelf) ? sparesUp : new int[0];
     if (Shelves.isWide(shelf)) {
@@ -196,7 +195,7 @@ public final class BlockPlacement {
     int side = Shelves.side(shelf);
     int[] chosen = new int[copies + 1];
     int n = 0;
-    for (int seat : isAnyDown ? usual().chooseOnSide(shelf) : new int[0]) {
+    for (int seat : isAnyDown ? usual().holders(shelf) : new int[0]) {
       if (isUp(seat)) {
         chosen[n++] = seat;
       }
@@ -215,16 +214,6 @@ public final class BlockPlacement {
       chosen[n] = seat >= 0 ? seat : preference.firstUp(free);
     }
     return Arrays.copyOf(chosen, n);
-  }
-
-  /** The second side has as many holders as the lineage, so a state outlasts whatever that does. */
-  private int[] widened(int shelf, int[] first) {
-    int[] chosen = Arrays.copyOf(first, Math.min(2 * roster.copies() - 1, up.length));
-    Preference preference = new Preference(shelf);
-    for (int n = first.length; n < chosen.length; n++) {
-      chosen[n] = preference.firstUp(free(chosen, n, hosts(chosen, n) < hostsUp));
-    }
-    return chosen;
   }
 
   private BlockPlacement usual() {
