@@ -9,12 +9,14 @@
 **Fix.** Each stretch of work now ends after so many bytes: half of the lane's slack, and at least 4 MB.
 
 - A block of records ends early, and no more than that is recalled ahead of its use. The same holds for windows' parts, a restore, and the merge of layers.
-- Within a record, a list or map makes room in the stores of its own elements. Nobody else holds addresses there, and it lets go of its own views first. A tag that has an entry in any other store stays.
+- Within a record, a step's lists and maps make room in the stores of their elements. Nobody else holds addresses there, and they let go of their own views first. A tag that has an entry in any other store stays.
 - The journal then goes to the lane's files, and comes back in parts if the record throws.
 - Undo goes to disk once it takes half of an overfull lane's part. Before, that needed large tables, which an emptied list does not leave.
 
 A first version passed its unit test, and the script still ran out of memory. We blamed the collector's waste around slabs of 1 MB, and built slabs of a whole region, which changed nothing.
 A histogram then showed 500 MB of live slabs. The script's values are mostly zeros, which are 16 times smaller on disk, and the recall was bounded by bytes on disk. It now assumes that growth.
+
+At first each list made room only in its own stores. The independent test of this fix then moved 400 MB from one list to another, and ran out of memory.
 
 | option for lists | why not |
 | --- | --- |

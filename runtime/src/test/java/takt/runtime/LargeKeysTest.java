@@ -59,6 +59,7 @@ class LargeKeysTest {
                             }
                             result += play(words[1], value.list(LIST), value.map(MAP));
                             onDisk.add(room.diskBytes());
+                            this.inMemory = room.memoryBytes();
                             if (words.length > 2) {
                               throw new RejectedException("on purpose");
                             }
@@ -69,6 +70,7 @@ class LargeKeysTest {
   private final Lane tight = lane(room);
   private int elementWords;
   private long batch;
+  private long inMemory;
 
   @AfterEach
   void close() {
@@ -125,12 +127,22 @@ class LargeKeysTest {
     run("1 read");
   }
 
+  @Test
+  void oneRecordMovesALongListIntoAMap() throws IOException {
+    elementWords = 100;
+    run("1 add");
+    runWithMostOnDisk("1 move");
+    assertThat(inMemory).isLessThan(STATE_BYTES / 2);
+    run("1 read");
+  }
+
   private long play(String verb, ListState<long[]> list, MapState<Integer, long[]> map) {
     int count = elementWords == 0 ? 0 : STATE_BYTES / Long.BYTES / elementWords;
     long sum = (long) list.size() + map.size();
     switch (verb) {
       case "add" -> IntStream.range(0, count).forEach(i -> list.add(noise(i, elementWords)));
       case "put" -> IntStream.range(0, count).forEach(i -> map.put(i, noise(i, elementWords)));
+      case "move" -> IntStream.range(0, count).forEach(i -> map.put(i, list.removeFirst()));
       case "clear" -> {
         list.clear();
         map.clear();

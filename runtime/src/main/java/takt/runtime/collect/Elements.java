@@ -55,7 +55,6 @@ abstract class Elements {
 
   private boolean isLoaded;
   private boolean isChanged;
-  private long fullAtWords;
 
   /** The keys that have been loaded since the last block began, and how many it had. */
   private int keysUsed;
@@ -96,11 +95,7 @@ abstract class Elements {
 
   /** Called between elements, so that one record may touch more of them than fit in memory. */
   final void maybeMakeRoom() {
-    if (stage.state().takenWords() >= fullAtWords) {
-      journal.spill();
-      stage.state().makeRoomIn(releaseViews());
-      fullAtWords = stage.state().nextLookWords();
-    }
+    journal.maybeMakeRoom();
   }
 
   void begin(Step step) {
@@ -174,7 +169,7 @@ abstract class Elements {
       heads.seek(key);
       open(heads.value());
       isLoaded = true;
-      fullAtWords = stage.state().nextLookWords();
+      journal.enter();
     } else if (size == 0) {
       open(null);
     } else {

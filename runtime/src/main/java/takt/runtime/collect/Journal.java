@@ -2,6 +2,7 @@ package takt.runtime.collect;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
@@ -18,9 +19,15 @@ final class Journal {
 
   private final List<StoreCursor> stores = new ArrayList<>();
   private final LaneState state;
+  private final Supplier<List<StoreCursor>> releaseViews;
+  private long fullAtWords = Long.MAX_VALUE;
   private long digest;
 
-  Journal(LaneState state) {
+  /**
+   * @param releaseViews does {@link Elements#releaseViews} for all that share it
+   */
+  Journal(LaneState state, Supplier<List<StoreCursor>> releaseViews) {
+    this.releaseViews = releaseViews;
     this.state = state;
   }
 
@@ -62,14 +69,24 @@ final class Journal {
     long kept = digest;
     saved.clearAndTrim();
     state.spill().clear();
+    fullAtWords = Long.MAX_VALUE;
     digest = 0;
     return kept;
   }
 
-  /** Moves what it has saved to the disk. */
-  void spill() {
-    if (saved.size > 0) {
-      state.spill().push(saved);
+  /** Hears that the record uses a list or a map. */
+  void enter() {
+    fullAtWords = Math.min(fullAtWords, state.nextLookWords());
+  }
+
+  /** Once the record has taken much memory, its elements and their copies here may go to disk. */
+  void maybeMakeRoom() {
+    if (state.takenWords() >= fullAtWords) {
+      if (saved.size > 0) {
+        state.spill().push(saved);
+      }
+      state.makeRoomIn(releaseViews.get());
+      fullAtWords = state.nextLookWords();
     }
   }
 

@@ -7,6 +7,7 @@ import takt.api.CollectionSpec;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;
 import takt.runtime.state.KeyList;
+import takt.runtime.state.StoreCursor;
 
 /** One operator's lists and maps on one lane. */
 public final class KeyCollections {
@@ -17,8 +18,12 @@ public final class KeyCollections {
 
   public KeyCollections(Stage stage, List<CollectionLayout> layouts) {
     this.stage = stage;
-    journal = new Journal(stage.state());
+    journal = new Journal(stage.state(), this::releaseViews);
     all = layouts.stream().map(each -> each.open(stage, journal, key)).toArray(Elements[]::new);
+  }
+
+  private List<StoreCursor> releaseViews() {
+    return Arrays.stream(all).flatMap(each -> each.releaseViews().stream()).toList();
   }
 
   /** Starts a batch, without the elements that have expired. */
