@@ -37,6 +37,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
@@ -155,6 +156,11 @@ public final class BrokerRequests implements Closeable {
   /** Zero if the topic is not known, or the brokers give their topics no ids. */
   public Uuid topicId() {
     return metadata.topicIds().getOrDefault(topic, Uuid.ZERO_UUID);
+  }
+
+  /** Of the cluster that has answered last; null until one has. */
+  public @Nullable String clusterId() {
+    return metadata.fetch().clusterResource().clusterId();
   }
 
   /** Null while none is known. The brokers are then asked again. */
@@ -524,6 +530,24 @@ public final class BrokerRequests implements Closeable {
           log,
           new ClusterResourceListeners());
       this.topic = topic;
+    }
+
+    /**
+     * Kafka's client drops a partition whose leader epoch has fallen, unless the same answer brings
+     * a new topic id. Partitions that are added to a topic that was made anew come later than that.
+     * So if one is dropped, the id is forgotten and learned again.
+     */
+    @Override
+    public synchronized void update(
+        int version, MetadataResponse answer, boolean isPartial, long nowMs) {
+      super.update(version, answer, isPartial, nowMs);
+      var listed = answer.data().topics().find(topic);
+      if (listed != null && listed.partitions().size() > fetch().partitionsForTopic(topic).size()) {
+        var withoutTopic = answer.data().duplicate();
+        withoutTopic.topics().clear();
+        super.update(version, new MetadataResponse(withoutTopic, (short) version), false, nowMs);
+        super.update(version, answer, isPartial, nowMs);
+      }
     }
 
     @Override

@@ -33,6 +33,7 @@ import takt.api.connector.Logs.Tip;
 import takt.kafka.Detours;
 import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
+import takt.knownbugs.KnownBug;
 
 /** The sink on real brokers that lose records, or that it cannot all reach. */
 @Timeout(180)
@@ -90,6 +91,42 @@ class SinkOnFailingBrokersTest {
       }
     } finally {
       sinks.values().forEach(OpenSink::close);
+    }
+  }
+
+  @Test
+  void aTopicThatIsMadeAnewAfterAChangeOfLeaderGetsItsMissingPartitions() throws Exception {
+    try (OwnBrokers brokers = new OwnBrokers(dir, 1, -1)) {
+      brokers.start();
+      try (OpenSink sink = OpenSink.begin(brokers.inside() + "/anew?partitions=3");
+          Topics topics = new Topics(brokers.inside())) {
+        brokers.stop();
+        brokers.start();
+        Tip before = sink.find(2, sink.opening().tips().get(2));
+        topics.admin().deleteTopics(List.of("anew")).all().get();
+        topics.admin().createTopics(List.of(new NewTopic("anew", 1, (short) 1))).all().get();
+
+        assertThat(sink.find(2, before).identity()).isNotEqualTo(before.identity());
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-D9", failsWith = "[the first look behind a gap]")
+  void noRowIsLetInBehindAGap() throws Exception {
+    try (OwnBrokers brokers = new OwnBrokers(dir, 1, -1)) {
+      brokers.start();
+      try (OpenSink sink = filled(brokers, "middle")) {
+        Tip tip = sink.find(0, sink.opening().tips().get(0));
+        brokers.stop();
+        loseAndAccept(brokers, Map.of("middle", Set.of(1)));
+
+        Throwable look;
+        do {
+          look = sink.logs().find(0, tip).handle((found, thrown) -> thrown).join();
+        } while (look instanceof LogException e && e.kind() != LogException.Kind.LOST);
+        assertThat(look).as("the first look behind a gap").isNotNull();
+      }
     }
   }
 
