@@ -1,6 +1,6 @@
 # Another Kafka cluster at a sink's address gets rows that never reach the true one
 
-**Found by** the independent test of clients and connectors, at c9991584. **State:** open.
+**Found by** the independent test of clients and connectors, at c9991584. **State:** fixed for sinks that this release opens.
 
 **How it showed.** Committed rows were missing from the sink for good. The status was clean, and `stop` succeeded, also while the rows were only in the wrong cluster.
 Seen in 3 of 3 runs; control, a plain outage, 0 of 1.
@@ -11,7 +11,17 @@ wrong DNS entry would. Send records for both outputs, and lead it back. Partitio
 **Cause, from reading.** The sink pins no cluster id, and takes any other topic id for "made anew". `TipSearch.belowKnown` then counts all entries as expired, on the way
 back too.
 
-**A fix to consider.** Pin the cluster's id at the submit, and treat another id as an outage that the status names. Brokers that were rightly founded anew would then need
-a `reconnect`. None was tried.
+**Fix.** The sink's plan has the cluster's id (`SinkHome`). Each look, write and claim compares it, and waits by name while another answers. `accept_cluster=ID` in a
+`reconnect` is the way on for brokers that were founded anew.
 
-**Test.** None yet.
+| where the id could be | why not, or why |
+| --- | --- |
+| nowhere: the job's claim in `TOPIC._claims` as a witness | A mirror copies it, and a sink whose topics are all made anew would lose it. |
+| the pinned sink | Its provider does not know whether nodes of c9991584 must read it. |
+| the plan | The publisher knows that: a job has semantics V5 only at level 5. An heir opens the same plan. |
+
+**Cost.** Version 3 of the plan, and after `accept_cluster` version 5 of the pin and 3 of the facts. Two more requests at the opening. Brokers with a new cluster id need a `reconnect`.
+
+**Left.** A sink that was opened by c9991584, or below level 5, has no id in its plan. It gets one only from a `reconnect` with `accept_cluster`, which must wait until all nodes are upgraded.
+
+**Tests.** `SinkHomeTest`. Its `aSinkOfAnEarlierReleaseKnowsItsCluster` is expected to fail.

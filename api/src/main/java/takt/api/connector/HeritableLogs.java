@@ -10,6 +10,15 @@ import java.util.concurrent.CompletableFuture;
  * last log, where empty batches share entries by chance. Only Takt's own connectors can be such.
  */
 public interface HeritableLogs extends Logs {
+  /** A sink that has such logs. */
+  interface Origin extends LogSink {
+    /**
+     * Adds to a new opening's plan which system has the logs, so that no other at its address gets
+     * entries. Nodes of c9991584 cannot read the result. Blocks.
+     */
+    Opening tiedToItsSystem(Opening opening) throws IOException;
+  }
+
   /** A provider whose sinks have such logs. */
   interface Provider extends SinkProvider {
     /**

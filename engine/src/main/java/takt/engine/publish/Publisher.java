@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.base.Messenger.Route;
@@ -418,6 +419,9 @@ public final class Publisher {
     LogSink.Opening opening = sink.beginAt(job.spec().firstBatch());
     if (opening.tips().isEmpty()) {
       throw new IOException("the sink's opening has no logs");
+    }
+    if (job.spec().code().semantics().atLeastV5() && sink instanceof HeritableLogs.Origin own) {
+      opening = own.tiedToItsSystem(opening);
     }
     long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
     return new Begun(

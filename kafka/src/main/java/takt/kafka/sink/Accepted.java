@@ -1,7 +1,9 @@
 package takt.kafka.sink;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator has accepted of a sink, with {@code takt reconnect}. Each option gains a way on
@@ -14,29 +16,40 @@ import java.util.stream.Stream;
  * @param producerIds one for each time that a loss was accepted; see {@link Writers}
  * @param repeatsBefore the batch before which rows may be written a second time
  * @param gapsBeforeMs the Unix time before which rows were written that may follow a gap
+ * @param cluster the id of the Kafka cluster that has become the {@link SinkHome}, if any
  */
-record Accepted(long lossBefore, List<Long> producerIds, long repeatsBefore, long gapsBeforeMs) {
-  static final Accepted NOTHING = new Accepted(0, List.of(), 0, 0);
+record Accepted(
+    long lossBefore,
+    List<Long> producerIds,
+    long repeatsBefore,
+    long gapsBeforeMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster) {
+  static final Accepted NOTHING = new Accepted(0, List.of(), 0, 0, null);
   static final String LOSS = "accept_loss";
   static final String REPEATS = "accept_repeats";
   static final String GAPS = "accept_gaps";
+  static final String CLUSTER = "accept_cluster";
 
   /** The sentence that tells how to give an option. */
-  static String how(String purpose, String option, long value) {
-    return "To %s, run 'takt reconnect' with %s=%d in the sink's address."
+  static String how(String purpose, String option, Object value) {
+    return "To %s, run 'takt reconnect' with %s=%s in the sink's address."
         .formatted(purpose, option, value);
   }
 
   Accepted withLoss(long beforeBatch, long producerId) {
     List<Long> ids = Stream.concat(producerIds.stream(), Stream.of(producerId)).toList();
-    return new Accepted(beforeBatch, ids, repeatsBefore, gapsBeforeMs);
+    return new Accepted(beforeBatch, ids, repeatsBefore, gapsBeforeMs, cluster);
   }
 
   Accepted withRepeats(long beforeBatch) {
-    return new Accepted(lossBefore, producerIds, beforeBatch, gapsBeforeMs);
+    return new Accepted(lossBefore, producerIds, beforeBatch, gapsBeforeMs, cluster);
   }
 
   Accepted withGaps(long beforeMs) {
-    return new Accepted(lossBefore, producerIds, repeatsBefore, beforeMs);
+    return new Accepted(lossBefore, producerIds, repeatsBefore, beforeMs, cluster);
+  }
+
+  Accepted withCluster(String id) {
+    return new Accepted(lossBefore, producerIds, repeatsBefore, gapsBeforeMs, id);
   }
 }

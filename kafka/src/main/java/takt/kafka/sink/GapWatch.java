@@ -56,6 +56,7 @@ final class GapWatch implements AutoCloseable {
   }
 
   private final PinnedSink pinned;
+  private final SinkHome home;
   private final SinkPlan.Topic topic;
   private final Writers writers;
   private final WatchedJobs earlier;
@@ -76,16 +77,23 @@ final class GapWatch implements AutoCloseable {
 
   GapWatch(
       PinnedSink pinned,
+      SinkHome home,
       SinkPlan.Topic topic,
       Writers writers,
       WatchedJobs earlier,
       Consumer<LogException> found) {
     this.pinned = pinned;
+    this.home = home;
     this.topic = topic;
     this.writers = writers;
     this.earlier = earlier;
     acceptedBeforeMs = pinned.acceptedOrNothing().gapsBeforeMs();
     this.found = found;
+  }
+
+  /** Whether an operator has accepted that earlier rows may be missing. */
+  boolean areAccepted() {
+    return acceptedBeforeMs > 0;
   }
 
   /** Has a partition read up to a tip, unless that was done under its present leader. */
@@ -147,7 +155,8 @@ final class GapWatch implements AutoCloseable {
   }
 
   private void run() {
-    try (TopicLink link = new TopicLink(pinned.connection(), topic.name(), topic.partitions())) {
+    try (TopicLink link =
+        new TopicLink(pinned.connection(), home, topic.name(), topic.partitions())) {
       int failures = 0;
       for (var turn = nextTurn(); turn != null; turn = nextTurn()) {
         Task task = turn.getKey();

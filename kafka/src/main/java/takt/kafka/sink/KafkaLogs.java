@@ -48,7 +48,8 @@ final class KafkaLogs implements HeritableLogs {
     jobName = job.jobName();
     ordersAcrossLogs = pinned.ordersByPartition() == null;
     oldShards = plan.oldShards();
-    claims = new SinkClaims(pinned, job.jobId());
+    SinkHome home = SinkHome.of(pinned, plan);
+    claims = new SinkClaims(pinned, home, job.jobId());
     accepted = pinned.acceptedOrNothing();
     producerIds = pinned.producerIds(plan);
     WatchedJobs earlier = new WatchedJobs(pinned);
@@ -67,9 +68,9 @@ final class KafkaLogs implements HeritableLogs {
                 planned.maxBatchBytes()));
       }
       Writers writers = new Writers(producerIds, lists ? Marker.header(job.jobId()) : null);
-      GapWatch gaps = new GapWatch(pinned, planned, writers, earlier, found -> gap = found);
+      GapWatch gaps = new GapWatch(pinned, home, planned, writers, earlier, found -> gap = found);
       SinkTopic topic =
-          new SinkTopic(pinned.connection(), planned, topicOfLog.size(), writers, gaps);
+          new SinkTopic(pinned.connection(), home, planned, topicOfLog.size(), writers, gaps);
       topics.add(topic);
       topicOfLog.addAll(Collections.nCopies(planned.partitions(), topic));
     }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
@@ -17,8 +18,8 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
+import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogException;
-import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
@@ -29,7 +30,8 @@ import takt.kafka.TopicEnds;
 import takt.kafka.Topics;
 
 /** A job's topics as a sink of logs. */
-record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier) implements LogSink {
+record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
+    implements HeritableLogs.Origin {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long RETRY_MS = 50;
 
@@ -98,6 +100,20 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier) imp
   }
 
   @Override
+  public Opening tiedToItsSystem(Opening opening) throws IOException {
+    List<Logs.Tip> tips = opening.tips();
+    try (Topics topics = new Topics(pinned.connection())) {
+      String plan = SinkPlan.read(opening.plan()).in(topics.clusterId()).write();
+      if (!ExportedTopics.hasIdentity(
+          topics, pinned.markers(), tips.get(tips.size() - 1).identity())) {
+        throw new IOException(
+            "the topic '" + pinned.markers() + "' was replaced while the sink was opened");
+      }
+      return new Opening(plan, opening.firstBatch(), tips, opening.firstUnwritten());
+    }
+  }
+
+  @Override
   public Logs open(String plan) throws IOException {
     return new KafkaLogs(pinned, job, SinkPlan.read(plan));
   }
@@ -127,12 +143,39 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier) imp
       for (int i = 0; i < pinned.topics().size() && found.equals(ShardProgress.START); i++) {
         String topic = pinned.topics().get(i);
         String base = TopicNames.otherBase(pinned.base(), topic, job.outputs().get(i).name());
-        if (base != null && topics.exists(base + "._batches") && hasRecords(topics, topic)) {
+        if (base != null
+            && topics.exists(topic)
+            && hasRecords(topics, topic)
+            && hasListing(topics, base + "._batches")) {
           found = filled(topics, base);
         }
       }
       return found;
     }
+  }
+
+  /** Fails for one that the login may not see, since it may list the job's batches. */
+  private static boolean hasListing(Topics topics, String name) throws IOException {
+    try {
+      return topics.describeAtOnce(name).isPresent();
+    } catch (KafkaFailure e) {
+      if (!e.is(AuthorizationException.class)) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          "the sink has records, and only the topic '%s', if there is one, tells whether they are this job's. Takt's login at %s may not see it; add an ACL to describe and read it"
+              .formatted(name, topics.connection()),
+          e);
+    }
+  }
+
+  private boolean hasAnyRecords(Topics topics) throws IOException {
+    for (String name : pinned.topics()) {
+      if (topics.exists(name) && hasRecords(topics, name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasRecords(Topics topics, String name) throws IOException {
@@ -157,7 +200,8 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier) imp
         },
         () -> !ShardProgress.START.equals(found.get()));
     String old = base + "._progress";
-    return ShardProgress.START.equals(found.get()) && topics.exists(old)
+    return ShardProgress.START.equals(found.get())
+            && (topics.exists(old) || (hasAnyRecords(topics) && hasListing(topics, old)))
         ? OldProgress.read(connection, old, end(topics, old), 1, job.jobId()).get(0)
         : Objects.requireNonNull(found.get());
   }

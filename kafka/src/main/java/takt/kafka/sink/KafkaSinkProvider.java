@@ -37,7 +37,9 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
 
   /** An operator accepts only what has happened, so these are unknown at a submit. */
   private static final List<String> OPTIONS_LATER =
-      Stream.concat(OPTIONS.stream(), Stream.of(Accepted.LOSS, Accepted.REPEATS, Accepted.GAPS))
+      Stream.concat(
+              OPTIONS.stream(),
+              Stream.of(Accepted.LOSS, Accepted.REPEATS, Accepted.GAPS, Accepted.CLUSTER))
           .toList();
 
   /**
@@ -248,7 +250,14 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
     PinnedSink pinned = before.with(connection, before.accepted());
     KafkaSink sink = new KafkaSink(pinned, job);
     sink.reach();
+    requireSameSchemaIds(before, connection, job);
+    String cluster = address.option(Accepted.CLUSTER).orElse(null);
     try (Topics topics = new Topics(connection)) {
+      if (cluster != null && !cluster.equals(topics.clusterId())) {
+        throw new IllegalArgumentException(
+            "%s=%s is not the cluster at %s, whose id is %s"
+                .formatted(Accepted.CLUSTER, cluster, connection, topics.clusterId()));
+      }
       for (String name : pinned.allTopics()) {
         topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
       }
@@ -260,7 +269,26 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
     accepted = repeats == 0 ? accepted : accepted.withRepeats(repeats);
     long gaps = address.number(Accepted.GAPS, 1, Long.MAX_VALUE, 0);
     accepted = gaps == 0 ? accepted : accepted.withGaps(gaps);
+    accepted = cluster == null ? accepted : accepted.withCluster(cluster);
     return pinned.with(connection, accepted.equals(Accepted.NOTHING) ? null : accepted).write();
+  }
+
+  /** Rows keep their ids for life, so another registry must know their schemas by the same. */
+  private static void requireSameSchemaIds(PinnedSink before, KafkaConnection next, SinkContext job)
+      throws IOException {
+    List<Integer> pinned = before.schemaIds();
+    if (pinned == null
+        || new RegistrySettings(next)
+            .address()
+            .equals(new RegistrySettings(before.connection()).address())) {
+      return;
+    }
+    List<Integer> found = register(Format.named(before.format()), next, before.topics(), job);
+    if (!pinned.equals(found)) {
+      throw new IllegalArgumentException(
+          "the rows of the topics %s have the schema ids %s, and the new registry has those schemas as %s; give a registry that has kept the ids"
+              .formatted(before.topics(), pinned, found));
+    }
   }
 
   @Override

@@ -49,7 +49,7 @@ record PinnedSink(
     @Nullable List<EarlierJob> earlierJobs,
     @Nullable EarlierPage earlierPage,
     @Nullable Boolean ordersByPartition) {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /** The schema that an output had while it had this many columns. */
   record EarlierSchema(String output, int columns, int id) {}
@@ -208,12 +208,13 @@ record PinnedSink(
 
   /**
    * Version 3 adds what is accepted or inherited, and {@link #markersEnd}; 4 adds {@link #claimed}
-   * and the order.
+   * and the order; 5 adds an accepted cluster.
    */
   String write() throws IOException {
     boolean isPlain =
         accepted == null && inherits == null && earlierJobs == null && markersEnd == null;
-    return Pins.write(claimed != null ? VERSION : isPlain ? 2 : 3, this);
+    boolean hasMoved = acceptedOrNothing().cluster() != null;
+    return Pins.write(hasMoved ? VERSION : claimed != null ? 4 : isPlain ? 2 : 3, this);
   }
 
   List<String> allTopics() {

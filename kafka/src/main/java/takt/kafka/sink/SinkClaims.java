@@ -29,7 +29,7 @@ import takt.kafka.Topics;
  * which a restore has forgotten the first. Each appends a claim to a topic of one partition, and
  * the first claim holds. Blocks.
  */
-record SinkClaims(PinnedSink pinned, long jobId) {
+record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
   private static final int VERSION = 1;
 
   /**
@@ -76,6 +76,7 @@ record SinkClaims(PinnedSink pinned, long jobId) {
    */
   private Claim first(UnaryOperator<String> key, Claim ours) throws IOException {
     try (Topics topics = new Topics(pinned.connection())) {
+      home.requireAt(topics);
       prepare(topics, pinned.claims());
 
       String markers = topics.describe(pinned.markers()).map(t -> "" + t.topicId()).orElse("");

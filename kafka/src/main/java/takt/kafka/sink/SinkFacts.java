@@ -20,7 +20,7 @@ record SinkFacts(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<EarlierJob> earlierJobs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EarlierPage earlierPage,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Writing writing) {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** What an heir must keep, to write the same records. See {@link PinnedSink}. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -57,7 +57,9 @@ record SinkFacts(
   }
 
   String write() throws IOException {
-    return Pins.write(writing == null ? 1 : VERSION, this);
+    Accepted accepted = writing == null ? null : writing.accepted();
+    boolean hasMoved = accepted != null && accepted.cluster() != null;
+    return Pins.write(hasMoved ? VERSION : writing == null ? 1 : 2, this);
   }
 
   TopicNames names() {

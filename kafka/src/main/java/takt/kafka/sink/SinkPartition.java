@@ -215,6 +215,11 @@ record SinkPartition(TopicLink link, String topic, int index) {
     return ask(new MetadataRequest.Builder(List.of(topic), false), MetadataResponse.class)
         .thenApply(
             answer -> {
+              LogException elsewhere = link.home.refusalOf(answer.clusterId());
+              if (elsewhere != null) {
+                link.refresh();
+                throw new CompletionException(elsewhere);
+              }
               check(answer.data().topics().iterator().next().errorCode(), null);
               return answer;
             });

@@ -13,9 +13,22 @@ import takt.connectors.Pins;
  * @param producerId the job's for life, with epoch 0, since a new epoch would start at sequence 0
  * @param topics one for each output, and then the one that lists whole batches
  * @param oldShards the first batch that each shard of version 1 had not published
+ * @param cluster see {@link SinkHome}; null if nodes of c9991584 had to read the plan
  */
-record SinkPlan(long producerId, List<Topic> topics, List<Long> oldShards) {
-  private static final int VERSION = 2;
+record SinkPlan(
+    long producerId,
+    List<Topic> topics,
+    List<Long> oldShards,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster) {
+  private static final int VERSION = 3;
+
+  SinkPlan(long producerId, List<Topic> topics, List<Long> oldShards) {
+    this(producerId, topics, oldShards, null);
+  }
+
+  SinkPlan in(String clusterId) {
+    return new SinkPlan(producerId, topics, oldShards, clusterId);
+  }
 
   /**
    * @param inherited null unless the job goes on after rows that it has not written under this plan
@@ -32,9 +45,9 @@ record SinkPlan(long producerId, List<Topic> topics, List<Long> oldShards) {
     return Pins.read(text, VERSION, SinkPlan.class);
   }
 
-  /** Version 2 only adds what is inherited. */
+  /** Version 2 only adds what is inherited, and 3 the cluster. */
   String write() throws IOException {
     boolean inherits = topics.stream().anyMatch(topic -> topic.inherited() != null);
-    return Pins.write(inherits ? VERSION : VERSION - 1, this);
+    return Pins.write(cluster != null ? VERSION : inherits ? 2 : 1, this);
   }
 }

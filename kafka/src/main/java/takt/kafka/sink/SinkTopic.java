@@ -41,6 +41,7 @@ final class SinkTopic implements AutoCloseable {
 
   SinkTopic(
       KafkaConnection connection,
+      SinkHome home,
       SinkPlan.Topic plan,
       int firstLog,
       Writers writers,
@@ -49,7 +50,7 @@ final class SinkTopic implements AutoCloseable {
     this.plan = plan;
     this.firstLog = firstLog;
     this.writers = writers;
-    link = new TopicLink(connection, plan.name(), plan.partitions());
+    link = new TopicLink(connection, home, plan.name(), plan.partitions());
     untouched = new UntouchedPartitions(connection, plan);
     packer = new RecordBatchPacker(plan, writers.marker());
   }

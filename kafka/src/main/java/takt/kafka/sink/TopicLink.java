@@ -106,6 +106,9 @@ final class TopicLink implements AutoCloseable {
   /** By partition; see {@link SinkPartition#extentWithEarlierWrites}. */
   final Map<Integer, Long> firstOwnEnds = new ConcurrentHashMap<>();
 
+  /** Each look at a partition is checked against it, and a write follows only a look. */
+  final SinkHome home;
+
   private final KafkaConnection connection;
   private final MissingPartitions missing;
   private final String topic;
@@ -124,7 +127,15 @@ final class TopicLink implements AutoCloseable {
   private final Map<Node, Long> answeredNanos = new HashMap<>();
   private int mostWrites = FEW_WRITES;
 
+  /** A wire keeps to the brokers that it has heard of, so only a new one asks the address again. */
+  private boolean isElsewhere;
+
   TopicLink(KafkaConnection connection, String topic, int partitions) {
+    this(connection, SinkHome.ANY, topic, partitions);
+  }
+
+  TopicLink(KafkaConnection connection, SinkHome home, String topic, int partitions) {
+    this.home = home;
     this.connection = connection;
     missing = new MissingPartitions(connection, topic, partitions);
     this.topic = topic;
@@ -181,7 +192,8 @@ final class TopicLink implements AutoCloseable {
       try (BrokerRequests wire = new BrokerRequests(connection, topic)) {
         wire.takeDetours();
         current = wire;
-        while (!closed) {
+        isElsewhere = false;
+        while (!closed && !(isElsewhere && sent.isEmpty())) {
           takeInbox();
           dispatch(wire);
           wire.poll(waiting.isEmpty() && behind.isEmpty() && sent.isEmpty() ? 1_000 : 10);
@@ -230,6 +242,14 @@ final class TopicLink implements AutoCloseable {
    * wait.
    */
   private boolean isSettled(BrokerRequests wire, Call call, Map<Node, SharedRequest> next) {
+    String cluster = wire.clusterId();
+    LogException elsewhere = cluster == null ? null : home.refusalOf(cluster);
+    if (elsewhere != null) {
+      wire.refresh();
+      call.answer.completeExceptionally(elsewhere);
+      isElsewhere = true;
+      return true;
+    }
     boolean isStale = call.isWrite() && msSince(call.madeNanos) >= STALE_MS;
     Node leader = wire.leader(call.partition);
     if (leader != null && !isStale && !sent.containsKey(leader) && wire.isReady(leader)) {

@@ -37,7 +37,6 @@ import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
 import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** How a job from an export goes on in the exported job's topics. */
 @Timeout(120)
@@ -349,7 +348,6 @@ class SinkSuccessionTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A19", failsWith = "[the refusal of a hidden listing]")
   void aListingThatTheLoginMayNotSeeDoesNotCountAsAbsent() throws Exception {
     LogSink old = provider.open(provider.pin(address(topic, ""), UPGRADED), UPGRADED);
     LogSink.Opening opening = OpenSink.patiently(old::begin);
@@ -376,7 +374,6 @@ class SinkSuccessionTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T27", failsWith = "[the refusal of the other registry]")
   void aSinkIsNotReconnectedToARegistryWithOtherIds() throws Exception {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     // Each path is a registry that has the sink's schemas under this id.
