@@ -22,6 +22,7 @@ final class TipSearch {
 
   private final SinkPartition partition;
   private final Writers writers;
+  private final GapWatch gaps;
   private final BrokerTime time;
   private final Tip known;
   private final SinkPartition.Extent extent;
@@ -37,11 +38,13 @@ final class TipSearch {
   private TipSearch(
       SinkPartition partition,
       Writers writers,
+      GapWatch gaps,
       BrokerTime time,
       Tip known,
       SinkPartition.Extent extent) {
     this.partition = partition;
     this.writers = writers;
+    this.gaps = gaps;
     this.time = time;
     this.known = known;
     this.extent = extent;
@@ -54,7 +57,7 @@ final class TipSearch {
     return partition
         .extentWithEarlierWrites()
         .thenCompose(
-            extent -> new TipSearch(partition, writers, time, known, extent).runAndTell(gaps));
+            extent -> new TipSearch(partition, writers, gaps, time, known, extent).runAndTell());
   }
 
   /**
@@ -65,7 +68,7 @@ final class TipSearch {
     return Math.min(entries, Math.max(known.expired(), entries - (lastEnd - start)));
   }
 
-  private CompletableFuture<Tip> runAndTell(GapWatch gaps) {
+  private CompletableFuture<Tip> runAndTell() {
     return run()
         .thenApply(
             tip -> {
@@ -182,7 +185,14 @@ final class TipSearch {
 
   private Tip lostAll() {
     if (known.lastEnd() == 0 && start > 0 && (endsAsKnown || start == known.offset())) {
-      // Nothing says where the last entry was, and the partition shows no sign of a loss.
+      // Nothing says where the last entry was, so others may have written in its place.
+      if (start < known.offset() && !gaps.areAccepted()) {
+        throw partition.trouble(
+            Kind.REFUSED,
+            "which has none of the job's rows, though nothing shows that they have expired",
+            "'takt read' has those that the store keeps. "
+                + Accepted.how("go on without them", Accepted.GAPS, System.currentTimeMillis()));
+      }
       return withoutBatch(known.entries(), known.era());
     }
     if (extent.identity() == 0 && end < known.offset()) {

@@ -79,7 +79,11 @@ class SinkTipsTest {
     deleteBefore(1);
 
     assertThat(sink.find(0, tip(4, 0)).entries()).as("no record batch ends there").isOne();
-    assertThat(sink.find(0, tip(5, 0)).entries()).as("another's does").isEqualTo(5);
+    assertThat(catchThrowable(sink.logs().find(0, tip(5, 0))::join))
+        .as("another's does")
+        .hasMessageContaining("nothing shows that they have expired");
+    sink = sink.reconnect("accept_gaps=1");
+    assertThat(sink.find(0, tip(5, 0)).entries()).as("once it is accepted").isEqualTo(5);
   }
 
   @Test
