@@ -109,7 +109,7 @@ final class CatchUp {
     private final Losses losses = new Losses(folder);
 
     /** Looked for first, since brokers that found the cluster meanwhile write it. */
-    private final Optional<Path> foundingNote = new FoundingNote(options).find();
+    private final Optional<String> foundingDoubt = new FoundingNote(options).doubtAboutFounding();
 
     private final boolean quorumServes;
     private final MetadataCopy newest;
@@ -165,11 +165,8 @@ final class CatchUp {
         if (!all.stream().allMatch(MetadataCopy::isBlank) || !folder.partitions().isEmpty()) {
           losses.add(
               MetadataCopy.LOG, "lacks any records from offset " + newest.last().to() + " on");
-        } else if (foundingNote.isPresent()) {
-          losses.add(
-              MetadataCopy.LOG,
-              "lacks all records of all topics, though %s shows that these brokers have served"
-                  .formatted(foundingNote.get()));
+        } else {
+          foundingDoubt.ifPresent(doubt -> losses.add(MetadataCopy.LOG, doubt));
         }
       }
       for (var copy : copies.entrySet()) {

@@ -36,7 +36,40 @@ final class FoundingNote {
     return Optional.of(text.strip()).filter(Ensemble.CLUSTER_ID.asMatchPredicate());
   }
 
-  /** A cluster's folder may be read-only, which must not keep a broker from serving. */
+  /**
+   * Why empty disks may be a loss. A missing note shows a new cluster only where one could have
+   * been written.
+   */
+  Optional<String> doubtAboutFounding() {
+    if (find().isPresent()) {
+      return find()
+          .map(
+              "lacks all records of all topics, though %s shows that these brokers have served"
+                  ::formatted);
+    }
+    return file.filter(it -> !canWriteBeside(it))
+        .map(
+            ("may lack all records of all topics: %s would show whether these brokers have served, but cannot be written."
+                    + " If the cluster is new, let them write there")
+                ::formatted);
+  }
+
+  /** Permissions do not tell of a full disk. */
+  private boolean canWriteBeside(Path note) {
+    try {
+      Path trial = Files.createTempFile(note.toAbsolutePath().resolveSibling(""), ".trial", "");
+      try {
+        Files.writeString(trial, clusterId);
+      } finally {
+        Files.delete(trial);
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Brokers that have data serve without it, since they would found no cluster there either. */
   void write() {
     try {
       if (file.isPresent() && !clusterId().equals(Optional.of(clusterId))) {
@@ -46,7 +79,7 @@ final class FoundingNote {
     } catch (IOException e) {
       if (find().isEmpty()) {
         LOG.warn(
-            "If all brokers lose their disks, they will not notice. Make this file for them: {}",
+            "The brokers cannot note that they have served. Make this file for them: {}",
             e.toString());
       }
     }
