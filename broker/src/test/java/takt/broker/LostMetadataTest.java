@@ -2,7 +2,6 @@ package takt.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.broker.Folders.LOG;
 import static takt.broker.Folders.TOPIC;
 import static takt.broker.Folders.bytes;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import takt.knownbugs.KnownBug;
 
 /** Five brokers, of which the last two do not vote. */
 @Timeout(60)
@@ -286,22 +284,20 @@ class LostMetadataTest {
   }
 
   @Test
-  @KnownBug(id = "R4-D10", failsWith = "[the refusal to serve]")
   void brokersThatCannotNoteThatTheyServedDoNotServeOnEmptyDisks(@TempDir Path dir)
       throws IOException {
     // Unlike a folder without permissions, a file takes no note from root either.
     Path unwritable = Files.createFile(dir.resolve("keys"));
     BrokerOptions options = brokers.options(0).withClusterFolder(Optional.of(unwritable));
     var catchUp = new CatchUp(options, brokers.folder(0));
-    catchUp.attempt();
+    assertThatThrownBy(catchUp::attempt).hasMessageContaining("cannot be written");
+    new FoundingNote(options).write();
+    assertThatThrownBy(catchUp::attempt).hasMessageContaining("cannot be written");
 
-    Throwable refusal =
-        catchThrowable(
-            () -> {
-              new FoundingNote(options).write();
-              catchUp.attempt();
-            });
-    assertThat(refusal).as("the refusal to serve").isNotNull();
+    Files.delete(unwritable);
+    Files.createDirectory(unwritable);
+    catchUp.attempt();
+    assertThat(unwritable).isEmptyDirectory();
   }
 
   /** Broker 0 has gone on alone, in the same epoch as the others. */
