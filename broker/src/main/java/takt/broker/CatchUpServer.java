@@ -35,6 +35,7 @@ final class CatchUpServer implements Closeable {
   static final int VOTE = 4;
   static final int ROOM = 5;
   static final int STANDING = 6;
+  static final int CLOCK = 7;
 
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpServer.class);
   private static final int REQUEST_TIMEOUT_MS = 5_000;
@@ -134,6 +135,7 @@ final class CatchUpServer implements Closeable {
       var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16));
       switch (request) {
         case STANDING -> now.write(out);
+        case CLOCK -> out.writeLong(System.currentTimeMillis());
         case ROOM -> out.writeByte(now.serving() ? DiskReserve.of(folder.root()).ordinal() : 0);
         default -> admitReader(accepted, request, in, out);
       }

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
@@ -21,7 +23,12 @@ import takt.broker.KafkaSegment.Batch;
 public final class Guards {
   /** One broker's part in this. */
   record Owner(
-      RoomWatch room, SegmentScrubber scrubber, LogEndsFile ledger, QuorumContact contact) {}
+      RoomWatch room,
+      SegmentScrubber scrubber,
+      LogEndsFile ledger,
+      QuorumContact contact,
+      AgreedClock clock,
+      Predicate<TopicPartition> isOnAllReplicas) {}
 
   /** By log folder, since tests run several brokers in a process. */
   static final Map<String, Owner> OWNERS = new ConcurrentHashMap<>();

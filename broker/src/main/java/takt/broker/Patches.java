@@ -287,6 +287,22 @@ final class Patches {
         call(CleanerGuard.class, "checkRange"));
     redirect(cleaner, "/LogSegment", "append", CleanerGuard.class);
     redirect(cleaner, "/UnifiedLog", "replaceSegments", CleanerGuard.class);
+    keepTombstones(cleaner);
+  }
+
+  private static void keepTombstones(ClassNode cleaner) {
+    var first = new VarInsnNode(Opcodes.ALOAD, 1);
+    method(cleaner, "doClean").instructions.insert(copyOf(first, call(Tombstones.class, "decide")));
+    redirect(cleaner, "/Record", "hasValue", Tombstones.class);
+    beforeReturns(
+        method(cleaner, "shouldDiscardBatch"), first, call(Tombstones.class, "mayDiscard"));
+  }
+
+  private static void expireByAgreement(ClassNode log) {
+    for (MethodNode expiry :
+        List.of(method(log, "deleteRetentionMsBreachedSegments"), method(log, "lambda$new$0"))) {
+      callWithSelf(expiry, "milliseconds", AgreedClock.class, "milliseconds");
+    }
   }
 
   private static void guardTimes(ClassNode log) {
@@ -324,6 +340,7 @@ final class Patches {
   private static void guard(ClassNode log) {
     noteStamping(log);
     guardTimes(log);
+    expireByAgreement(log);
     callWithSelf(method(log, "read"), "read", Guards.class, "read");
     redirect(log, "/LocalLog", "append", GapWriter.class);
     callFirst(method(log, "append"), Opcodes.ALOAD, 2, call(Guards.class, "admit"));

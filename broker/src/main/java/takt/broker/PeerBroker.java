@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import javax.net.SocketFactory;
 
 /** Another broker's {@link CatchUpServer}. */
@@ -96,6 +97,15 @@ final class PeerBroker implements Donor {
       return DiskReserve.values()[call.answer().readByte()];
     } catch (IOException e) {
       return DiskReserve.ENOUGH;
+    }
+  }
+
+  /** Empty if it is silent, or of a release that does not tell. */
+  OptionalLong clockMs() {
+    try (Call call = new Call(CatchUpServer.CLOCK, ANSWER_TIMEOUT_MS)) {
+      return OptionalLong.of(call.answer().readLong());
+    } catch (IOException e) {
+      return OptionalLong.empty();
     }
   }
 

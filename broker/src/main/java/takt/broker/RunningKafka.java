@@ -13,6 +13,7 @@ import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.KRaftMetadataCache;
 import org.apache.kafka.storage.internals.log.LogSegment;
@@ -34,6 +35,7 @@ final class RunningKafka implements AutoCloseable {
   private final Leaders leaders;
   private final QuorumContact contact = new QuorumContact(System::nanoTime);
   private final ConnectionGate doors;
+  private final AgreedClock clock;
 
   /**
    * Returns once Kafka serves clients.
@@ -52,8 +54,10 @@ final class RunningKafka implements AutoCloseable {
     List<PeerBroker> peers = PeerBroker.of(options);
     scrubber = new SegmentScrubber(folder, peers, turn, this::segments, this::ifUnchanged, restart);
     leaders = new Leaders(options);
+    clock = new AgreedClock(peers);
     Guards.OWNERS.put(
-        folder.root().toString(), new Guards.Owner(room, scrubber, folder.ledger(), contact));
+        folder.root().toString(),
+        new Guards.Owner(room, scrubber, folder.ledger(), contact, clock, this::isOnAllReplicas));
     room.start(options.index(), folder, peers, () -> restart.accept("its disk is full"));
     doors = new ConnectionGate(options.self(), options.ownersOnly(), contact::holds);
     try {
@@ -82,6 +86,7 @@ final class RunningKafka implements AutoCloseable {
     }
     scrubber.start();
     leaders.start();
+    clock.start();
   }
 
   boolean servesClients() {
@@ -93,11 +98,19 @@ final class RunningKafka implements AutoCloseable {
   public void close() {
     scrubber.close();
     leaders.close();
+    clock.close();
     broker.shutdown(HANDOVER);
     kafka.shutdown();
     kafka.awaitShutdown();
     doors.close();
     room.close();
+  }
+
+  /** Whether every replica is known to have all that is committed. */
+  private boolean isOnAllReplicas(TopicPartition partition) {
+    var topic = broker.metadataCache().currentImage().topics().getTopic(partition.topic());
+    var state = topic == null ? null : topic.partitions().get(partition.partition());
+    return contact.holds() && state != null && state.isr.length == state.replicas.length;
   }
 
   /** Brings into memory, while it is known to be sound, what decides if records show or expire. */

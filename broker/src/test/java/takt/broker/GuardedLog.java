@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,13 +42,31 @@ import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 
 /** One of Kafka's compacted logs with a broker's guards. {@link Patches} must come first. */
 final class GuardedLog implements AutoCloseable {
+  boolean isOnAllReplicas = true;
+
+  private final Map<String, Object> settings =
+      new HashMap<>(
+          Map.of(
+              "cleanup.policy",
+              "compact",
+              "index.interval.bytes",
+              200,
+              "segment.index.bytes",
+              4_096));
+
   private final StoppedBrokers brokers;
   private final LogFolder folder;
   private final KafkaScheduler scheduler = new KafkaScheduler(1);
   private final RoomWatch room = new RoomWatch();
   private UnifiedLog log;
+  private int sequence;
 
   GuardedLog(Path root) throws IOException {
+    this(root, Map.of(), new AgreedClock(List.of()));
+  }
+
+  GuardedLog(Path root, Map<String, Object> overrides, AgreedClock clock) throws IOException {
+    settings.putAll(overrides);
     brokers = new StoppedBrokers(root, 1);
     folder = brokers.folder(0);
     folder.ledger().reset(Map.of());
@@ -56,7 +75,13 @@ final class GuardedLog implements AutoCloseable {
         new SegmentScrubber(folder, List.of(), turn, Map::of, (file, as, work) -> false, why -> {});
     Guards.OWNERS.put(
         folder.root().toString(),
-        new Guards.Owner(room, patrol, folder.ledger(), new QuorumContact(System::nanoTime)));
+        new Guards.Owner(
+            room,
+            patrol,
+            folder.ledger(),
+            new QuorumContact(System::nanoTime),
+            clock,
+            partition -> isOnAllReplicas));
     scheduler.startup();
     log = open();
   }
@@ -64,11 +89,7 @@ final class GuardedLog implements AutoCloseable {
   private UnifiedLog open() throws IOException {
     return UnifiedLog.create(
         Files.createDirectories(folder.path(Folders.LOG)).toFile(),
-        new LogConfig(
-            Map.of(
-                "cleanup.policy", "compact",
-                "index.interval.bytes", 200,
-                "segment.index.bytes", 4_096)),
+        new LogConfig(settings),
         0,
         0,
         scheduler,
@@ -135,7 +156,7 @@ final class GuardedLog implements AutoCloseable {
   void appendAborted(String key) throws IOException {
     var record = new SimpleRecord(1, key.getBytes(UTF_8), key.getBytes(UTF_8));
     log.appendAsLeader(
-        MemoryRecords.withTransactionalRecords(Compression.NONE, 9, (short) 0, 0, record), 0);
+        MemoryRecords.withTransactionalRecords(Compression.NONE, 9, (short) 0, sequence++, record), 0);
     var abort = new EndTransactionMarker(ControlRecordType.ABORT, 0);
     log.appendAsLeader(
         MemoryRecords.withEndTransactionMarker(9, (short) 0, abort),
@@ -156,6 +177,17 @@ final class GuardedLog implements AutoCloseable {
         .stream()
         .map(aborted -> aborted.firstOffset())
         .toList();
+  }
+
+  void appendTombstone(String key) throws IOException {
+    log.appendAsLeader(
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, key.getBytes(UTF_8), null)),
+        0);
+    log.updateHighWatermark(log.logEndOffset());
+  }
+
+  void expire() throws IOException {
+    log.deleteOldSegments();
   }
 
   void trimTo(long offset) {
