@@ -151,7 +151,13 @@ public final class Decisions implements AutoCloseable {
             found -> {
               JobRecord now = found == null ? null : JobRecord.FORMAT.decode(found.data());
               if (now == null || now.id() != job.id()) {
-                end(new DecideException(404, "job '" + name + "' has been deleted"));
+                // Each record here is in the topic, where the next job of this name may find it.
+                end(
+                    new DecideException(
+                        503,
+                        "job '"
+                            + name
+                            + "' has been deleted, but the record is stored, so the outcome is open; call again with the same key"));
                 deleted.run();
                 return;
               }
