@@ -30,6 +30,12 @@ final class GatewayCall implements GatewayLink.Listener {
   /** Between two rounds of all gateways. */
   private static final long PAUSE_MS = 100;
 
+  /** Refusals double the pause up to this, so that repeats add little to an overload. */
+  private static final long MAX_PAUSE_MS = 1_000;
+
+  /** A refused call begins no round this close to its end, which would leave its outcome open. */
+  private static final long LAST_ROUND_MS = 500;
+
   /** The target ends where a further query parameter can follow. */
   record Message(String target, Map<String, String> headers, byte[] body) {}
 
@@ -44,6 +50,8 @@ final class GatewayCall implements GatewayLink.Listener {
   /** In this round. The least burdened comes first, so a slow gateway gets few calls. */
   private final List<GatewayLink> untried = new ArrayList<>();
 
+  private final long madeAtNanos = System.nanoTime();
+  private long pauseMs = PAUSE_MS;
   private boolean wasRefusedInRound;
   private boolean mayBeStored;
   private boolean isWaiting;
@@ -119,10 +127,18 @@ final class GatewayCall implements GatewayLink.Listener {
       giveUp();
     } else if (!untried.isEmpty()) {
       send();
-    } else if (wasRefusedInRound && !mayBeStored) {
+    } else {
+      endRound();
+    }
+  }
+
+  private void endRound() {
+    pauseMs = wasRefusedInRound && !mayBeStored ? Math.min(2 * pauseMs, MAX_PAUSE_MS) : PAUSE_MS;
+    long leftMs = patience.minusNanos(System.nanoTime() - madeAtNanos).toMillis();
+    if (wasRefusedInRound && !mayBeStored && leftMs < pauseMs + LAST_ROUND_MS) {
       giveUp();
     } else {
-      var unused = loop.schedule(this::send, PAUSE_MS, TimeUnit.MILLISECONDS);
+      var unused = loop.schedule(this::send, pauseMs, TimeUnit.MILLISECONDS);
     }
   }
 

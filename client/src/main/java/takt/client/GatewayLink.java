@@ -159,6 +159,7 @@ final class GatewayLink {
     private @Nullable Channel channel;
     private @Nullable Request current;
     private String trouble = "the connection has ended";
+    private long usedAtNanos;
 
     void open() {
       connections++;
@@ -211,6 +212,7 @@ final class GatewayLink {
         queued.remove();
       }
       if (queued.isEmpty()) {
+        usedAtNanos = System.nanoTime();
         idle.add(this);
       } else {
         send(queued.remove());
@@ -220,8 +222,8 @@ final class GatewayLink {
     void send(Request request) {
       current = request;
       request.wasSent = true;
-      request.timer =
-          loop.schedule(() -> cut("it does not answer"), request.limitMs, TimeUnit.MILLISECONDS);
+      usedAtNanos = System.nanoTime();
+      request.timer = loop.schedule(this::timeOut, request.limitMs, TimeUnit.MILLISECONDS);
       FullHttpRequest message = request.message.get();
       message.headers().add("Host", url.getAuthority());
       Objects.requireNonNull(channel)
@@ -252,6 +254,14 @@ final class GatewayLink {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       cut(String.valueOf(cause.getMessage()));
+    }
+
+    /** What has dropped this connection in silence may have dropped all that were idle by then. */
+    private void timeOut() {
+      while (!idle.isEmpty() && idle.element().usedAtNanos - usedAtNanos <= 0) {
+        idle.remove().cut("it was idle");
+      }
+      cut("it does not answer");
     }
 
     private void cut(String why) {
