@@ -12,9 +12,13 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -22,7 +26,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import takt.knownbugs.KnownBug;
 import takt.platform.HostAndPort;
 
 /** Each stand-in for a gateway gives its statuses in turn, and then the last one for ever. */
@@ -50,7 +53,7 @@ class GatewayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"429, 2", "422, 1"})
+  @CsvSource({"409, 1", "422, 1"})
   void aRefusalEndsACallThatHasStoredNothing(int status, int tries) throws IOException {
     try (Gateway gateway = Gateway.connect(List.of(serve(status), serve(status)), "t")) {
       assertThatThrownBy(() -> gateway.decide("pay", "k", "{}"))
@@ -58,6 +61,17 @@ class GatewayTest {
           .hasMessage("" + status);
     }
     assertThat(keys).hasSize(tries);
+  }
+
+  @Test
+  void aCallThatIsRefusedUntilItsPatienceEndsHasStoredNothing() throws IOException {
+    try (Gateway gateway = Gateway.connect(List.of(serve(429), serve(429)), "t")) {
+      assertThatThrownBy(gateway.decideAsync("pay", "", "k", "{}", Duration.ofSeconds(6))::join)
+          .cause()
+          .isInstanceOfSatisfying(DecideException.class, e -> assertThat(e.isOpen()).isFalse())
+          .hasMessage("429");
+    }
+    assertThat(keys).hasSizeBetween(4, 20).containsOnly("k");
   }
 
   @Test
@@ -88,7 +102,6 @@ class GatewayTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T19", failsWith = "[the failure after one round of 429]")
   void aCallOutlastsARoundOfRefusals() throws IOException {
     try (Gateway gateway = Gateway.connect(List.of(serve(503, 200, 429, 200)), "t")) {
       assertThat(gateway.decide("pay", "k", "{}")).isEqualTo(new Decision(7, 7, 7, ROWS));
@@ -98,15 +111,46 @@ class GatewayTest {
     }
   }
 
+  @Test
+  void oneTimeoutEndsAllConnectionsThatWereIdleByThen() throws IOException {
+    int burst = 64;
+    Set<InetSocketAddress> forgotten = ConcurrentHashMap.newKeySet();
+    Phaser allOpen = new Phaser(burst);
+    String url =
+        serve(
+            caller -> {
+              if (forgotten.size() == burst) {
+                return forgotten.contains(caller) ? SILENT : 200;
+              }
+              forgotten.add(caller);
+              allOpen.arriveAndAwaitAdvance();
+              return 200;
+            });
+    try (Gateway gateway = Gateway.connect(List.of(url), "t")) {
+      Stream.generate(() -> gateway.decideAsync("pay", "", "k", "{}", Duration.ofSeconds(30)))
+          .limit(burst)
+          .toList()
+          .forEach(CompletableFuture::join);
+      keys.clear();
+      assertThat(gateway.decide("pay", "l", "{}").json()).isEqualTo(ROWS);
+    }
+    assertThat(keys).hasSizeBetween(1, 2);
+  }
+
   private String serve(int... statuses) throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     AtomicInteger requests = new AtomicInteger();
+    return serve(caller -> statuses[Math.min(statuses.length - 1, requests.getAndIncrement())]);
+  }
+
+  private String serve(ToIntFunction<InetSocketAddress> statusFor) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 128);
+    server.setExecutor(task -> new Thread(task).start());
     server.createContext(
         "/v1/decide/pay",
         exchange -> {
           keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
-          int status = statuses[Math.min(statuses.length - 1, requests.getAndIncrement())];
+          int status = statusFor.applyAsInt(exchange.getRemoteAddress());
           if (status == HANGS_UP) {
             throw new IOException("hangs up");
           } else if (status != SILENT) {
