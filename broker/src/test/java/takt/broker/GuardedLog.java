@@ -156,7 +156,8 @@ final class GuardedLog implements AutoCloseable {
   void appendAborted(String key) throws IOException {
     var record = new SimpleRecord(1, key.getBytes(UTF_8), key.getBytes(UTF_8));
     log.appendAsLeader(
-        MemoryRecords.withTransactionalRecords(Compression.NONE, 9, (short) 0, sequence++, record), 0);
+        MemoryRecords.withTransactionalRecords(Compression.NONE, 9, (short) 0, sequence++, record),
+        0);
     var abort = new EndTransactionMarker(ControlRecordType.ABORT, 0);
     log.appendAsLeader(
         MemoryRecords.withEndTransactionMarker(9, (short) 0, abort),

@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -112,18 +114,28 @@ public final class TopicRisks {
     return settings.getOrDefault("cleanup.policy", "").contains("compact");
   }
 
+  /** The names of the unsafe settings. */
+  public Set<String> names() {
+    return Set.copyOf(risks.keySet());
+  }
+
+  /** Each risk that is not accepted, with its setting's value and the remedy. */
+  public List<String> beyond(Collection<String> accepted) {
+    return risks.keySet().stream()
+        .filter(name -> !accepted.contains(name))
+        .map(name -> name + "=" + settings.get(name) + ": " + risks.get(name))
+        .toList();
+  }
+
   /** Throws a message for the user that names every risk which they have not accepted. */
   public void refuseUnless(Set<String> accepted) {
-    var open = risks.keySet().stream().filter(name -> !accepted.contains(name)).toList();
+    List<String> open = beyond(accepted);
     if (!open.isEmpty()) {
       throw new IllegalArgumentException(
           "topic '%s' is not safe:%s\nTo take the risk instead, add accept=%s to its address."
               .formatted(
                   topic,
-                  open.stream()
-                      .map(
-                          name -> "\n  " + name + "=" + settings.get(name) + ": " + risks.get(name))
-                      .collect(joining()),
+                  open.stream().map(risk -> "\n  " + risk).collect(joining()),
                   String.join(",", risks.keySet())));
     }
   }

@@ -13,7 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -197,6 +202,57 @@ class DecideTest {
     cluster.client.skip("held", place.get("partition") + ":" + place.get("first_offset"));
     assertThat(decide(0, "held", "c", order(1, -2)).rejection()).isPresent();
     assertThat(numbers(decide(0, "held", "d", order(1, 1)))).containsExactly(2L);
+  }
+
+  @Test
+  void aCallWhoseJobIsDeletedStaysOpen() throws Exception {
+    submit("redeployed");
+    decide(0, "redeployed", "a", order(1, 1));
+    String url = cluster.client.status().gateways().get(0) + "/v1/decide/redeployed?wait_ms=60000";
+    var call =
+        CompletableFuture.supplyAsync(
+            () -> cluster.post(url, order(1, -2), List.of("Idempotency-Key", "b")));
+    BenchCluster.await(
+        "the hold",
+        () -> cluster.client.inspect("redeployed").waitingFor().contains("holds the batch"));
+    cluster.client.cancel("redeployed");
+    cluster.client.delete("redeployed");
+
+    assertThat(call.get().statusCode()).isEqualTo(503);
+    assertThat(call.get().body()).contains("the outcome is open");
+  }
+
+  @Test
+  void whileItsTopicIsUnsafeAJobTakesNoNewInputAndSaysWhy() throws Exception {
+    String setting = "unclean.leader.election.enable";
+    submit("unsafe");
+    Decision first = decide(0, "unsafe", "a", order(1, 1));
+    String url = cluster.client.status().gateways().get(0) + "/v1/decide/unsafe";
+    AtomicInteger keys = new AtomicInteger();
+    IntSupplier call =
+        () ->
+            cluster
+                .post(url, order(2, 0), List.of("Idempotency-Key", "k" + keys.incrementAndGet()))
+                .statusCode();
+
+    set("unsafe", setting, "true");
+    BenchCluster.await(
+        "the status", () -> cluster.client.inspect("unsafe").waitingFor().contains(setting));
+    BenchCluster.await("a refused call", () -> call.getAsInt() == 409);
+    HttpResponse<String> refused = cluster.ingestOnce("unsafe", "b", order(1, 5));
+    assertThat(refused.statusCode()).isEqualTo(409);
+    assertThat(refused.body()).contains(setting + "=true");
+    assertThat(decide(0, "unsafe", "a", order(1, 1))).isEqualTo(first);
+
+    set("unsafe", setting, "false");
+    BenchCluster.await("an answered call", () -> call.getAsInt() == 200);
+    assertThat(numbers(decide(0, "unsafe", "b", order(1, 1)))).containsExactly(2L);
+  }
+
+  private static void set(String topic, String setting, String value) throws Exception {
+    var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    cluster.topics.admin().incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
   }
 
   private static void submit(String name) {

@@ -19,6 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
+import takt.api.connector.Semantics;
 import takt.api.connector.WholeBatch;
 import takt.base.Message;
 import takt.base.Messenger;
@@ -80,6 +81,11 @@ public final class FileLoader implements JobLoader {
   @Override
   public Pinned pin(long jobId, Submission submission) throws IOException {
     return loader.pin(jobId, submission);
+  }
+
+  @Override
+  public Pinned pin(long jobId, Submission submission, Semantics semantics) throws IOException {
+    return loader.pin(jobId, submission, semantics);
   }
 
   @Override

@@ -118,4 +118,7 @@ public interface Admin {
   CompletableFuture<Boolean> handOver();
 
   CompletableFuture<ClusterView> clusterView();
+
+  /** Sets what this leader's status says of jobs whose input is unsafe, by their ids. */
+  CompletableFuture<Void> setInputTroubles(Map<Long, String> sentences);
 }

@@ -336,6 +336,15 @@ public final class AdminRequests implements Admin {
   }
 
   @Override
+  public CompletableFuture<Void> setInputTroubles(Map<Long, String> sentences) {
+    return inTerm(
+        (leader, done) -> {
+          leader.setInputTroubles(sentences);
+          done.complete(null);
+        });
+  }
+
+  @Override
   public CompletableFuture<ClusterView> clusterView() {
     return inTerm(
         (leader, done) -> {

@@ -36,6 +36,8 @@ final class LeadingCoordinator {
   /** Jobs of which workers hold blocks, and the metastore knows nothing. */
   private final Set<Long> strays = new HashSet<>();
 
+  private Map<Long, String> inputTroubles = Map.of();
+
   LeadingCoordinator(Reign reign) {
     this.reign = reign;
     term = new LeaderTerm(reign, jobs.all());
@@ -111,11 +113,19 @@ final class LeadingCoordinator {
     }
   }
 
+  void setInputTroubles(Map<Long, String> sentences) {
+    inputTroubles = Map.copyOf(sentences);
+  }
+
   List<StandstillMessages.StandstillsAre.Job> standstills() {
     Map<String, String> sentences = term.storeWaits().sentences();
     for (JobSupervisor job : jobs.all()) {
       if (!job.waitingFor().isEmpty()) {
         sentences.put(job.record().spec().name(), job.waitingFor());
+      }
+      String trouble = inputTroubles.get(job.record().id());
+      if (trouble != null) {
+        sentences.merge(job.record().spec().name(), trouble, (first, next) -> first + " " + next);
       }
     }
     return sentences.entrySet().stream()

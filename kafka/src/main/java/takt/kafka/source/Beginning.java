@@ -126,7 +126,8 @@ final class Beginning implements Fetches.Subject {
         range,
         Map.of(),
         null,
-        null);
+        null,
+        start instanceof Time ? offsets(OffsetSpec.latest()) : null);
   }
 
   /**
@@ -154,7 +155,8 @@ final class Beginning implements Fetches.Subject {
           range,
           old.timeUnits(),
           null,
-          null);
+          null,
+          old.startEnds() == null ? null : offsets(OffsetSpec.latest()));
     }
     return new TopicFacts(
         id,
@@ -165,6 +167,7 @@ final class Beginning implements Fetches.Subject {
         origin.firstSubmitMs(),
         range,
         Map.of(),
+        null,
         null,
         null);
   }
@@ -331,6 +334,11 @@ final class Beginning implements Fetches.Subject {
   /** A broker may not have heard of a new topic yet; the wait for it ends by itself. */
   @Override
   public void doubted() {}
+
+  @Override
+  public boolean isCompacted() throws IOException {
+    return OffsetGaps.isCompacted(topics, topic.name());
+  }
 
   @Override
   public IOException gapped(int partition, Cursor.Gap gap, String flaws) {

@@ -41,6 +41,9 @@ final class CopySearches {
   private final Map<Cursor, Search> searches = new HashMap<>();
   private long warnedNanos = System.nanoTime() - WARN_EVERY.toNanos();
 
+  /** Null until a cursor that accepts gaps has met several copies. */
+  private @Nullable Boolean isCompacted;
+
   CopySearches(BrokerRequests wire, Fetches.Subject subject, OverduePartitions delays) {
     this.wire = wire;
     this.subject = subject;
@@ -62,11 +65,14 @@ final class CopySearches {
   }
 
   /** The broker to fetch from now. */
-  @Nullable Node brokerFor(Cursor cursor) {
+  @Nullable Node brokerFor(Cursor cursor) throws IOException {
+    if (isCompacted == null && cursor.gaps && wire.copies(cursor.partition).size() > 1) {
+      isCompacted = subject.isCompacted();
+    }
     Search search = searches.get(cursor);
     List<Node> copies = search == null ? List.of() : wire.copies(cursor.partition);
     if (search == null || copies.isEmpty()) {
-      return Fetches.usualBroker(wire, cursor);
+      return goesByLeader() ? wire.leader(cursor.partition) : Fetches.usualBroker(wire, cursor);
     }
     Node copy = copies.get(search.turn % copies.size());
     if (copy.isEmpty()
@@ -82,6 +88,9 @@ final class CopySearches {
    * that are in sync, have shown that they cannot give them. So a broker that is down stops no job.
    */
   List<Node> copiesToAsk(Cursor cursor, Cursor.Gap gap) {
+    if (goesByLeader()) {
+      return List.of();
+    }
     Search search = searches.get(cursor);
     List<Node> copies = wire.copies(cursor.partition);
     List<Node> unheard =
@@ -121,6 +130,14 @@ final class CopySearches {
     }
     search.turn = Math.max(0, copies.indexOf(broker));
     nextCopy(cursor, search);
+  }
+
+  /**
+   * Each copy is compacted by itself. One that was away may have missed a tombstone or a marker for
+   * good, so what only it has may be deleted or aborted.
+   */
+  private boolean goesByLeader() {
+    return Boolean.TRUE.equals(isCompacted);
   }
 
   /** Turns to a copy that may have what this one lacks. That is routine, so it needs no pause. */

@@ -76,7 +76,7 @@ final class Cursor {
   final int partition;
   final FetchSize size;
   final GapsByCopy gapsByCopy = new GapsByCopy();
-  private final boolean gaps;
+  final boolean gaps;
   private final BatchChain chain;
 
   /** Records before this are not handed out. */
@@ -100,6 +100,9 @@ final class Cursor {
 
   /** Records are passed over until one has this timestamp or a later one. */
   private long sinceMs = Long.MIN_VALUE;
+
+  /** None is passed over from this offset on. */
+  private long sinceOffset;
 
   private long untilOffset = Long.MAX_VALUE;
 
@@ -134,8 +137,9 @@ final class Cursor {
     return this;
   }
 
-  /** Makes it begin with the first record of this time or later. */
-  Cursor since(long timeMs) {
+  /** Makes it begin with the first record of this time or later, or else at this offset. */
+  Cursor since(long timeMs, long latestOffset) {
+    sinceOffset = latestOffset;
     sinceMs = timeMs;
     return this;
   }
@@ -328,7 +332,9 @@ final class Cursor {
     if (first < messages.size()) {
       witness = messages.get(messages.size() - 1).witness();
     }
-    while (first < messages.size() && messages.get(first).timeMs() < sinceMs) {
+    while (first < messages.size()
+        && messages.get(first).timeMs() < sinceMs
+        && messages.get(first).offset() < sinceOffset) {
       first++;
     }
     sinceMs = first < messages.size() ? Long.MIN_VALUE : sinceMs;

@@ -54,6 +54,11 @@ final class Fetches implements AutoCloseable {
       return false;
     }
 
+    /** May block. It is asked once, and only if gaps are accepted. */
+    default boolean isCompacted() throws IOException {
+      return false;
+    }
+
     /** Hears that the brokers list no such topic, or another. Throws if it is gone for good. */
     void doubted() throws IOException;
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
 import takt.kafka.KafkaFailure;
+import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
 /**
@@ -64,7 +65,9 @@ final class InputTopic implements Closeable, Fetches.Subject {
     cursor.size.learnWith(fetchesShrunk);
     return cursor
         .after(Marks.witness(from))
-        .since(Marks.isSeeking(from) ? pinned.startMs() : Long.MIN_VALUE);
+        .since(
+            Marks.isSeeking(from) ? pinned.startMs() : Long.MIN_VALUE,
+            pinned.startEnd(from.partition()));
   }
 
   /** Hears that a reader has fetched records, and that more follow them. */
@@ -79,6 +82,20 @@ final class InputTopic implements Closeable, Fetches.Subject {
 
   /** Makes sure that the topic is still the one that was pinned, and counts its partitions. */
   int verify() throws IOException {
+    return describe().partitions().size();
+  }
+
+  /** Those of its present settings. */
+  TopicRisks risks(long rereadMs) throws IOException {
+    return new TopicRisks(topics(), describe()).asInput(rereadMs);
+  }
+
+  @Override
+  public boolean isCompacted() throws IOException {
+    return OffsetGaps.isCompacted(topics(), pinned.topic());
+  }
+
+  private TopicDescription describe() throws IOException {
     TopicDescription found = topics().describe(pinned.topic()).orElse(null);
     if (found == null) {
       SecondOpinion.confirmMissing(topics(), pinned.topic());
@@ -90,7 +107,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
                   + " submit a new job to read the new topic")
               .formatted(pinned, pinned.topicId(), found.topicId()));
     }
-    return found.partitions().size();
+    return found;
   }
 
   long endOffset(int partition) throws IOException {
@@ -179,8 +196,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
   boolean hasGaps() throws IOException {
     Boolean known = gaps;
     if (known == null) {
-      known =
-          topics().settings(pinned.topic()).getOrDefault("cleanup.policy", "").contains("compact");
+      known = isCompacted();
       gaps = known;
     }
     return known;

@@ -133,6 +133,8 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
         facts =
             beginning.inherited(exported, new TopicOrigin(origin.openMs(), backlogEndMs), range);
       }
+      // Under older semantics, some nodes may not read the latest version.
+      boolean isLatest = job.semantics().atLeastV5();
       PinnedTopic pinned =
           new PinnedTopic(
               topics.connection(),
@@ -157,7 +159,9 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
               facts.firstWitnesses(),
               exported == null ? timeUnits : facts.timeUnits(),
               null,
-              address.accepted().contains(TopicIngest.KEYLESS));
+              address.accepted().contains(TopicIngest.KEYLESS),
+              isLatest ? address.accepted().stream().sorted().toList() : null,
+              isLatest ? facts.startEnds() : null);
       return RegistryMoves.followed(pinned.write(), facts.registryAddress());
     }
   }

@@ -2,6 +2,7 @@ package takt.kafka.source;
 
 import java.io.IOException;
 import takt.kafka.KafkaAddress;
+import takt.kafka.Topics;
 
 /**
  * Offsets that no copy of a partition has, in a log that is otherwise sound. They may never have
@@ -40,5 +41,9 @@ final class OffsetGaps {
     return new IOException(
         "%s To pass over all gaps, add accept=%s to its address."
             .formatted(explain(gap, partition, topic), RISK));
+  }
+
+  static boolean isCompacted(Topics topics, String topic) throws IOException {
+    return topics.settings(topic).getOrDefault("cleanup.policy", "").contains("compact");
   }
 }

@@ -1,6 +1,10 @@
 package takt.kafka.source;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import takt.api.connector.InputLostException;
 import takt.api.connector.SourceContext;
 import takt.connectors.Pins;
@@ -52,7 +56,13 @@ final class Relogin {
       next = Pins.with(next, "", "gaps", true);
     }
     try (InputTopic topic = new InputTopic(PinnedTopic.read(next))) {
-      var unused = topic.verify();
+      Set<String> risks = topic.risks(job.rereadMs()).names();
+      Set<String> accepted = new TreeSet<>(address.accepted());
+      accepted.addAll(Objects.requireNonNullElse(old.accepted(), List.of()));
+      // Before version 5, a risk that this address leaves out may have been accepted at the submit.
+      if (old.accepted() != null || (job.semantics().atLeastV5() && accepted.containsAll(risks))) {
+        next = Pins.with(next, "", "accepted", accepted);
+      }
     } catch (InputLostException e) {
       throw new IllegalArgumentException("those brokers do not have the job's own topic", e);
     }

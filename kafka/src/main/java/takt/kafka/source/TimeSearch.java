@@ -161,8 +161,13 @@ final class TimeSearch {
     return NONE;
   }
 
-  private static Fetches.Subject subject(BrokerRequests wire) {
+  private Fetches.Subject subject(BrokerRequests wire) {
     return new CutTopic.Incarnation(wire) {
+      @Override
+      public boolean isCompacted() throws IOException {
+        return OffsetGaps.isCompacted(topics, topic);
+      }
+
       @Override
       public IOException gapped(int partition, Cursor.Gap gap, String flaws) {
         return OffsetGaps.refusal(gap, partition, wire.topic());

@@ -22,9 +22,10 @@ record TopicFacts(
     @Nullable TopicRange range,
     @Nullable Map<String, String> timeUnits,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String registryAddress,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> startEnds) {
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   static TopicFacts of(String text) throws IOException {
     PinnedTopic pinned = PinnedTopic.read(text);
@@ -38,7 +39,8 @@ record TopicFacts(
         pinned.range(),
         pinned.timeUnits(),
         pinned.registryAddress(),
-        TopicReading.of(pinned));
+        TopicReading.of(pinned),
+        pinned.startEnds());
   }
 
   static TopicFacts read(String text) throws IOException {
@@ -68,10 +70,11 @@ record TopicFacts(
             asked,
             timeUnits,
             registryAddress,
-            reading);
+            reading,
+            startEnds);
   }
 
   String write() throws IOException {
-    return Pins.write(VERSION, this);
+    return Pins.write(startEnds == null ? 2 : VERSION, this);
   }
 }

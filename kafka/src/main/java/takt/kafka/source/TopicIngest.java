@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
@@ -59,12 +60,20 @@ public final class TopicIngest implements Closeable {
   private final JobProgress progress;
   private final SharedAppenders.Loan loan;
   private final UsualBacklog usual = new UsualBacklog();
+  private final RiskWatch risks;
   private volatile int partitions;
 
   /** Does not wait for the network. */
   public TopicIngest(String pinnedSource, String jobName, long jobId) throws IOException {
+    this(pinnedSource, jobName, jobId, 0);
+  }
+
+  /** The same, for a job with this {@link takt.api.connector.SourceContext#rereadMs}. */
+  public TopicIngest(String pinnedSource, String jobName, long jobId, long rereadMs)
+      throws IOException {
     pinned = PinnedTopic.read(pinnedSource);
     topic = new InputTopic(pinned);
+    risks = new RiskWatch(topic, rereadMs);
     loan = SharedAppenders.borrow(pinned.connection(), pinned.topic(), pinned.topicId());
     partitions = pinned.firstOffsets().size();
     this.jobName = jobName;
@@ -133,6 +142,7 @@ public final class TopicIngest implements Closeable {
 
   private List<Long> ends() throws IOException {
     int count = topic.verify();
+    watchSettings();
     partitions = count;
     BrokerRequests wire = topic.links.borrow();
     try {
@@ -144,6 +154,19 @@ public final class TopicIngest implements Closeable {
     } finally {
       topic.links.giveBack(wire);
     }
+  }
+
+  /**
+   * Keeps {@link #whyUnsafe} current from now on, as a measurement of the backlog does too. May
+   * block.
+   */
+  public void watchSettings() throws IOException {
+    risks.start();
+  }
+
+  /** Names the settings with which the topic could now lose input, unless they are accepted. */
+  public Optional<String> whyUnsafe() {
+    return risks.refusal();
   }
 
   public RequestAppender appender() {
@@ -224,6 +247,7 @@ public final class TopicIngest implements Closeable {
 
   @Override
   public void close() {
+    risks.close();
     topic.close();
     loan.close();
   }

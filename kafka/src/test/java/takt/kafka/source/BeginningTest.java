@@ -15,7 +15,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import takt.knownbugs.KnownBug;
 
 @Timeout(120)
 class BeginningTest {
@@ -105,7 +104,6 @@ class BeginningTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T13", failsWith = "[what came after the submit]")
   void aRecordThatComesAfterTheSubmitIsReadThoughItsStampIsBeforeTheStart() throws Exception {
     try (ReaderRun run = new ReaderRun(topic, "start=" + Instant.ofEpochMilli(past + 400))) {
       for (int partition = 0; partition < 2; partition++) {

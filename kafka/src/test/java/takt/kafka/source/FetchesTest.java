@@ -108,6 +108,25 @@ class FetchesTest {
   }
 
   @Test
+  void whatACompactedLeaderHasRemovedIsSoughtOnNoFollower() throws Exception {
+    Input compacted =
+        new Input() {
+          @Override
+          public boolean isCompacted() {
+            return true;
+          }
+        };
+    try (Brokers brokers = new Brokers(SKIPS, Errors.NONE, SKIPS);
+        BrokerRequests wire = new BrokerRequests(brokers.start(1), FakeBrokers.TOPIC);
+        Fetches fetches = new Fetches(wire, compacted, System::currentTimeMillis)) {
+      assertThat(fetches.awaitMore(new Cursor(0, OFFSET, true, Fetches.limitBytes(1))))
+          .extracting(TopicRecord::offset)
+          .containsExactly(OFFSET + 2, OFFSET + 3);
+      assertThat(brokers.asked).containsExactly(0);
+    }
+  }
+
+  @Test
   void aBrokerThatIsDownHoldsUpNoAcceptedGap() throws Exception {
     try (Brokers brokers = new Brokers(SKIPS, SKIPS, SKIPS)) {
       brokers.fenced = 2;
@@ -192,7 +211,7 @@ class FetchesTest {
   }
 
   /** Like {@link InputTopic}, it takes a flaw in every copy for lost input. */
-  private static final class Input implements Fetches.Subject {
+  private static class Input implements Fetches.Subject {
     @Override
     public Uuid id() {
       return FakeBrokers.ID;

@@ -156,7 +156,9 @@ abstract class ScriptedPartition {
             List.of(),
             Map.of(),
             null,
-            false)
+            false,
+            null,
+            null)
         .write();
   }
 

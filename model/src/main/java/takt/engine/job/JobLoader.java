@@ -1,4 +1,5 @@
 package takt.engine.job;
+import takt.api.connector.Semantics;
 
 import java.io.IOException;
 import java.util.List;
@@ -18,6 +19,11 @@ import takt.runtime.OutputSchema;
 public interface JobLoader {
   /** Checks a submission's program, source and sink. */
   Pinned pin(long jobId, Submission submission) throws IOException;
+
+/** The same, in forms that every node with these semantics can read. */
+default Pinned pin(long jobId, Submission submission, Semantics semantics) throws IOException {
+return pin(jobId, submission);
+}
 
   /**
    * Gives a job's sources and sinks new logins. Those that are not named stay as they are.

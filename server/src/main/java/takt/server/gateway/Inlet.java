@@ -89,7 +89,9 @@ final class Inlet {
       throw new HttpError(
           415, "job '%s' reads %s records, and a call's record is JSON".formatted(name, format));
     }
-    TopicIngest topic = new TopicIngest(pinned, Endpoint.partName(name, source), job.id());
+    TopicIngest topic =
+        new TopicIngest(
+            pinned, Endpoint.partName(name, source), job.id(), job.spec().settings().rereadMs());
     return new Inlet(job, index, topic, client.decisions(job, room, deleted));
   }
 
@@ -121,6 +123,7 @@ final class Inlet {
     int unused =
         appender.maxRecordBytes(requests.stream().mapToInt(Inlet::sizeBytes).max().orElse(0));
     appender.prepare();
+    topic.watchSettings();
   }
 
   /**
@@ -146,6 +149,10 @@ final class Inlet {
               503,
               "job '%s' has failed, and another may go on from its archive; send the call again where the job runs"
                   .formatted(job.spec().name())));
+    }
+    Optional<String> unsafe = topic.whyUnsafe();
+    if (unsafe.isPresent() && !appender.hasRead(request.key())) {
+      return unsafe.map(why -> new HttpError(409, why));
     }
     boolean runs =
         job.state().isActive() || (job.state() == JobState.STOPPED && job.upgrade() != null);

@@ -132,6 +132,7 @@ final class Backpressure implements AutoCloseable {
         try {
           refresh();
           measureAndSlow();
+          tellOfUnsafeTopics();
           leaving.forEach(this::forget);
           if (stranding.isDue(steadyMs()) && Answers.toQuestion(admin.handOver())) {
             LOG.warn(
@@ -203,6 +204,22 @@ final class Backpressure implements AutoCloseable {
           }
         });
     stranding.jobsAre(sources, steadyMs());
+  }
+
+  private void tellOfUnsafeTopics() throws IOException {
+    Map<Long, String> sentences = new HashMap<>();
+    backlogs.forEach(
+        (key, backlog) ->
+            backlog
+                .topicIngest
+                .whyUnsafe()
+                .filter(why -> !backlog.hasEnded())
+                .ifPresent(
+                    why ->
+                        sentences.put(
+                            key.job(),
+                            "Input over HTTP is refused, and other input can be lost: " + why)));
+    Answers.toQuestion(admin.setInputTroubles(sentences));
   }
 
   private void measure(SourceBacklog backlog) throws IOException {

@@ -228,6 +228,10 @@ public final class Ingest implements AutoCloseable {
     }
     try {
       long waiting = backlog.records();
+      Optional<String> unsafe = backlog.topicIngest.whyUnsafe();
+      if (unsafe.isPresent()) {
+        return unsafe.map(why -> new HttpError(409, why));
+      }
       long bound = backlog.topicIngest.bound();
       return waiting < bound
           ? Optional.empty()

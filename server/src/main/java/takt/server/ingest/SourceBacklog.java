@@ -52,7 +52,11 @@ final class SourceBacklog {
     layout = TopicLayout.of(pinned);
     this.job = job;
     topicIngest =
-        new TopicIngest(part.pinned(), Endpoint.partName(job.spec().name(), source), job.id());
+        new TopicIngest(
+            part.pinned(),
+            Endpoint.partName(job.spec().name(), source),
+            job.id(),
+            job.spec().settings().rereadMs());
   }
 
   /** Tells this source from all others, for messages and tasks. */

@@ -11,6 +11,7 @@ import takt.api.connector.HeritableCuts;
 import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
+import takt.api.connector.Semantics;
 import takt.api.connector.SourceProvider;
 import takt.api.connector.WholeBatch;
 import takt.engine.job.ArchiveStore;
@@ -50,10 +51,15 @@ public final class Loader implements JobLoader {
 
   @Override
   public Pinned pin(long jobId, Submission submission) throws IOException {
+    return pin(jobId, submission, Semantics.LATEST);
+  }
+
+  @Override
+  public Pinned pin(long jobId, Submission submission, Semantics semantics) throws IOException {
     try (CompiledJob code =
         CompiledJob.open(
             jobId,
-            Code.untried(submission.code(), submission.options(), 0),
+            Code.untried(submission.code(), submission.options(), 0).with(semantics),
             submission.jar(),
             scratch)) {
       return pin(code, jobId, submission);

@@ -101,7 +101,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
               importer == null ? submission.settings() : importer.fit(submission.settings());
           Settings settings =
               asked.keyGroups() == Settings.AUTOMATIC ? asked.withKeyGroups(keyGroups) : asked;
-          JobLoader.Pinned pinned = term.context().loader().pin(id, submission);
+          JobLoader.Pinned pinned = term.context().loader().pin(id, submission, code.semantics());
           if (importer != null && pinned.moved() != null) {
             importer.moveTo(pinned.moved());
           }
