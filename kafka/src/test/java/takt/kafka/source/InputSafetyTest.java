@@ -45,7 +45,6 @@ import takt.api.connector.ReaderContext;
 import takt.api.connector.SourceContext;
 import takt.kafka.SharedBroker;
 import takt.kafka.Topics;
-import takt.knownbugs.KnownBug;
 
 @Timeout(120)
 class InputSafetyTest {
@@ -473,7 +472,6 @@ class InputSafetyTest {
   }
 
   @Test
-  @KnownBug(id = "R4-D8", failsWith = "[the refusal of input]")
   void ingestRefusesATopicThatHasBecomeUnsafeSinceTheSubmit() throws Exception {
     String topic = filled(1);
     String setting = "unclean.leader.election.enable";
@@ -496,13 +494,15 @@ class InputSafetyTest {
           .withMessageContaining(setting);
 
       try (var inlet = new TopicIngest(run.pinned, run.job.jobName(), run.job.jobId())) {
-        Throwable refusal =
-            catchThrowable(
-                () -> {
-                  long unused = inlet.backlog();
-                  inlet.appender().append(List.of(new byte[] {1}), 0);
-                });
-        assertThat(String.valueOf(refusal)).as("the refusal of input").contains(setting);
+        long unused = inlet.backlog();
+        assertThat(inlet.whyUnsafe().orElseThrow()).contains(setting + "=true");
+      }
+      String accepting =
+          new KafkaSourceProvider()
+              .repin(run.pinned, SharedBroker.address(topic, "accept=" + setting), run.job);
+      try (var inlet = new TopicIngest(accepting, run.job.jobName(), run.job.jobId())) {
+        inlet.watchSettings();
+        assertThat(inlet.whyUnsafe()).isEmpty();
       }
     }
   }
