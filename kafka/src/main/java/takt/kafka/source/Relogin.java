@@ -60,7 +60,8 @@ final class Relogin {
       Set<String> accepted = new TreeSet<>(address.accepted());
       accepted.addAll(Objects.requireNonNullElse(old.accepted(), List.of()));
       // Before version 5, a risk that this address leaves out may have been accepted at the submit.
-      if (old.accepted() != null || (job.semantics().atLeastV5() && accepted.containsAll(risks))) {
+      if (old.accepted() != null
+          || (!old.isVersion1() && job.semantics().atLeastV5() && accepted.containsAll(risks))) {
         next = Pins.with(next, "", "accepted", accepted);
       }
     } catch (InputLostException e) {
