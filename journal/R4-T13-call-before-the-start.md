@@ -12,10 +12,13 @@ and call `/v1/decide` there. It lasts until the partition has a record with a la
 **Cause, from reading.** The partition stays "seeking" (`Marks.isSeeking`, `Cursor.sift`), so it also passes over records that were appended after the submit.
 `Inlet.decisionOf` checks only `firstOffset`, and `BatchFinder` takes a covered offset as scored.
 
-**Fix.** The submit stores where each partition ended, as `start_ends`, and no record from there on is passed over. Exports carry it. In a mirror the ends are those at the restore.
-Raising a gateway's stamps would have left `LogAppendTime` and plain producers open.
+**A wrong first fix.** The submit stored where each partition ended, and no later record was passed over. That makes `start` depend on the submit, so a backfill reads other records than the live job.
+`AgreementTest.twoJobsWithTheSameStartTimeReadTheSameRecords` rightly forbids it. What the job reads is sound, and the acknowledgement was wrong.
 
-**Cost.** Version 5 of a job's source, and 3 of its facts, written only once all nodes read them. Like `start=latest`, a time now depends on the submit: a later backfill with the same `start`
-passes over such records, which the live job has read. The stored cuts do not say where a job began, and not losing input came first. A job that c9991584 submitted seeks as before.
+**Fix.** A coordinator whose clock is before the start answers new calls with 429, so another takes them. That cannot see a broker's clock. So after the append, `FirstRecords` reads the partition up to the job's first
+record, by the job's own rule, and ingest and the gateway answer 410 for a record before that.
 
-**Test.** `BeginningTest.aRecordThatComesAfterTheSubmitIsReadThoughItsStampIsBeforeTheStart`.
+**Cost.** With a time as `start`, a coordinator's first request to each partition waits for a look at the topic, and gets 503 while an open transaction hides the first record. No format changes.
+A partition whose beginning has been trimmed counts as begun. Plain producers' records before the start are passed over, as the manual says.
+
+**Test.** `BeginningTest.ingestKnowsExactlyWhichNewRecordsTheJobPassesOver`. It replaces an expected failure that demanded the wrong fix.

@@ -126,8 +126,7 @@ final class Beginning implements Fetches.Subject {
         range,
         Map.of(),
         null,
-        null,
-        start instanceof Time ? offsets(OffsetSpec.latest()) : null);
+        null);
   }
 
   /**
@@ -155,8 +154,7 @@ final class Beginning implements Fetches.Subject {
           range,
           old.timeUnits(),
           null,
-          null,
-          old.startEnds() == null ? null : offsets(OffsetSpec.latest()));
+          null);
     }
     return new TopicFacts(
         id,
@@ -167,7 +165,6 @@ final class Beginning implements Fetches.Subject {
         origin.firstSubmitMs(),
         range,
         Map.of(),
-        null,
         null,
         null);
   }

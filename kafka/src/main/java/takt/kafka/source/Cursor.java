@@ -101,9 +101,6 @@ final class Cursor {
   /** Records are passed over until one has this timestamp or a later one. */
   private long sinceMs = Long.MIN_VALUE;
 
-  /** None is passed over from this offset on. */
-  private long sinceOffset;
-
   private long untilOffset = Long.MAX_VALUE;
 
   /** The batch in which {@link #next} lies, if it has been unpacked in part. */
@@ -137,9 +134,8 @@ final class Cursor {
     return this;
   }
 
-  /** Makes it begin with the first record of this time or later, or else at this offset. */
-  Cursor since(long timeMs, long latestOffset) {
-    sinceOffset = latestOffset;
+  /** Makes it begin with the first record of this time or later. */
+  Cursor since(long timeMs) {
     sinceMs = timeMs;
     return this;
   }
@@ -332,9 +328,7 @@ final class Cursor {
     if (first < messages.size()) {
       witness = messages.get(messages.size() - 1).witness();
     }
-    while (first < messages.size()
-        && messages.get(first).timeMs() < sinceMs
-        && messages.get(first).offset() < sinceOffset) {
+    while (first < messages.size() && messages.get(first).timeMs() < sinceMs) {
       first++;
     }
     sinceMs = first < messages.size() ? Long.MIN_VALUE : sinceMs;

@@ -65,9 +65,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
     cursor.size.learnWith(fetchesShrunk);
     return cursor
         .after(Marks.witness(from))
-        .since(
-            Marks.isSeeking(from) ? pinned.startMs() : Long.MIN_VALUE,
-            pinned.startEnd(from.partition()));
+        .since(Marks.isSeeking(from) ? pinned.startMs() : Long.MIN_VALUE);
   }
 
   /** Hears that a reader has fetched records, and that more follow them. */

@@ -160,8 +160,7 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
               exported == null ? timeUnits : facts.timeUnits(),
               null,
               address.accepted().contains(TopicIngest.KEYLESS),
-              isLatest ? address.accepted().stream().sorted().toList() : null,
-              isLatest ? facts.startEnds() : null);
+              isLatest ? address.accepted().stream().sorted().toList() : null);
       return RegistryMoves.followed(pinned.write(), facts.registryAddress());
     }
   }

@@ -41,8 +41,6 @@ import takt.kafka.RegistrySettings;
  * @param firstRegistry the address under which the registry's answers are stored, if it has moved
  * @param takesKeyless see {@link TopicIngest#KEYLESS}; false before version 4
  * @param accepted the address's accepted risks; null before version 5
- * @param startEnds with {@code startMs}: where the partitions ended at the submit. No later record
- *     is passed over. Null before version 5.
  */
 record PinnedTopic(
     KafkaConnection connection,
@@ -68,8 +66,7 @@ record PinnedTopic(
     @Nullable Map<String, String> timeUnits,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String firstRegistry,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takesKeyless,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> accepted,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> startEnds) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> accepted) {
   private static final int VERSION = 5;
 
   PinnedTopic {
@@ -89,7 +86,7 @@ record PinnedTopic(
   }
 
   String write() throws IOException {
-    return Pins.write(accepted == null && startEnds == null ? 4 : VERSION, this);
+    return Pins.write(accepted == null ? 4 : VERSION, this);
   }
 
   boolean usesRegistry() {
@@ -130,14 +127,6 @@ record PinnedTopic(
             ? firstWitnesses.get(partition)
             : Marks.NO_WITNESS;
     return Marks.start(partition, firstOffset(partition), witness, startMs > 0);
-  }
-
-  /** From this offset on, the job reads a partition whatever its timestamps are. */
-  long startEnd(int partition) {
-    if (startEnds == null) {
-      return Long.MAX_VALUE;
-    }
-    return partition < startEnds.size() ? startEnds.get(partition) : 0;
   }
 
   long firstOffset(int partition) {

@@ -22,10 +22,9 @@ record TopicFacts(
     @Nullable TopicRange range,
     @Nullable Map<String, String> timeUnits,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String registryAddress,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> startEnds) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading) {
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 2;
 
   static TopicFacts of(String text) throws IOException {
     PinnedTopic pinned = PinnedTopic.read(text);
@@ -39,8 +38,7 @@ record TopicFacts(
         pinned.range(),
         pinned.timeUnits(),
         pinned.registryAddress(),
-        TopicReading.of(pinned),
-        pinned.startEnds());
+        TopicReading.of(pinned));
   }
 
   static TopicFacts read(String text) throws IOException {
@@ -70,11 +68,10 @@ record TopicFacts(
             asked,
             timeUnits,
             registryAddress,
-            reading,
-            startEnds);
+            reading);
   }
 
   String write() throws IOException {
-    return Pins.write(startEnds == null ? 2 : VERSION, this);
+    return Pins.write(VERSION, this);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
@@ -61,6 +62,7 @@ public final class TopicIngest implements Closeable {
   private final SharedAppenders.Loan loan;
   private final UsualBacklog usual = new UsualBacklog();
   private final RiskWatch risks;
+  private final FirstRecords firsts;
   private volatile int partitions;
 
   /** Does not wait for the network. */
@@ -74,6 +76,7 @@ public final class TopicIngest implements Closeable {
     pinned = PinnedTopic.read(pinnedSource);
     topic = new InputTopic(pinned);
     risks = new RiskWatch(topic, rereadMs);
+    firsts = new FirstRecords(topic);
     loan = SharedAppenders.borrow(pinned.connection(), pinned.topic(), pinned.topicId());
     partitions = pinned.firstOffsets().size();
     this.jobName = jobName;
@@ -183,6 +186,18 @@ public final class TopicIngest implements Closeable {
   /** The job reads no record of a partition before this offset. */
   public long firstOffset(int partition) {
     return pinned.firstOffset(partition);
+  }
+
+  /** Whether the job begins only after this stored record. It fails with an {@link IOException}. */
+  public CompletableFuture<Boolean> passesOver(int partition, long offset) {
+    return firsts.passesOver(partition, offset);
+  }
+
+  /** Empty unless this machine would stamp a record before the job's start. */
+  public Optional<String> whyTooEarly() {
+    return System.currentTimeMillis() < pinned.startMs()
+        ? Optional.of("this coordinator's clock is before the job's start; set it right")
+        : Optional.empty();
   }
 
   /** How many the topic had when the backlog was last measured. */

@@ -157,7 +157,6 @@ abstract class ScriptedPartition {
             Map.of(),
             null,
             false,
-            null,
             null)
         .write();
   }

@@ -175,7 +175,7 @@ final class Inlet {
   /** A repeat is answered also while new records are refused. */
   void decide(KeyedRequest request, CompletableFuture<Decision> decision, Runnable appended) {
     boolean isNew = !appender.hasSeen(request.key());
-    Optional<String> overload = isNew ? overload() : Optional.empty();
+    Optional<String> overload = isNew ? overload().or(topic::whyTooEarly) : Optional.empty();
     overload.ifPresent(why -> decision.completeExceptionally(HttpError.notNow(why)));
     if (overload.isPresent()) {
       appended.run();
@@ -186,6 +186,7 @@ final class Inlet {
         appender
             .submit(request, ThreadLocalRandom.current().nextInt(partitions))
             .whenComplete((stored, failure) -> appended.run())
+            .thenCompose(this::requireRead)
             .thenCompose(stored -> decisionOf(stored, isNew ? null : decision))
             .whenComplete(
                 (found, failure) -> {
@@ -205,16 +206,23 @@ final class Inlet {
     topic.close();
   }
 
+  private CompletableFuture<AppendedRecords> requireRead(AppendedRecords stored) {
+    return topic
+        .passesOver(stored.partition(), stored.firstOffset())
+        .thenApply(
+            isPassed -> {
+              if (isPassed) {
+                throw InputRules.beforeTheStart();
+              }
+              return stored;
+            });
+  }
+
   /**
    * @param until ends the wait, if it is given
    */
   private CompletableFuture<Decision> decisionOf(
       AppendedRecords stored, @Nullable CompletableFuture<?> until) {
-    if (stored.firstOffset() < topic.firstOffset(stored.partition())) {
-      throw new HttpError(
-          410,
-          "the record with this key was stored before the place where the job began to read its topic");
-    }
     CompletableFuture<Decision> found =
         decisions.of(
             new RecordId(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -78,12 +79,25 @@ public final class Ingest implements AutoCloseable {
         }
         AppendedRecords stored = append(request, backlog, key, body);
         backpressure.served(backlog);
+        requireRead(backlog.topicIngest, stored, key.isPresent());
         request.reply(200, stored);
       } finally {
         backlog.requests.decrementAndGet();
       }
     } finally {
       requests.release();
+    }
+  }
+
+  /** A repeat of a request from before the submit still gets its first answer. */
+  private static void requireRead(TopicIngest topic, AppendedRecords stored, boolean hasKey) {
+    try {
+      if (stored.firstOffset() >= topic.firstOffset(stored.partition())
+          && topic.passesOver(stored.partition(), stored.firstOffset()).join()) {
+        throw InputRules.beforeTheStart();
+      }
+    } catch (CompletionException e) {
+      throw InputRules.errorOf(new IOException(e.getMessage(), e), hasKey);
     }
   }
 

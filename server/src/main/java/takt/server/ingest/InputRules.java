@@ -60,6 +60,14 @@ public final class InputRules {
     return index;
   }
 
+  /** The answer to a request whose first record the job passes over. */
+  public static HttpError beforeTheStart() {
+    return new HttpError(
+        410,
+        "the request's first record was stored before the place where the job began to read its topic;"
+            + " if it is new, a slow clock has stamped it before the job's start");
+  }
+
   /** The answer to a request whose append has failed. */
   public static HttpError errorOf(IOException e, boolean hasKey) {
     if (e instanceof TooLargeException) {
