@@ -10,11 +10,13 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import takt.kafka.SharedBroker;
 
 @Timeout(120)
 class BeginningTest {
@@ -104,18 +106,22 @@ class BeginningTest {
   }
 
   @Test
-  void aRecordThatComesAfterTheSubmitIsReadThoughItsStampIsBeforeTheStart() throws Exception {
-    try (ReaderRun run = new ReaderRun(topic, "start=" + Instant.ofEpochMilli(past + 400))) {
+  void ingestKnowsExactlyWhichNewRecordsTheJobPassesOver() throws Exception {
+    try (ReaderRun run = new ReaderRun(topic, "start=" + Instant.ofEpochMilli(past + 400));
+        var inlet = new TopicIngest(run.pinned, run.job.jobName(), run.job.jobId())) {
+      var ends = SharedBroker.TOPICS.offsets(topic, 2, OffsetSpec.latest());
       for (int partition = 0; partition < 2; partition++) {
+        long early = ends.get(partition).offset();
         send(topic, partition, past, "early" + partition);
+        assertThat(inlet.passesOver(partition, early).get()).isEqualTo(partition == 1);
         send(topic, partition, System.currentTimeMillis(), "last" + partition);
+        assertThat(inlet.passesOver(partition, early + 1).get()).isFalse();
       }
       while (!run.values().containsAll(List.of("last0", "last1"))) {
         run.step();
       }
 
-      assertThat(run.values()).contains("early0");
-      assertThat(run.values()).as("what came after the submit").contains("early1");
+      assertThat(run.values()).contains("early0").doesNotContain("early1");
     }
   }
 }
