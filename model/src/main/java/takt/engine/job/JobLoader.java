@@ -1,5 +1,4 @@
 package takt.engine.job;
-import takt.api.connector.Semantics;
 
 import java.io.IOException;
 import java.util.List;
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
+import takt.api.connector.Semantics;
 import takt.api.connector.WholeBatch;
 import takt.runtime.OutputSchema;
 
@@ -20,10 +20,10 @@ public interface JobLoader {
   /** Checks a submission's program, source and sink. */
   Pinned pin(long jobId, Submission submission) throws IOException;
 
-/** The same, in forms that every node with these semantics can read. */
-default Pinned pin(long jobId, Submission submission, Semantics semantics) throws IOException {
-return pin(jobId, submission);
-}
+  /** The same, in forms that every node with these semantics can read. */
+  default Pinned pin(long jobId, Submission submission, Semantics semantics) throws IOException {
+    return pin(jobId, submission);
+  }
 
   /**
    * Gives a job's sources and sinks new logins. Those that are not named stay as they are.
