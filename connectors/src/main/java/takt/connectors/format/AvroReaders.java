@@ -39,6 +39,7 @@ final class AvroReaders {
     @Nullable Object read(AvroInput in) throws IOException;
   }
 
+  private final Semantics semantics;
   private final boolean strict;
   private final Function<String, @Nullable String> unitAt;
   private final String path;
@@ -47,11 +48,12 @@ final class AvroReaders {
    * @param unitAt the unit in which the job takes a number, by its {@link TimeUnits#path}
    */
   AvroReaders(Semantics semantics, Function<String, @Nullable String> unitAt) {
-    this(semantics.atLeastV3(), unitAt, "");
+    this(semantics, unitAt, "");
   }
 
-  private AvroReaders(boolean strict, Function<String, @Nullable String> unitAt, String path) {
-    this.strict = strict;
+  private AvroReaders(Semantics semantics, Function<String, @Nullable String> unitAt, String path) {
+    this.semantics = semantics;
+    strict = semantics.atLeastV3();
     this.unitAt = unitAt;
     this.path = path;
   }
@@ -69,8 +71,9 @@ final class AvroReaders {
       case INT ->
           then(strict ? AvroInput::int32 : in -> in.decoder().readInt(), ofWhole(schema, target));
       case LONG -> then(in -> in.decoder().readLong(), ofLong(schema, target));
-      case FLOAT -> then(in -> in.decoder().readFloat(), Conversions.ofFloating(target));
-      case DOUBLE -> then(in -> in.decoder().readDouble(), Conversions.ofFloating(target));
+      case FLOAT -> then(in -> in.decoder().readFloat(), Conversions.ofFloating(target, semantics));
+      case DOUBLE ->
+          then(in -> in.decoder().readDouble(), Conversions.ofFloating(target, semantics));
       case STRING -> then(AvroInput::text, Conversions.ofText(target));
       case ENUM -> {
         Object[] values =
@@ -94,16 +97,16 @@ final class AvroReaders {
   }
 
   private UnaryOperator<Object> ofLong(Schema schema, ValueType target) throws DecodeException {
-    ChronoUnit unit =
-        schema.getLogicalType() == null ? null : TIMESTAMPS.get(schema.getLogicalType().getName());
+    String type = TimeUnits.logicalType(schema, semantics);
+    ChronoUnit unit = type == null ? null : TIMESTAMPS.get(type);
     return unit != null && Conversions.is(target, Kind.INSTANT)
         ? value -> Instant.EPOCH.plus((Long) value, unit)
         : ofWhole(schema, target);
   }
 
   private UnaryOperator<Object> ofWhole(Schema schema, ValueType target) throws DecodeException {
-    UnaryOperator<Object> whole = Conversions.ofWhole(target);
-    String unit = strict ? TimeUnits.unitOf(schema) : null;
+    UnaryOperator<Object> whole = Conversions.ofWhole(target, semantics);
+    String unit = strict ? TimeUnits.unitOf(schema, semantics) : null;
     if (unit == null) {
       return whole;
     }
@@ -208,7 +211,7 @@ final class AvroReaders {
         if (sourceOf[i] != FieldNames.NONE) {
           Schema.Field field = fields.get(sourceOf[i]);
           readers[sourceOf[i]] =
-              new AvroReaders(strict, unitAt, TimeUnits.path(path, field))
+              new AvroReaders(semantics, unitAt, TimeUnits.path(path, field))
                   .of(field.schema(), shape.field(i).type());
           targetOf[sourceOf[i]] = i;
         }

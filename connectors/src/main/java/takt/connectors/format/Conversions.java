@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
 import takt.connectors.format.Scalar.Kind;
 
 /**
@@ -18,7 +19,8 @@ final class Conversions {
   private Conversions() {}
 
   /** From an {@code Integer} or a {@code Long}. */
-  static UnaryOperator<Object> ofWhole(ValueType target) throws DecodeException {
+  static UnaryOperator<Object> ofWhole(ValueType target, Semantics semantics)
+      throws DecodeException {
     if (target instanceof Scalar scalar && scalar.isWhole()) {
       return value -> {
         Object fitted = scalar.whole(((Number) value).longValue());
@@ -28,10 +30,45 @@ final class Conversions {
     Scalar scalar = expect(target, "a whole number", Kind.DECIMAL, Kind.DOUBLE, Kind.FLOAT);
     return scalar.kind() == Kind.DECIMAL
         ? value -> BigDecimal.valueOf(((Number) value).longValue())
-        : ofFloating(scalar);
+        : ofFloating(scalar, semantics);
   }
 
-  static UnaryOperator<Object> ofFloating(ValueType target) throws DecodeException {
+  /** From an unsigned number that is too large for a {@code long}. */
+  static Object ofUnsigned(Scalar target, long bits, Semantics semantics) {
+    String digits = Long.toUnsignedString(bits);
+    Object read = parsed(target, digits);
+    return semantics.atLeastV5() ? unlessRounded(new BigDecimal(digits), read) : read;
+  }
+
+  static UnaryOperator<Object> ofFloating(ValueType target, Semantics semantics)
+      throws DecodeException {
+    UnaryOperator<Object> nearest = toNearest(target);
+    return semantics.atLeastV5()
+        ? value -> unlessRounded((Number) value, nearest.apply(value))
+        : nearest;
+  }
+
+  private static Object unlessRounded(Number given, Object read) {
+    return !(read instanceof Float || read instanceof Double) || isSame(given, (Number) read)
+        ? read
+        : new DecodeException(
+            "a %s would round %s to %s; read it as a wider type"
+                .formatted(read instanceof Float ? "float" : "double", given, read));
+  }
+
+  /** The double 0.1 and the float 0.1 are the same, since both stand for that decimal. */
+  private static boolean isSame(Number given, Number floating) {
+    double read = floating.doubleValue();
+    if (given instanceof Float || given instanceof Double) {
+      return Double.compare(given.doubleValue(), read) == 0
+          || given.doubleValue() == Double.parseDouble(floating.toString());
+    }
+    return given instanceof BigDecimal large
+        ? large.compareTo(new BigDecimal(read)) == 0
+        : read < 0x1p63 && (long) read == given.longValue();
+  }
+
+  private static UnaryOperator<Object> toNearest(ValueType target) throws DecodeException {
     if (expect(target, "a floating-point number", Kind.DOUBLE, Kind.FLOAT).kind() == Kind.DOUBLE) {
       return value -> ((Number) value).doubleValue();
     }

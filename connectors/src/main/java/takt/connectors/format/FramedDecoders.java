@@ -45,7 +45,7 @@ public final class FramedDecoders {
     List<Registry.Schema> inOrder() throws IOException;
   }
 
-  private record Known(Ruling ruling, Body body) {}
+  private record Known(int edition, Ruling ruling, Body body) {}
 
   private final Format format;
   private final Registry registry;
@@ -121,10 +121,13 @@ public final class FramedDecoders {
 
   private Body body(int id, int partition, long offset, SchemaRulings rulings) throws IOException {
     Known its = known.get(id);
-    if (its == null || !its.ruling.settles(partition, offset)) {
+    int edition = rulings.edition();
+    if (its == null || its.edition != edition || !its.ruling.settles(partition, offset)) {
       Ruling ruling = rulings.rule(registry, id, partition, offset);
       Registry.Schema schema = ruling.schema();
-      its = new Known(ruling, schema == null ? unknown(id) : bindOrComplain(id, schema, rulings));
+      its =
+          new Known(
+              edition, ruling, schema == null ? unknown(id) : bindOrComplain(id, schema, rulings));
       if (known.size() >= MAX_SCHEMAS) {
         known.clear();
       }
@@ -158,7 +161,9 @@ public final class FramedDecoders {
           "it is %s, and the source has format=%s".formatted(schema.type(), format));
     }
     try {
-      return format == Format.AVRO ? avro(schema, met) : protobuf(ProtoFiles.parse(schema));
+      return format == Format.AVRO
+          ? avro(schema, met)
+          : protobuf(ProtoFiles.parse(schema, shape.semantics()));
     } catch (UncheckedIOException fromTheRegistry) {
       throw fromTheRegistry.getCause();
     } catch (RuntimeException e) {
@@ -219,7 +224,7 @@ public final class FramedDecoders {
   /** A file has many types of message, and each record says which is its own. */
   private Body protobuf(ProtoFiles.Parsed schema) throws DecodeException {
     MessageIndexes indexes = new MessageIndexes(schema, shape.semantics().atLeastV3());
-    ProtobufReaders messages = new ProtobufReaders(shape.semantics());
+    ProtobufReaders messages = new ProtobufReaders(shape.semantics(), schema.extensions());
     Map<Descriptor, UnaryOperator<Object>> readers = new ConcurrentHashMap<>();
     List<Descriptor> all = schema.file().getMessageTypes();
     if (all.size() == 1

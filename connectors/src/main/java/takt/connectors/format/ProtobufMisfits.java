@@ -23,24 +23,25 @@ final class ProtobufMisfits {
   private ProtobufMisfits() {}
 
   /** The message with its misfits marked, at any depth. */
-  static ByteString marked(Descriptor type, ByteString message) throws IOException {
-    return marked(type, message, 0);
+  static ByteString marked(ProtobufFields fields, Descriptor type, ByteString message)
+      throws IOException {
+    return marked(fields, type, message, 0);
   }
 
-  private static ByteString marked(Descriptor type, ByteString message, int depth)
-      throws IOException {
+  private static ByteString marked(
+      ProtobufFields fields, Descriptor type, ByteString message, int depth) throws IOException {
     CodedInputStream in = message.newCodedInput();
     ByteString done = ByteString.EMPTY;
     int doneUpTo = 0;
     for (int start = 0, tag; (tag = in.readTag()) != 0; start = in.getTotalBytesRead()) {
-      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      FieldDescriptor field = fields.byNumber(type, WireFormat.getTagFieldNumber(tag));
       int wireType = WireFormat.getTagWireType(tag);
       if (field != null
           && field.getType() == FieldDescriptor.Type.MESSAGE
           && wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED
           && depth < MAX_DEPTH) {
         ByteString inner = delimited(message, in);
-        ByteString changed = marked(field.getMessageType(), inner, depth + 1);
+        ByteString changed = marked(fields, field.getMessageType(), inner, depth + 1);
         if (changed.size() != inner.size()) {
           var value = UnknownFieldSet.Field.newBuilder().addLengthDelimited(changed).build();
           done = done.concat(message.substring(doneUpTo, start)).concat(bytesOf(field, value));

@@ -27,13 +27,19 @@ final class ProtobufReaders {
    */
   private final boolean strict;
 
-  ProtobufReaders(Semantics semantics) {
+  private final Semantics semantics;
+  private final ProtobufFields known;
+
+  ProtobufReaders(Semantics semantics, List<FieldDescriptor> extensions) {
+    this.semantics = semantics;
+    known = new ProtobufFields(semantics.atLeastV5() ? extensions : List.of());
     strict = semantics.atLeastV3();
   }
 
   /** Parses the message that fills these bytes. */
   Message parse(Descriptor type, ByteString bytes) throws IOException {
-    return DynamicMessage.parseFrom(type, strict ? ProtobufMisfits.marked(type, bytes) : bytes);
+    return DynamicMessage.parseFrom(
+        type, strict ? ProtobufMisfits.marked(known, type, bytes) : bytes, known.registry);
   }
 
   /**
@@ -53,7 +59,7 @@ final class ProtobufReaders {
     if (!(target instanceof RecordShape shape)) {
       throw Conversions.mismatch(target, "a message " + type.getFullName());
     }
-    return record(type.getFields(), shape);
+    return record(known.of(type), shape);
   }
 
   private Object read(Message message, FieldDescriptor field, UnaryOperator<Object> conversion) {
@@ -165,19 +171,20 @@ final class ProtobufReaders {
   private UnaryOperator<Object> value(FieldDescriptor field, ValueType target)
       throws DecodeException {
     return switch (field.getType()) {
-      case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 -> Conversions.ofWhole(target);
+      case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 ->
+          Conversions.ofWhole(target, semantics);
       case UINT32, FIXED32 -> {
-        UnaryOperator<Object> whole = Conversions.ofWhole(target);
+        UnaryOperator<Object> whole = Conversions.ofWhole(target, semantics);
         yield value -> whole.apply(Integer.toUnsignedLong((Integer) value));
       }
       case UINT64, FIXED64 -> {
-        UnaryOperator<Object> whole = Conversions.ofWhole(target);
+        UnaryOperator<Object> whole = Conversions.ofWhole(target, semantics);
         yield value ->
             (Long) value >= 0
                 ? whole.apply(value)
-                : Conversions.parsed((Scalar) target, Long.toUnsignedString((Long) value));
+                : Conversions.ofUnsigned((Scalar) target, (Long) value, semantics);
       }
-      case FLOAT, DOUBLE -> Conversions.ofFloating(target);
+      case FLOAT, DOUBLE -> Conversions.ofFloating(target, semantics);
       case BOOL -> {
         Conversions.expect(target, "a boolean", Kind.BOOLEAN);
         yield value -> value;

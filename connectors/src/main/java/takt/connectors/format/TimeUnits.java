@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
 
 /**
  * The units of an Avro schema's times and dates. Avro counts a change of unit as compatible, so a
@@ -15,6 +16,22 @@ final class TimeUnits {
   /** Bounds the walk, since named types that use each other can have very many paths. */
   private static final int MAX_FIELDS = 10_000;
 
+  /** Debezium and Kafka Connect state a unit by these names, and often by no logical type. */
+  private static final Map<String, String> OF_CONNECT =
+      Map.ofEntries(
+          Map.entry("io.debezium.time.Date", "date"),
+          Map.entry("io.debezium.time.Time", "time-millis"),
+          Map.entry("io.debezium.time.MicroTime", "time-micros"),
+          Map.entry("io.debezium.time.NanoTime", "time-nanos"),
+          Map.entry("io.debezium.time.Timestamp", "timestamp-millis"),
+          Map.entry("io.debezium.time.MicroTimestamp", "timestamp-micros"),
+          Map.entry("io.debezium.time.NanoTimestamp", "timestamp-nanos"),
+          Map.entry("io.debezium.time.MicroDuration", "duration-micros"),
+          Map.entry("io.debezium.time.NanoDuration", "duration-nanos"),
+          Map.entry("org.apache.kafka.connect.data.Date", "date"),
+          Map.entry("org.apache.kafka.connect.data.Time", "time-millis"),
+          Map.entry("org.apache.kafka.connect.data.Timestamp", "timestamp-millis"));
+
   private final Map<String, String> byPath = new TreeMap<>();
   private final Set<String> enclosing = new HashSet<>();
   private int fieldsLeft = MAX_FIELDS;
@@ -22,11 +39,15 @@ final class TimeUnits {
   /** The paths of the records that the job reads. Only there is a record followed into itself. */
   private final Set<String> read = new HashSet<>();
 
-  private TimeUnits() {}
+  private final Semantics semantics;
+
+  private TimeUnits(Semantics semantics) {
+    this.semantics = semantics;
+  }
 
   /** Each logical type of a whole number, by the {@link #path} of its field. */
   static Map<String, String> of(Schema schema, RecordShape job) {
-    TimeUnits units = new TimeUnits();
+    TimeUnits units = new TimeUnits(job.semantics());
     units.noteRecords(job, "");
     units.add(schema, "");
     return units.byPath;
@@ -41,10 +62,17 @@ final class TimeUnits {
     return (outer.isEmpty() ? "" : outer + ".") + FieldNames.fold(name);
   }
 
-  static @Nullable String unitOf(Schema number) {
-    return number.getLogicalType() == null
-        ? null
-        : number.getLogicalType().getName().replaceFirst("^local-", "");
+  static @Nullable String unitOf(Schema number, Semantics semantics) {
+    String type = logicalType(number, semantics);
+    return type == null ? null : type.replaceFirst("^local-", "");
+  }
+
+  static @Nullable String logicalType(Schema number, Semantics semantics) {
+    if (number.getLogicalType() != null) {
+      return number.getLogicalType().getName();
+    }
+    String name = number.getProp("connect.name");
+    return name != null && semantics.atLeastV5() ? OF_CONNECT.get(name) : null;
   }
 
   /** The unit of the same kind that counts in milliseconds, if there is one. */
@@ -67,7 +95,7 @@ final class TimeUnits {
 
   private void add(Schema schema, String path) {
     switch (schema.getType()) {
-      case INT, LONG -> byPath.computeIfAbsent(path, unused -> unitOf(schema));
+      case INT, LONG -> byPath.computeIfAbsent(path, unused -> unitOf(schema, semantics));
       case UNION -> schema.getTypes().forEach(branch -> add(branch, path));
       case ARRAY -> add(schema.getElementType(), path);
       case MAP -> add(schema.getValueType(), path);

@@ -1,7 +1,9 @@
 package takt.connectors.registry;
 
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.squareup.wire.schema.CoreLoader;
@@ -15,19 +17,30 @@ import com.squareup.wire.schema.Schema;
 import com.squareup.wire.schema.Type;
 import com.squareup.wire.schema.internal.SchemaEncoder;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import takt.api.connector.Semantics;
 
 /** Turns the text of a {@code .proto} file, with those that it imports, into descriptors. */
 public final class ProtoFiles implements Loader {
   private static final String MAIN = "takt/main.proto";
 
+  /** A comment, a string, or an octal number, whose digits are the group. */
+  private static final Pattern OCTAL =
+      Pattern.compile(
+          "//[^\\n]*+|/\\*.*?\\*/|\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'"
+              + "|(?<![\\w.])(?<![\\d.][eE][+-])0([0-7]{1,30}+)(?![\\w.])",
+          Pattern.DOTALL);
+
   private final Map<String, String> texts;
-  private final Map<String, FileDescriptor> built = new HashMap<>();
+  private final Map<String, FileDescriptor> built = new TreeMap<>();
 
   private ProtoFiles(Map<String, String> texts) {
     this.texts = texts;
@@ -38,13 +51,20 @@ public final class ProtoFiles implements Loader {
    *
    * @param nestedByProtoc for each message's full name, the names of its nested messages in
    *     protoc's order, with an empty one for each map field
+   * @param extensions those of this file and of all that it imports
    */
-  public record Parsed(FileDescriptor file, Map<String, List<String>> nestedByProtoc) {}
+  public record Parsed(
+      FileDescriptor file,
+      Map<String, List<String>> nestedByProtoc,
+      List<FieldDescriptor> extensions) {}
 
   /** Throws an unchecked exception for a schema that is not valid. */
-  public static Parsed parse(Registry.Schema schema) {
+  public static Parsed parse(Registry.Schema schema, Semantics semantics) {
     Map<String, String> texts = new HashMap<>(schema.references());
     texts.put(MAIN, schema.text());
+    if (semantics.atLeastV5()) {
+      texts.replaceAll((name, text) -> inDecimal(text));
+    }
     ProtoFiles files = new ProtoFiles(texts);
     Schema linked =
         new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN)));
@@ -55,10 +75,30 @@ public final class ProtoFiles implements Loader {
           nested.put(message.getType().toString(), nestedByProtoc(message));
         }
       }
-      return new Parsed(files.build(linked, MAIN), nested);
+      FileDescriptor main = files.build(linked, MAIN);
+      List<FieldDescriptor> extensions =
+          files.built.values().stream()
+              .flatMap(file -> extensionsIn(file.getExtensions(), file.getMessageTypes()))
+              .toList();
+      return new Parsed(main, nested, extensions);
     } catch (InvalidProtocolBufferException | DescriptorValidationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
+  }
+
+  /** Protobuf reads {@code 010} as eight, and Wire's parser as ten. */
+  private static String inDecimal(String text) {
+    return OCTAL
+        .matcher(text)
+        .replaceAll(
+            found -> found.group(1) == null ? "$0" : new BigInteger(found.group(1), 8).toString());
+  }
+
+  private static Stream<FieldDescriptor> extensionsIn(
+      List<FieldDescriptor> own, List<Descriptor> types) {
+    return Stream.concat(
+        own.stream(),
+        types.stream().flatMap(type -> extensionsIn(type.getExtensions(), type.getNestedTypes())));
   }
 
   private static List<String> nestedByProtoc(MessageType message) {

@@ -42,6 +42,14 @@ public final class Registry {
     boolean isAbsent() {
       return status == 404 && body.path("error_code").asInt() / 100 == 404;
     }
+
+    /** A subject of a context is written {@code :.CONTEXT:NAME}. A reference may leave that out. */
+    String inItsContext(String subject) {
+      String own = body.path("subject").asText();
+      return own.startsWith(":.") && !subject.startsWith(":.")
+          ? own.substring(0, own.indexOf(':', 1) + 1) + subject
+          : subject;
+    }
   }
 
   private final List<URI> servers;
@@ -62,8 +70,15 @@ public final class Registry {
     return servers.get(0).toString();
   }
 
-  public Optional<Schema> byId(int id) throws IOException {
-    return schemaIn(call("/schemas/ids/" + id, null));
+  /**
+   * The schema that an id stands for in a subject's records. Each context of a registry counts its
+   * own ids, and the subject tells it which is meant. Some registries find no id that is registered
+   * under another subject only, so they are asked again without.
+   */
+  public Optional<Schema> byId(int id, String subject) throws IOException {
+    String path = "/schemas/ids/" + id;
+    Answer answer = call(path + "?subject=" + encoded(subject), null);
+    return schemaIn(answer.isAbsent() ? call(path, null) : answer);
   }
 
   public Optional<Schema> latest(String subject) throws IOException {
@@ -116,7 +131,7 @@ public final class Registry {
       if (!into.containsKey(name)) {
         Answer answer =
             call(
-                versions(reference.path("subject").asText())
+                versions(from.inItsContext(reference.path("subject").asText()))
                     + "/"
                     + reference.path("version").asInt()
                     + "?deleted=true",
@@ -128,7 +143,11 @@ public final class Registry {
   }
 
   private static String versions(String subject) {
-    return "/subjects/" + URLEncoder.encode(subject, UTF_8).replace("+", "%20") + "/versions";
+    return "/subjects/" + encoded(subject) + "/versions";
+  }
+
+  private static String encoded(String subject) {
+    return URLEncoder.encode(subject, UTF_8).replace("+", "%20");
   }
 
   private JsonNode field(Answer answer, String name) throws IOException {

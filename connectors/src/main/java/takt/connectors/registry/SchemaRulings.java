@@ -37,4 +37,9 @@ public interface SchemaRulings {
   default List<Registry.Schema> inOrder(Registry registry) throws IOException {
     return List.of();
   }
+
+  /** Changes when all rulings so far are withdrawn. It does not block. */
+  default int edition() {
+    return 0;
+  }
 }

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.Lenient;
 import takt.api.connector.Decoder;
+import takt.api.connector.Semantics;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
 import takt.api.connector.SourceContext;
@@ -125,7 +126,7 @@ class FramedFormatsTest {
   private static final SchemaRulings AS_IT_IS_NOW =
       (registry, id, partition, offset) ->
           registry
-              .byId(id)
+              .byId(id, "t-value")
               .map(schema -> new SchemaRulings.Ruling(schema, Map.of()))
               .orElse(new SchemaRulings.Ruling(null, Map.of(partition, offset + 1)));
 
@@ -176,7 +177,8 @@ class FramedFormatsTest {
   private static byte[] protobuf(int id, String text) throws IOException {
     Descriptor type =
         ProtoFiles.parse(
-                new Registry.Schema("PROTOBUF", PROTO, Map.of("geo/place.proto", PROTO_PLACE)))
+                new Registry.Schema("PROTOBUF", PROTO, Map.of("geo/place.proto", PROTO_PLACE)),
+                Semantics.LATEST)
             .file()
             .getMessageTypes()
             .get(1)
@@ -323,8 +325,9 @@ class FramedFormatsTest {
     assertThat(decode(decoder, record)).isEqualTo(PAYMENT);
     assertThatThrownBy(() -> decode(decoder, framed(99))).isInstanceOf(DecodeException.class);
     registry.login = "Bearer x";
-    assertThatThrownBy(() -> registry.client(null).byId(1)).hasMessageContaining("login");
-    assertThat(registry.client("Bearer x").byId(1)).isPresent();
+    assertThatThrownBy(() -> registry.client(null).byId(1, "t-value"))
+        .hasMessageContaining("login");
+    assertThat(registry.client("Bearer x").byId(1, "t-value")).isPresent();
   }
 
   @Test

@@ -24,7 +24,6 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
-import takt.knownbugs.KnownBug;
 
 /** A value that disagrees with its schema is a reject, and is never read as another value. */
 class MisfitsTest {
@@ -82,7 +81,7 @@ class MisfitsTest {
       new SchemaRulings() {
         @Override
         public Ruling rule(Registry from, int id, int partition, long offset) throws IOException {
-          met.add(from.byId(id).orElseThrow());
+          met.add(from.byId(id, "t-value").orElseThrow());
           return new Ruling(met.get(met.size() - 1), Map.of());
         }
 
@@ -258,16 +257,16 @@ class MisfitsTest {
       for (List<URI> order : List.of(List.of(one, other), List.of(other, one))) {
         Registry both = new Registry(order, null, null);
         registry.brokenStatus = 503;
-        assertThatThrownBy(() -> both.byId(id)).hasMessageContaining(one + " answers 503");
+        assertThatThrownBy(() -> both.byId(id, "t-value"))
+            .hasMessageContaining(one + " answers 503");
         registry.brokenStatus = 0;
-        assertThat(both.byId(id)).isPresent();
-        assertThat(both.byId(id + 1)).isEmpty();
+        assertThat(both.byId(id, "t-value")).isPresent();
+        assertThat(both.byId(id + 1, "t-value")).isEmpty();
       }
     }
   }
 
   @Test
-  @KnownBug(id = "R4-A13", failsWith = "[the reject of another unit]")
   void aNumberKeepsTheUnitThatDebeziumNamedAtSubmit() throws IOException {
     String time = "{\"type\":\"long\",\"connect.name\":\"io.debezium.time.%s\"}";
     registry.add("t-value", "AVRO", avroOf(time.formatted("Timestamp")));
@@ -280,7 +279,6 @@ class MisfitsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A13", failsWith = "[the reject of 1234567.89]")
   void anAvroDoubleIsNotRoundedToAFloat() throws IOException {
     record Narrow(float n) {}
     assertThat(avro("\"double\"", Narrow.class, "000000000000f83f").n()).isEqualTo(1.5f);
@@ -293,7 +291,6 @@ class MisfitsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A18", failsWith = "[field 010]")
   void aProtobufFieldNumberMayBeOctal() throws IOException {
     String schema = "syntax = \"proto3\"; message M { int64 n = %s; }";
     String eightAndTen = "00" + "4008" + "500a";
@@ -306,7 +303,6 @@ class MisfitsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A18", failsWith = "[the extension]")
   void aProtobufExtensionIsRead() throws IOException {
     record Fee(long n, @Nullable Long fee) {}
     String start = "syntax = \"proto2\"; message M { optional int64 n = 1; ";
@@ -318,5 +314,68 @@ class MisfitsTest {
     assertThat(decode(Format.PROTOBUF, extended, Fee.class, "0008011007"))
         .as("the extension")
         .isEqualTo(new Fee(1, 7L));
+  }
+
+  @Test
+  void anIdAndItsReferencesAreThoseOfTheSubjectsContext() throws IOException {
+    int id = registry.add("part", "AVRO", "of the default context");
+    var reference = Map.of("name", "part", "subject", "part", "version", 1);
+    registry.put(
+        "/schemas/ids/" + id + "?subject=t-value",
+        Map.of(
+            "subject", ":.linked:t-value", "schema", "linked", "references", List.of(reference)));
+    registry.put("/subjects/:.linked:part/versions/1", Map.of("schema", "linked part"));
+
+    assertThat(registry.client(null).byId(id, "t-value"))
+        .contains(new Registry.Schema("AVRO", "linked", Map.of("part", "linked part")));
+  }
+
+  @Test
+  void onlyNumbersOfAProtobufSchemaAreOctal() throws IOException {
+    record Defaults(String text, double real, long whole, String kind) {}
+    String schema =
+        """
+        syntax = "proto2"; // it's 010
+        enum Kind { A = 0; B = 010; C = 10; }
+        message M { /* " */
+          optional string text = 1 [default = "a = 010"]; optional double real = 2 [default = 1.010];
+          optional int64 whole = 3 [default = -010]; optional Kind kind = 4;
+        }""";
+    assertThat(decode(Format.PROTOBUF, schema, Defaults.class, "002008"))
+        .isEqualTo(new Defaults("a = 010", 1.01, -8, "B"));
+  }
+
+  record Real(double n) {}
+
+  /** 2^53 + 1, as Avro writes it. */
+  private static final String ODD = "8280808080808020";
+
+  private static final String MICROS =
+      "{\"type\":\"long\",\"connect.name\":\"io.debezium.time.MicroTimestamp\"}";
+
+  @Test
+  void aWholeNumberIsNotRounded() throws IOException {
+    assertThat(avro("\"long\"", Real.class, "8080808080808020").n()).isEqualTo(0x1p53);
+    assertThatThrownBy(() -> avro("\"long\"", Real.class, ODD))
+        .hasMessageContaining("would round 9007199254740993");
+    String unsigned = "syntax = \"proto3\"; message M { uint64 n = 1; }";
+    assertThatThrownBy(
+            () -> decode(Format.PROTOBUF, unsigned, Real.class, "0008ffffffffffffffffff01"))
+        .hasMessageContaining("would round 18446744073709551615");
+  }
+
+  @Test
+  void anInstantReadsDebeziumsTimestamp() throws IOException {
+    assertThat(avro(MICROS, Moment.class, "02").n()).isEqualTo(Instant.EPOCH.plusNanos(1000));
+  }
+
+  @Test
+  void batchesOfV4AreDecodedAsTheyWere() throws IOException {
+    semantics = Semantics.V4;
+    pinnedUnits = Map.of("n", "timestamp-millis");
+    assertThat(avro("\"long\"", Real.class, ODD).n()).isEqualTo(0x1p53);
+    assertThat(avro(MICROS, One.class, "02").n()).isOne();
+    String octal = "syntax = \"proto3\"; message M { int64 n = 010; }";
+    assertThat(decode(Format.PROTOBUF, octal, One.class, "004008500a").n()).isEqualTo(10);
   }
 }

@@ -62,9 +62,15 @@ final class MockRegistry implements AutoCloseable {
     return id;
   }
 
+  /** Sets the answer for a path. One with a query goes before one without. */
+  void put(String path, Map<String, Object> answer) {
+    byPath.put(path, answer);
+  }
+
   private void answer(HttpExchange exchange) throws IOException {
     requests.incrementAndGet();
-    String path = exchange.getRequestURI().getPath();
+    URI asked = exchange.getRequestURI();
+    String path = byPath.containsKey(asked.toString()) ? asked.toString() : asked.getPath();
     String wanted = login;
     if (brokenStatus != 0) {
       send(exchange, brokenStatus, new byte[] {'<', 'p', '>'});

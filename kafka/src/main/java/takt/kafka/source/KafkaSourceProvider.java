@@ -161,7 +161,10 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
               null,
               address.accepted().contains(TopicIngest.KEYLESS),
               isLatest ? address.accepted().stream().sorted().toList() : null);
-      return RegistryMoves.followed(pinned.write(), facts.registryAddress());
+      String followed = RegistryMoves.followed(pinned.write(), facts.registryAddress());
+      return exported != null
+          ? followed
+          : RegistryMoves.ofNewJob(followed, address.option("start").equals(Optional.of("latest")));
     }
   }
 

@@ -101,6 +101,11 @@ record PinnedTopic(
     return usesRegistry() ? new RegistrySettings(connection).address() : null;
   }
 
+  /** Under which a registry has the schemas of the topic's values. */
+  String subject() {
+    return topic + "-value";
+  }
+
   boolean isVersion1() {
     return gaps == null;
   }

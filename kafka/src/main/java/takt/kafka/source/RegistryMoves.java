@@ -3,6 +3,7 @@ package takt.kafka.source;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 import takt.connectors.registry.Registry;
@@ -35,7 +36,7 @@ final class RegistryMoves {
         SchemaLog log = new SchemaLog(topic)) {
       String stored = before != null && log.storedAs(before) != null ? before : log.storedAs(now);
       if (stored != null && !stored.equals(now)) {
-        requireSame(settings.registry(), log.schemasOf(stored));
+        requireSame(settings.registry(), given.subject(), log.schemasOf(stored));
         log.note(new SchemaLog.Move(now, stored));
       }
       String followed = stored == null ? now : stored;
@@ -45,12 +46,63 @@ final class RegistryMoves {
     }
   }
 
+  /**
+   * Keeps a new job from answers that the registry now contradicts, as it does once it has given an
+   * id out again. Nothing tells which schema an old record has. A job that reads none follows a new
+   * series of answers, which is stored under the address with a number.
+   *
+   * @throws IllegalArgumentException if the job may read records of both schemas
+   */
+  static String ofNewJob(String pinned, boolean readsOnlyNewRecords) throws IOException {
+    PinnedTopic given = PinnedTopic.read(pinned);
+    String first = given.registryAddress();
+    if (first == null) {
+      return pinned;
+    }
+    Registry registry = new RegistrySettings(given.connection()).registry();
+    try (InputTopic topic = new InputTopic(given);
+        SchemaLog log = new SchemaLog(topic)) {
+      String series = first;
+      for (int number = 2; log.storedAs(series) != null; number++) {
+        OptionalInt id = reusedId(registry, given.subject(), log.schemasOf(series));
+        if (id.isEmpty()) {
+          break;
+        } else if (!readsOnlyNewRecords) {
+          throw new IllegalArgumentException(
+              ("%s has another schema under the id %d than the topic has been read with. Submit with"
+                      + " start=latest, or delete the topic '%s' if all records that any job will"
+                      + " still read have the registry's present schemas")
+                  .formatted(registry, id.getAsInt(), log.name()));
+        }
+        series = first + "#" + number;
+      }
+      if (series.equals(first)) {
+        return pinned;
+      }
+      log.note(new SchemaLog.Move(series, series));
+      return Pins.with(pinned, "", "first_registry", series);
+    }
+  }
+
+  private static OptionalInt reusedId(
+      Registry registry, String subject, List<SchemaLog.Entry> stored) throws IOException {
+    for (SchemaLog.Entry entry : stored) {
+      if (registry
+          .byId(entry.id(), subject)
+          .filter(now -> !now.equals(entry.schema()))
+          .isPresent()) {
+        return OptionalInt.of(entry.id());
+      }
+    }
+    return OptionalInt.empty();
+  }
+
   /** Earlier schemas may have been deleted for good, but a copy without the last is not whole. */
-  private static void requireSame(Registry registry, List<SchemaLog.Entry> stored)
+  private static void requireSame(Registry registry, String subject, List<SchemaLog.Entry> stored)
       throws IOException {
     for (int i = 0; i < stored.size(); i++) {
       SchemaLog.Entry entry = stored.get(i);
-      Optional<Registry.Schema> found = registry.byId(entry.id());
+      Optional<Registry.Schema> found = registry.byId(entry.id(), subject);
       if (found.isPresent() ? !found.get().equals(entry.schema()) : i == stored.size() - 1) {
         throw new IllegalArgumentException(
             "%s has %s schema under the id %d, with which the topic has been read; name a server of the same registry"

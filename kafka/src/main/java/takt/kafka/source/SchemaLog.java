@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,8 @@ final class SchemaLog implements SchemaRulings, Closeable {
 
   private record Key(String registry, int id) {}
 
-  private record Reading(BrokerRequests wire, Fetches fetches, Cursor cursor) {}
+  private record Reading(
+      BrokerRequests wire, CutTopic.Incarnation topic, Fetches fetches, Cursor cursor) {}
 
   private final InputTopic input;
   private final CutTopic.@Nullable Pin cuts;
@@ -66,6 +68,8 @@ final class SchemaLog implements SchemaRulings, Closeable {
   private final String address;
   private @Nullable Reading reading;
   private boolean caughtUp;
+  private @Nullable DeletionWatch watch;
+  private final AtomicInteger edition = new AtomicInteger();
 
   /** The schemas of the topic's subject, as read since the last answer about an id. */
   private @Nullable List<Registry.Schema> history;
@@ -79,6 +83,11 @@ final class SchemaLog implements SchemaRulings, Closeable {
     TopicRange.Cuts followed = range == null ? null : range.cuts();
     endOffset = stores ? Long.MAX_VALUE : followed == null ? 0 : followed.schemasEndOffset();
     cuts = stores ? input.pinned.sharedCuts() : endOffset > 0 ? input.pinned.cuts() : null;
+  }
+
+  /** The name of the topic, of a log that has stored answers. */
+  String name() {
+    return name(Objects.requireNonNull(cuts));
   }
 
   static String name(CutTopic.Pin cuts) {
@@ -107,9 +116,14 @@ final class SchemaLog implements SchemaRulings, Closeable {
       while (!rulings.getOrDefault(key, OPEN).settles(partition, offset)) {
         store(ask(registry, id, partition, offset));
       }
+      if (cuts != null && stores && watch == null) {
+        watch =
+            new DeletionWatch(
+                cuts.connection(), name(cuts), reading(cuts).topic.id(), this::forget);
+      }
       return rulings.getOrDefault(key, OPEN);
     } catch (IOException | RuntimeException e) {
-      close();
+      disconnect();
       // Any other exception, or one with a cause, could pass for a complaint about the record.
       throw new IOException(e instanceof IOException ? e.getMessage() : e.toString());
     }
@@ -122,7 +136,7 @@ final class SchemaLog implements SchemaRulings, Closeable {
   @Override
   public synchronized List<Registry.Schema> inOrder(Registry registry) throws IOException {
     if (history == null) {
-      history = stores ? List.of() : registry.history(input.pinned.topic() + "-value");
+      history = stores ? List.of() : registry.history(input.pinned.subject());
     }
     Stream<Registry.Schema> stored =
         schemasOf(address).stream().map(entry -> Objects.requireNonNull(entry.schema));
@@ -130,7 +144,30 @@ final class SchemaLog implements SchemaRulings, Closeable {
   }
 
   @Override
+  public int edition() {
+    return edition.get();
+  }
+
+  /** Answers last no longer than their topic, so a worker has those that a new one would get. */
+  private synchronized void forget() {
+    disconnect();
+    rulings.clear();
+    settled.clear();
+    standsFor.clear();
+    caughtUp = false;
+    watch = null;
+    edition.incrementAndGet();
+  }
+
+  @Override
   public synchronized void close() {
+    if (watch != null) {
+      watch.close();
+    }
+    disconnect();
+  }
+
+  private void disconnect() {
     if (reading != null) {
       reading.wire.close();
       reading = null;
@@ -138,14 +175,14 @@ final class SchemaLog implements SchemaRulings, Closeable {
   }
 
   private Entry ask(Registry registry, int id, int partition, long offset) throws IOException {
-    Optional<Registry.Schema> schema = registry.byId(id);
+    Optional<Registry.Schema> schema = registry.byId(id, input.pinned.subject());
     Map<Integer, Long> unknownBefore = new TreeMap<>();
     if (schema.isEmpty()) {
       // A producer registers a schema before it writes with it. So if the registry still lacks it
       // after the partition's end has been read, it counts as unknown for all records before that
       // end.
       unknownBefore.put(partition, Math.max(offset + 1, input.endOffset(partition)));
-      schema = registry.byId(id);
+      schema = registry.byId(id, input.pinned.subject());
     }
     return new Entry(address, id, schema.orElse(null), schema.isEmpty() ? unknownBefore : Map.of());
   }
@@ -231,9 +268,9 @@ final class SchemaLog implements SchemaRulings, Closeable {
   private Reading reading(CutTopic.Pin pin) throws IOException {
     if (reading == null) {
       BrokerRequests wire = new BrokerRequests(pin.connection(), name(pin));
-      Fetches fetches =
-          new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis);
-      reading = new Reading(wire, fetches, CutTopic.cursor(0, 0));
+      var topic = new CutTopic.Incarnation(wire);
+      Fetches fetches = new Fetches(wire, topic, System::currentTimeMillis);
+      reading = new Reading(wire, topic, fetches, CutTopic.cursor(0, 0));
     }
     return reading;
   }

@@ -3,6 +3,7 @@ package takt.kafka.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.SharedBroker.newTopic;
 import static takt.kafka.SharedBroker.send;
 
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.Source;
@@ -148,7 +150,6 @@ class SchemaLogTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A18", failsWith = "[the record of the newer schema]")
   void aNewJobSwapsNoValuesAfterTheRegistryHasGivenAnIdOutAgain() throws Exception {
     var registry = startRegistry();
     String topic = newTopic(1);
@@ -169,6 +170,58 @@ class SchemaLogTest {
             .as("the record of the newer schema")
             .isEqualTo("b");
       }
+      var provider = new KafkaSourceProvider();
+      try (Source replay = provider.open(old.pinned, old.job)) {
+        assertThat(replay.decoder(0, ReaderRun.Word.class).decodeAt(0, ab, 0, ab.length).text())
+            .isEqualTo("a");
+      }
+      assertThatThrownBy(() -> provider.pin(SharedBroker.address(topic, options), old.job))
+          .hasMessageContainingAll("another schema under the id 7", ".schemas");
+    } finally {
+      registry.stop(0);
+    }
+  }
+
+  /** Has a running job read schema 7, and then gives that id to one that the job cannot read. */
+  private ReaderRun jobWhoseIdIsReused(HttpServer registry) throws Exception {
+    status = 200;
+    var run =
+        new ReaderRun(
+            newTopic(1),
+            "format=avro&registry=http://localhost:" + registry.getAddress().getPort());
+    assertThat(decode(run.source, 0).text()).isEqualTo("a");
+    schema = SCHEMA.replace("text", "note");
+    return run;
+  }
+
+  @Test
+  void aRunningJobAsksAgainOnceTheTopicOfSchemasIsDeleted() throws Exception {
+    var registry = startRegistry();
+    try (ReaderRun run = jobWhoseIdIsReused(registry)) {
+      PinnedTopic pinned = PinnedTopic.read(run.pinned);
+      try (Admin admin =
+          Admin.create(
+              Map.<String, Object>of("bootstrap.servers", pinned.connection().bootstrap()))) {
+        admin.deleteTopics(List.of(SchemaLog.name(pinned.cuts()))).all().get();
+      }
+      while (!(catchThrowable(() -> decode(run.source, 1)) instanceof DecodeException)) {
+        Thread.sleep(200);
+        run.source.partitions();
+      }
+      assertThatThrownBy(() -> decode(run.source, 1)).hasMessageContaining("no column named text");
+    } finally {
+      registry.stop(0);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-A18", failsWith = "[the reject by the newer schema]")
+  void aRunningJobNoticesThatAnIdWasGivenOutAgain() throws Exception {
+    var registry = startRegistry();
+    try (ReaderRun run = jobWhoseIdIsReused(registry)) {
+      assertThat(catchThrowable(() -> decode(run.source, 1)))
+          .as("the reject by the newer schema")
+          .isInstanceOf(DecodeException.class);
     } finally {
       registry.stop(0);
     }

@@ -1,0 +1,12 @@
+# A13: a change of unit passed, and numbers were rounded
+
+**Found by** the independent test of decoders. **State:** fixed.
+
+**How it showed.** After Debezium moved a column to microseconds, times were 1,000 times too large. The double 250000.01 became the float 250000.02.
+
+**Cause.** `TimeUnits` knew only `logicalType`, and `Conversions` checked only for infinity.
+
+**Fix,** from `Semantics.V5` on. `connect.name` gives a unit too, and an `Instant` reads such a timestamp. A number that its target would round is a
+reject, also a `long` or `uint64` in a `double`. To demand equal bits would reject the double 0.1 in a `float`, so a float with the same decimal passes.
+
+**Tests.** `MisfitsTest`, with `batchesOfV4AreDecodedAsTheyWere`.

@@ -1,0 +1,30 @@
+# A18: records were decoded with another schema
+
+**Found by** the independent test of logins and registries, on a stand-in. **State:** partly fixed.
+
+**How it showed.** Card 4 with 900 cents was committed as card 900 with 4 cents: when the subject lay in a context, and after a registry had given an
+id out again. Protobuf's field `010` read field ten, and an extension read null.
+
+**Causes.** `Registry.byId` named no subject. Stored answers were compared with the registry only after a move, and outlived their topic in memory.
+Wire's parser takes octal numbers for decimal ones. Extensions were not among a message's fields.
+
+**The stand-in is right.** In Confluent's source, `getSchemaKeyUsingContexts` looks for the id under the subject, then under that subject in each
+context, and last under any subject of the default context. Without a subject it does only the last. The source showed a second case that the stand-in
+lacks: `qualifySubjectWithParent` resolves a reference in its parent's context. No real registry was run.
+
+**Fix.** Ids are asked for with the subject, and references in the parent's context. A submit compares stored answers with the registry. Workers drop
+their answers when the topic of schemas is deleted (`DeletionWatch`). Octal numbers and extensions are read from `Semantics.V5` on.
+
+| For a reused id | |
+| --- | --- |
+| Replace the stored answer | Replays of older jobs would swap values. |
+| Store a second answer from an offset on | Nobody knows the offset, and the format would change. |
+| **A new series of answers for `start=latest`, and else a refusal** | Needs no new format: the series is an address with a number. |
+| For running jobs, ask the registry in each batch | Not built. Each batch would wait for the registry, and records of both schemas can lie in one batch. |
+
+**Open.** A job that runs while an id is reused keeps the old schema until the topic of schemas is deleted. So does one for which c9991584 stored another
+context's schema. A record holds only the id, so no reader can tell which schema wrote it; a periodic check could still stop the job sooner.
+
+**Cost.** A submit asks for each stored id. A worker keeps one more connection for each such job, and describes a topic every 3 s.
+
+**Tests.** `SchemaLogTest`, where `aRunningJobNoticesThatAnIdWasGivenOutAgain` is expected to fail, and `MisfitsTest`.
