@@ -22,7 +22,6 @@ import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
-import takt.knownbugs.KnownBug;
 
 class ErrorsTest {
   private static final List<String> MODEL_CALLS = new ArrayList<>();
@@ -108,7 +107,6 @@ class ErrorsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A10", failsWith = "[the rejects of a tombstone]")
   void aTombstoneIsARejectThoughTheDecoderTakesZeroBytes() throws IOException {
     Source lenient =
         new Source() {

@@ -19,7 +19,6 @@ import takt.api.MessageKey;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
-import takt.knownbugs.KnownBug;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
@@ -260,6 +259,30 @@ class MessagesTest {
   }
 
   @Test
+  void aTombstoneThatDeletesItsRowIsNoRejectThoughAnotherRowHasAnotherKey() {
+    var driver = JobDriver.start(NAMES, Sale.class);
+    driver.send("merchants", keyed(7, "a"), new Message<>(MessageKey.of(9), new Merchant(8, "b")));
+    driver.send("merchants", tombstone(MessageKey.of(7))).send(new Sale(7)).runBatch();
+    assertThat(driver.take("known", Boolean.class)).containsExactly(false);
+    assertThat(driver.takeRejects()).isEmpty();
+  }
+
+  @Test
+  void batchesOfV4KeepTheirVerdictsOnTombstones() throws IOException {
+    Message<?>[] all = {
+      new Message<>(null, new Merchant(7, "a")),
+      new Message<>(MessageKey.of(9), new Merchant(8, "b")),
+      keyed(6, "c"),
+      tombstone(MessageKey.of(7)),
+      tombstone(MessageKey.of(6))
+    };
+    assertThat(run(NAMES, Semantics.V4, "merchants", all).rejects())
+        .as("of two tables")
+        .isEqualTo(6);
+    assertThat(run(NAMES, Semantics.V5, "merchants", all).rejects()).isEqualTo(2);
+  }
+
+  @Test
   void aMessageCannotBeShuffled() {
     Job job = (pipeline, options) -> pipeline.messages(Sale.class).keyBy(Message::timestampMs);
     assertThatThrownBy(() -> JobDriver.start(job, Sale.class))
@@ -267,7 +290,6 @@ class MessagesTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A10", failsWith = "[whether merchant 7 is known]")
   void aTombstoneOfAnotherColumnDeletesNoRow() {
     var driver = JobDriver.start(NAMES, Sale.class);
     MessageKey terminal = MessageKey.of("{\"terminal_id\":7}");
@@ -285,7 +307,6 @@ class MessagesTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A10", failsWith = "[the rows by name]")
   void aTableWhoseKeyHasAnotherTypeUndoesNoTombstone() {
     var driver = JobDriver.start(TWO_KEYS, Sale.class);
     driver.send(
@@ -300,7 +321,6 @@ class MessagesTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A10", failsWith = "[the rejected offsets]")
   void aTombstoneIsRejectedOnlyOnce() {
     Job oneTable =
         (job, options) -> {
@@ -344,11 +364,13 @@ class MessagesTest {
     return new Message<>(key, null);
   }
 
-  private static LocalRun.Batch run(Job job, Semantics semantics, String source, Message<?> message)
-      throws IOException {
+  private static LocalRun.Batch run(
+      Job job, Semantics semantics, String source, Message<?>... messages) throws IOException {
     Program program = Programs.compile(job, Map.of(), semantics, System::nanoTime);
     SentInputs input = new SentInputs(program.inputs());
-    input.named(source).add(0, message);
+    for (Message<?> message : messages) {
+      input.named(source).add(0, message);
+    }
     try (LocalRun run = new LocalRun(program, input.source(), 100, 16, 2)) {
       return run.run(input, false);
     }

@@ -1,5 +1,6 @@
 package takt.runtime.broadcast;
 
+import org.jspecify.annotations.Nullable;
 import takt.runtime.DamagedDataException;
 
 /** How a row's key compares with the key that its record had in the topic. */
@@ -7,7 +8,9 @@ enum KeyMatch {
   /** The record had no key, or the code that stored the row did not read it. */
   UNKNOWN,
   SAME,
-  OTHER;
+  OTHER,
+  /** Ends a tombstone from V5 on. It is never stored. */
+  TOMBSTONE;
 
   private static final KeyMatch[] ALL = values();
 
@@ -16,8 +19,20 @@ enum KeyMatch {
     return ordinal();
   }
 
+  /** The same, with a hash of the key's {@linkplain TopicKeys#column column} in its upper half. */
+  long word(@Nullable String column) {
+    return word() | (column == null ? 0 : (2L * column.hashCode() + 1) << Integer.SIZE);
+  }
+
+  /** Whether both words name a column, and not the same. */
+  static boolean columnsDiffer(long one, long other) {
+    long first = one >>> Integer.SIZE;
+    long second = other >>> Integer.SIZE;
+    return first != 0 && second != 0 && first != second;
+  }
+
   static KeyMatch of(long word) {
-    if (word < 0 || word >= ALL.length) {
+    if ((int) word < 0 || (int) word >= ALL.length) {
       throw new DamagedDataException("Damaged row of a table: its key's mark is " + word);
     }
     return ALL[(int) word];

@@ -5,6 +5,7 @@ import takt.api.RejectedException;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
+import takt.runtime.exec.Operator;
 import takt.runtime.exec.Sender;
 import takt.runtime.exec.Stage;
 import takt.runtime.shuffle.Edge;
@@ -15,8 +16,10 @@ import takt.runtime.state.StoreShape;
 /**
  * Keeps each row's {@link KeyMatch}, so that a tombstone deletes only a row whose record is known
  * to have had its key. A table that has had a row under another key than its record's has a flag,
- * whose owner rejects all tombstones, since those cannot find such a row. A note for each of the
- * topic's keys would be more exact, but could grow without bound beside a small table.
+ * whose owner rejects each tombstone that finds no row, since it may be meant for such a one. The
+ * row's owner passes those on, so each has one verdict. Before V5 the source sends it every
+ * tombstone. A note for each of the topic's keys would be more exact, but could grow without bound
+ * beside a small table.
  */
 public final class KeyMatches {
   /** The type of a match, of the flag, and of the flag's key. */
@@ -25,9 +28,18 @@ public final class KeyMatches {
   /**
    * @param takesTombstones whether {@link RowStep} and {@link RemovalStep} send the table's changes
    */
-  public record Layout(StoreShape matches, StoreShape flag, Edge toFlag, boolean takesTombstones) {}
+  public record Layout(StoreShape matches, StoreShape flag, Edge toFlag, boolean takesTombstones) {
+    /** The source's way to the flag. Null from V5 on. */
+    @Nullable Sender fromSource(Stage stage) {
+      return stage.semantics().atLeastV5() ? null : new Sender(stage, toFlag);
+    }
+  }
+
+  private static final String HAS_STRAYS =
+      "has rows under other keys than their records have in the topic, and a tombstone deletes none of those; delete them in the job, with Pipeline.messages";
 
   final Layout layout;
+  private final boolean ownerJudges;
   private final Stage stage;
   private final TableShape table;
   private final StoreCursor matches;
@@ -37,8 +49,23 @@ public final class KeyMatches {
     this.stage = stage;
     this.table = table;
     this.layout = layout;
+    ownerJudges = stage.semantics().atLeastV5();
     matches = StoreCursor.byKey(stage.state(), layout.matches, table.key().type, WORD);
     flag = StoreCursor.byKey(stage.state(), layout.flag, WORD, WORD);
+  }
+
+  /** The flag's owner from V5 on, in the stage after the rows' owners. */
+  public static Operator.Task flagOwner(Stage stage, TableShape table, Layout layout) {
+    KeyMatches its = new KeyMatches(stage, table, layout);
+    return arrivals -> {
+      its.flag.begin(stage.frame.step());
+      while (arrivals.next()) {
+        for (int i = 0; i < arrivals.count(); i++) {
+          its.takeAtFlag(arrivals.words(), arrivals.start(i));
+        }
+      }
+      stage.addWork(its.flag.digest());
+    };
   }
 
   static Words beginWith(Sender sender, Words key) {
@@ -53,14 +80,16 @@ public final class KeyMatches {
     Words out = sender.begin();
     out.add(0);
     if (tombstone != null) {
-      out.add(tombstone.array, 0, tombstone.size);
+      out.add(tombstone.array, tombstone.at, tombstone.size - tombstone.at);
     }
     sender.end(out);
   }
 
   void begin() {
     matches.begin(stage.frame.step());
-    flag.begin(stage.frame.step());
+    if (!ownerJudges) {
+      flag.begin(stage.frame.step());
+    }
   }
 
   /** Takes what {@link #sendToFlag} has sent. */
@@ -76,18 +105,25 @@ public final class KeyMatches {
       flag.set(word(1));
     } else if (flag.value() != null) {
       stage.frame.enter(words, start);
-      reject(
-          new Words(words, keyEnd, end),
-          "has rows under other keys than their records have in the topic, and a tombstone deletes none of those; delete them in the job, with Pipeline.messages");
+      reject(new Words(words, keyEnd, end), HAS_STRAYS);
     }
   }
 
   /** Whether a tombstone may delete its key's row, which exists. If not, it is a reject. */
-  boolean allowsTombstone(Words key) {
+  boolean allowsTombstone(Words key, long tombstoneMark) {
     matches.seek(key);
     Words stored = matches.value();
-    KeyMatch match = stored == null ? KeyMatch.UNKNOWN : KeyMatch.of(stored.next());
-    // For a row of another key, the flag's owner gives the reject.
+    long mark = stored == null ? KeyMatch.UNKNOWN.word() : stored.next();
+    if (KeyMatch.columnsDiffer(mark, tombstoneMark)) {
+      reject(
+          key,
+          "has a row of this key whose record's key names another column than the tombstone's, so the row stays");
+      return false;
+    }
+    KeyMatch match = KeyMatch.of(mark);
+    if (match == KeyMatch.OTHER && ownerJudges) {
+      reject(key, HAS_STRAYS);
+    }
     if (match == KeyMatch.UNKNOWN) {
       reject(
           key,
@@ -97,17 +133,17 @@ public final class KeyMatches {
   }
 
   /** Hears of each change to a row. One that is gone has the match {@link KeyMatch#UNKNOWN}. */
-  void note(Words key, KeyMatch match) {
+  void note(Words key, long mark) {
     matches.seek(key);
-    if (match == KeyMatch.UNKNOWN) {
+    if (KeyMatch.of(mark) == KeyMatch.UNKNOWN) {
       matches.clear();
     } else {
-      matches.set(word(match.word()));
+      matches.set(word(mark));
     }
   }
 
   long digest() {
-    return matches.digest() + flag.digest();
+    return matches.digest() + (ownerJudges ? 0 : flag.digest());
   }
 
   private static Words word(long value) {

@@ -1,5 +1,6 @@
 package takt.runtime.broadcast;
 
+import org.jspecify.annotations.Nullable;
 import takt.api.MessageKey;
 import takt.api.RejectedException;
 import takt.runtime.codec.Words;
@@ -13,13 +14,15 @@ public final class RemovalStep implements Receiver {
   private final TableShape table;
   private final TopicKeys keys;
   private final Sender toRow;
-  private final Sender toFlag;
+  private final @Nullable Sender toFlag;
+  private final boolean ownerJudges;
 
   public RemovalStep(Stage stage, TableShape table, Edge edge, KeyMatches.Layout layout) {
     this.table = table;
+    ownerJudges = stage.semantics().atLeastV5();
     keys = new TopicKeys(table.key().type);
     toRow = new Sender(stage, edge);
-    toFlag = new Sender(stage, layout.toFlag());
+    toFlag = layout.fromSource(stage);
   }
 
   @Override
@@ -32,7 +35,13 @@ public final class RemovalStep implements Receiver {
           "the tombstone's key '%.200s' is no key of the table '%s': %s; decode it in the job, with Pipeline.messages"
               .formatted(record, table.store().name(), e.getMessage()));
     }
-    toRow.end(KeyMatches.beginWith(toRow, key));
-    KeyMatches.sendToFlag(toFlag, key);
+    Words out = KeyMatches.beginWith(toRow, key);
+    if (ownerJudges) {
+      out.add(KeyMatch.TOMBSTONE.word(keys.column((MessageKey) record)));
+    }
+    toRow.end(out);
+    if (toFlag != null) {
+      KeyMatches.sendToFlag(toFlag, key);
+    }
   }
 }

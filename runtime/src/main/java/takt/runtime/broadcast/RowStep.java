@@ -1,6 +1,7 @@
 package takt.runtime.broadcast;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import takt.api.MessageKey;
 import takt.runtime.aggregate.KeyWriter;
 import takt.runtime.codec.Codec;
@@ -17,7 +18,7 @@ public final class RowStep implements Receiver {
   private final KeyWriter keyOfRow;
   private final Codec codec;
   private final Sender toOwner;
-  private final Sender toFlag;
+  private final @Nullable Sender toFlag;
   private final Words rowKey = new Words();
 
   public RowStep(
@@ -27,7 +28,7 @@ public final class RowStep implements Receiver {
     keys = new TopicKeys(table.key().type);
     codec = table.row();
     toOwner = new Sender(stage, edge);
-    toFlag = new Sender(stage, layout.toFlag());
+    toFlag = layout.fromSource(stage);
   }
 
   @Override
@@ -37,9 +38,11 @@ public final class RowStep implements Receiver {
     KeyMatch match = match();
     Words out = KeyMatches.beginWith(toOwner, rowKey);
     codec.write(row, out);
-    out.add(match.word());
+    MessageKey topicKey = stage.topicKey();
+    boolean notesColumn = match == KeyMatch.SAME && stage.semantics().atLeastV5();
+    out.add(match.word(notesColumn && topicKey != null ? keys.column(topicKey) : null));
     toOwner.end(out);
-    if (match == KeyMatch.OTHER) {
+    if (match == KeyMatch.OTHER && toFlag != null) {
       KeyMatches.sendToFlag(toFlag, null);
     }
   }

@@ -23,6 +23,7 @@ public final class TableOwner implements Operator.Task {
   private final StoreCursor rows;
   private final List<Sender> toCopies;
   private final @Nullable KeyMatches matches;
+  private final @Nullable Sender toFlag;
   private @Nullable LaneAddresses served;
   private long sent;
 
@@ -42,6 +43,10 @@ public final class TableOwner implements Operator.Task {
     this.edge = edge;
     this.removes = removes;
     this.matches = matches == null ? null : new KeyMatches(stage, table, matches);
+    toFlag =
+        matches != null && stage.semantics().atLeastV5()
+            ? new Sender(stage, matches.toFlag())
+            : null;
     rows = StoreCursor.byKey(stage.state(), table.store(), table.key().type, table.row().type);
     toCopies =
         copies.stream()
@@ -85,11 +90,12 @@ public final class TableOwner implements Operator.Task {
     int rowAt = keyAt + edge.keyWords(words, keyAt);
     int end = start + Envelope.words(header);
     boolean isFromSource = matches != null && matches.layout.takesTombstones();
-    boolean isTombstone = isFromSource && rowAt == end;
-    KeyMatch match = KeyMatch.UNKNOWN;
-    if (isFromSource && !isTombstone) {
-      match = KeyMatch.of(words[--end]);
+    long mark = KeyMatch.UNKNOWN.word();
+    if (isFromSource) {
+      mark = rowAt == end ? KeyMatch.TOMBSTONE.word() : words[--end];
     }
+    KeyMatch match = KeyMatch.of(mark);
+    boolean isTombstone = match == KeyMatch.TOMBSTONE;
     Codec codec = table.row();
     stage.admit(Hashes.ofKey(words, keyAt, rowAt - keyAt));
     stage.frame.enter(words, start);
@@ -104,11 +110,14 @@ public final class TableOwner implements Operator.Task {
     }
     Words key = new Words(words, keyAt, rowAt);
     rows.seek(key);
+    if (toFlag != null && (isTombstone ? rows.value() == null : match == KeyMatch.OTHER)) {
+      KeyMatches.sendToFlag(toFlag, isTombstone ? new Words(words, keyAt, rowAt) : null);
+    }
     if (matches != null) {
-      if (isTombstone && rows.value() != null && !matches.allowsTombstone(key)) {
+      if (isTombstone && rows.value() != null && !matches.allowsTombstone(key, mark)) {
         return;
       }
-      matches.note(key, removed ? KeyMatch.UNKNOWN : match);
+      matches.note(key, removed ? KeyMatch.UNKNOWN.word() : mark);
     }
     if (removed) {
       rows.clear();

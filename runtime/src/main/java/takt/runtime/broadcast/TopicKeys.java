@@ -22,6 +22,17 @@ record TopicKeys(Type type) {
     return words;
   }
 
+  /** The name of the lone column that {@link #decode} takes off, or null if there is none. */
+  @Nullable String column(MessageKey key) {
+    String text = key.text();
+    try {
+      var lone = text.indexOf('{') < 0 ? null : loneColumn(payload(Trees.parse(text)));
+      return lone == null ? null : String.valueOf(lone.getKey());
+    } catch (IllegalArgumentException notJson) {
+      return null;
+    }
+  }
+
   private @Nullable Object treeOf(MessageKey key) {
     if (type == Type.Spelled.MESSAGE_KEY) {
       return key.toString();
@@ -47,13 +58,22 @@ record TopicKeys(Type type) {
 
   /** Takes off Kafka Connect's envelope, and the object in which Debezium has a lone column. */
   private @Nullable Object unwrapped(@Nullable Object json) {
-    Object tree =
-        json instanceof Map<?, ?> envelope && envelope.keySet().equals(Set.of("schema", "payload"))
-            ? envelope.get("payload")
-            : json;
+    Object tree = payload(json);
+    var lone = loneColumn(tree);
+    return lone == null ? tree : lone.getValue();
+  }
+
+  private static @Nullable Object payload(@Nullable Object json) {
+    return json instanceof Map<?, ?> envelope
+            && envelope.keySet().equals(Set.of("schema", "payload"))
+        ? envelope.get("payload")
+        : json;
+  }
+
+  private Map.@Nullable Entry<?, ?> loneColumn(@Nullable Object tree) {
     boolean wantsObject = type instanceof Type.Struct || type instanceof Type.Mapping;
     return !wantsObject && tree instanceof Map<?, ?> columns && columns.size() == 1
-        ? columns.values().iterator().next()
-        : tree;
+        ? columns.entrySet().iterator().next()
+        : null;
   }
 }

@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
+import takt.api.RejectedException;
 import takt.api.connector.Decoder;
+import takt.api.connector.Metadata;
 
 /** Digests and decodes input records, and passes them on. A {@link Template}. */
 public final class DecodingLoop implements SourceLoop {
@@ -25,6 +27,7 @@ public final class DecodingLoop implements SourceLoop {
   private final boolean putsBack;
 
   private byte[] saved = {};
+  private boolean isTombstone;
 
   DecodingLoop(Stage stage, Receiver next) {
     this.stage = stage;
@@ -44,6 +47,17 @@ public final class DecodingLoop implements SourceLoop {
     enter(offset, PartitionIntake.digest(partition, offset, bytes, start, length));
     decodeAndTake(offset, bytes, start, length, 0);
     count();
+  }
+
+  /** No decoder sees a tombstone, since many make a record of zero bytes. */
+  @Override
+  public void accept(long offset, Metadata metadata, byte[] bytes, int start, int length) {
+    isTombstone = metadata.isTombstone() && stage.semantics().atLeastV5();
+    try {
+      accept(offset, bytes, start, length);
+    } finally {
+      isTombstone = false;
+    }
   }
 
   @Override
@@ -101,6 +115,10 @@ public final class DecodingLoop implements SourceLoop {
     boolean decoded = false;
     try {
       stage.skips.checkInput(offset);
+      if (isTombstone) {
+        throw new RejectedException(
+            "the record is a tombstone, which has no value; read those with Pipeline.messages");
+      }
       Object record =
           UserCode.result(requireNonNull(decoder).decodeAt(offset, bytes, start, length));
       decoded = true;

@@ -32,14 +32,34 @@ public final class MetadataLoop implements SourceLoop {
   }
 
   /** Passes tombstones' keys to the tables, and records on. */
-  public static Receiver divertingTombstones(List<Receiver> tables, Receiver next) {
+  public static Receiver divertingTombstones(Stage stage, List<Receiver> tables, Receiver next) {
     return record -> {
       if (record instanceof MessageKey) {
-        tables.forEach(table -> table.accept(record));
+        remove(stage, tables, record);
       } else {
         next.accept(record);
       }
     };
+  }
+
+  /** If some tables cannot take the key, there is one reject, and the others lose their rows. */
+  private static void remove(Stage stage, List<Receiver> tables, Object key) {
+    try {
+      tables.forEach(table -> table.accept(key));
+    } catch (RejectedException misfit) {
+      if (!stage.semantics().atLeastV5()) {
+        throw misfit;
+      }
+      // This takes back the removals so far.
+      boolean unused = stage.retryOrReject(misfit, Integer.MAX_VALUE, false, "");
+      for (Receiver table : tables) {
+        try {
+          table.accept(key);
+        } catch (RejectedException expected) {
+          // The tombstone has its reject.
+        }
+      }
+    }
   }
 
   @Override

@@ -52,13 +52,19 @@ final class Broadcasting<K, V> implements BroadcastTable<K, V> {
     Definition.Site owner = job.nextSite(input.phase, ownerStage);
     Edge edge =
         takesTombstones ? job.addEdge(owner, shape.key().type.words()) : changes.connect(owner);
+    Definition.Site flag =
+        job.semantics.atLeastV5() ? job.nextSite(input.phase, ownerStage + 1) : owner;
     KeyMatches.Layout matches =
-        job.semantics.atLeastV4() ? addMatches(owner, takesTombstones) : null;
+        job.semantics.atLeastV4() ? addMatches(flag, takesTombstones) : null;
     job.addOperator(
         input.phase,
         ownerStage,
         name,
         lane -> new TableOwner(lane, shape, edge, (Predicate<Object>) removes, toCopies, matches));
+    if (matches != null && job.semantics.atLeastV5()) {
+      job.addOperator(
+          input.phase, flag.stage(), name, lane -> KeyMatches.flagOwner(lane, shape, matches));
+    }
     if (matches != null && takesTombstones) {
       job.takeTombstones(input.trail, lane -> new RemovalStep(lane, shape, edge, matches));
       input.use(lane -> new RowStep(lane, shape, edge, changes.keyWriter().apply(lane), matches));
@@ -66,12 +72,12 @@ final class Broadcasting<K, V> implements BroadcastTable<K, V> {
   }
 
   /** Every table has these stores, so that no upgrade which keeps the table must drop them. */
-  private KeyMatches.Layout addMatches(Definition.Site owner, boolean takesTombstones) {
+  private KeyMatches.Layout addMatches(Definition.Site flag, boolean takesTombstones) {
     Type key = shape.key().type;
     return new KeyMatches.Layout(
         addStore("/key-matches", key),
         addStore("/has-other-keys", KeyMatches.WORD),
-        job.addEdge(owner, 1),
+        job.addEdge(flag, 1),
         takesTombstones);
   }
 

@@ -442,7 +442,7 @@ public final class Definition implements Pipeline {
       if (!asMessages) {
         next =
             MetadataLoop.divertingTombstones(
-                tables.stream().map(use -> use.open(stage)).toList(), next);
+                stage, tables.stream().map(use -> use.open(stage)).toList(), next);
       }
       return new MetadataLoop(stage, loop.make(stage, next), asMessages);
     };
