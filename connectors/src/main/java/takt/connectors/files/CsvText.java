@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import takt.api.connector.Semantics;
 import takt.connectors.format.CsvSplitter;
+import takt.connectors.format.CsvWidth;
 import takt.connectors.format.DecodeException;
 
 /** CSV that is held in memory, split into rows and cells by the rules of a file. For one thread. */
 public final class CsvText {
   private final byte[] text;
+  private final char delimiter;
   private final RecordScanner scanner;
   private final CsvSplitter splitter;
   private final Consumer<byte[]> beforeSplit;
@@ -25,15 +27,34 @@ public final class CsvText {
   public CsvText(byte[] text, char delimiter, Consumer<byte[]> beforeSplit) throws IOException {
     this.beforeSplit = beforeSplit;
     this.text = text;
-    scanner =
+    this.delimiter = delimiter;
+    scanner = scan(text, delimiter);
+    splitter = new CsvSplitter(delimiter);
+  }
+
+  private static RecordScanner scan(byte[] text, char delimiter) throws IOException {
+    var scanner =
         new RecordScanner(
-            new ByteArrayInputStream(text),
+            from -> new ByteArrayInputStream(text, (int) from, text.length - (int) from),
             0,
             FileLayout.separatedBy(delimiter),
             Semantics.LATEST,
             RecordScanner.Buffer.forAllOf(text.length));
     scanner.skipByteOrderMark();
-    splitter = new CsvSplitter(delimiter);
+    return scanner;
+  }
+
+  /** See {@link CsvWidth#most}. It does not move on. */
+  public int mostCells(List<String> names) throws IOException {
+    RecordScanner rows = scan(text, delimiter);
+    rows.nextCopy();
+    CsvWidth.Rows announced =
+        () -> {
+          byte[] row = rows.nextCopy();
+          beforeSplit.accept(row);
+          return row;
+        };
+    return CsvWidth.most(names, announced, splitter);
   }
 
   /**

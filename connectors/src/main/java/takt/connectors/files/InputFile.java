@@ -60,7 +60,7 @@ final class InputFile {
     Decoder<T> decoder =
         header.length == 0
             ? (layout().isCsv() ? Format.CSV : Format.JSON).decoder(type, job)
-            : CsvDecoder.withHeader(type, job, header, layout().delimiter());
+            : csvDecoder(type, header);
     // In a file of one column, a value may well be the same word as the header.
     boolean refusesHeader =
         job.semantics() != Semantics.V1
@@ -77,6 +77,15 @@ final class InputFile {
       }
       return decoder.decode(bytes, start, length);
     };
+  }
+
+  private <T> Decoder<T> csvDecoder(Class<T> type, byte[] header) throws IOException {
+    Map<String, Object> stamp = guard.requireUnchanged();
+    try (RecordScanner rows = records(0, RecordScanner.Buffer.small())) {
+      var decoder = CsvDecoder.withHeader(type, job, header, layout().delimiter(), rows::nextCopy);
+      requireStill(stamp);
+      return decoder;
+    }
   }
 
   /** The header or the first line of JSON, or no bytes if the file is blank. */
@@ -123,12 +132,14 @@ final class InputFile {
   }
 
   private RecordScanner scanner(long mark, RecordScanner.Buffer buffer) throws IOException {
+    return new RecordScanner(this::textFrom, mark, layout(), job.semantics(), buffer);
+  }
+
+  private InputStream textFrom(long mark) throws IOException {
     FileChannel channel = guard.open();
-    InputStream text =
-        isCompressed()
-            ? new GzipText(channel, mark, path)
-            : Channels.newInputStream(channel.position(mark));
-    return new RecordScanner(text, mark, layout(), job.semantics(), buffer);
+    return isCompressed()
+        ? new GzipText(channel, mark, path)
+        : Channels.newInputStream(channel.position(mark));
   }
 
   void requireVouchedFor(Map<String, Object> stamp, long submittedAtMs) throws IOException {

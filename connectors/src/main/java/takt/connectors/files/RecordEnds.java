@@ -94,7 +94,7 @@ final class RecordEnds {
     return at;
   }
 
-  private static boolean isPadding(byte next, char delimiter) {
+  static boolean isPadding(byte next, char delimiter) {
     return next >= 0 && next <= ' ' && next != delimiter && !isLineEnd(next);
   }
 }

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
+import takt.connectors.format.ByteOrderMark;
 
 /**
  * Finds the records in a file's bytes, without decoding them, so that a bad record spoils no other.
@@ -17,7 +18,6 @@ final class RecordScanner implements Closeable {
   /** A longer record is handed over cut to one byte more than this. */
   static final int MAX_RECORD_BYTES = 1 << 20;
 
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final int FIRST_READ_BYTES = 4 << 10;
 
   /** The space that a scanner reads into. */
@@ -47,7 +47,14 @@ final class RecordScanner implements Closeable {
     }
   }
 
+  /** A file's text, which can be read from any position, also twice at once. */
+  interface Text {
+    InputStream from(long position) throws IOException;
+  }
+
+  private final Text text;
   private final InputStream file;
+  private final boolean measuresLongRecords;
   private final boolean csv;
   private final char delimiter;
   private final boolean skipsEmptyRows;
@@ -59,12 +66,12 @@ final class RecordScanner implements Closeable {
 
   private int start;
   private int limit;
-  private boolean atEnd;
 
-  /** Takes a stream that stands at this position of the file's text. */
-  RecordScanner(
-      InputStream file, long position, FileLayout layout, Semantics semantics, Buffer buffer) {
-    this.file = file;
+  RecordScanner(Text text, long position, FileLayout layout, Semantics semantics, Buffer buffer)
+      throws IOException {
+    this.text = text;
+    this.file = text.from(position);
+    this.measuresLongRecords = layout.isCsv() && semantics.atLeastV5();
     this.base = position;
     this.csv = layout.isCsv();
     this.delimiter = layout.delimiter();
@@ -74,17 +81,16 @@ final class RecordScanner implements Closeable {
 
   /** To be called first, at the start of a file. */
   void skipByteOrderMark() throws IOException {
-    int mark = BYTE_ORDER_MARK.length;
-    if (fill() && Arrays.equals(buffer.bytes, 0, Math.min(mark, limit), BYTE_ORDER_MARK, 0, mark)) {
-      start = mark;
+    if (fill()) {
+      start = ByteOrderMark.lengthAt(buffer.bytes, 0, limit);
     }
   }
 
   /** Whether a record is the header after a byte order mark, as where two files were joined. */
   static boolean isMarkedHeader(byte[] bytes, int start, int length, byte[] header) {
-    int mark = BYTE_ORDER_MARK.length;
-    return length == mark + header.length
-        && Arrays.equals(bytes, start, start + mark, BYTE_ORDER_MARK, 0, mark)
+    int mark = ByteOrderMark.lengthAt(bytes, start, length);
+    return mark > 0
+        && length == mark + header.length
         && Arrays.equals(bytes, start + mark, start + length, header, 0, header.length);
   }
 
@@ -132,10 +138,15 @@ final class RecordScanner implements Closeable {
 
   /** Hands over the record that {@link #hasNext} found, without its line end. */
   void next(long offset, RecordSink into) throws IOException {
-    int end = findEnd();
-    while (end == RecordEnds.NEED_MORE) {
-      fill();
-      end = findEnd();
+    int end = findEnd(false);
+    while (end == RecordEnds.NEED_MORE && !isFull()) {
+      end = findEnd(!fill());
+    }
+    if (end == RecordEnds.NEED_MORE) {
+      if (measuresLongRecords && passLongRecord(offset, into)) {
+        return;
+      }
+      end = findEnd(true);
     }
     boolean cut = end - start > buffer.maxRecordBytes;
     into.accept(offset, buffer.bytes, start, end - start);
@@ -143,6 +154,29 @@ final class RecordScanner implements Closeable {
     while (cut && (start < limit || fill()) && !RecordEnds.isLineEnd(buffer.bytes[start])) {
       start++;
     }
+  }
+
+  /**
+   * Hands over the start of a record whose end is out of sight. False if a quote is a stray one.
+   */
+  private boolean passLongRecord(long offset, RecordSink into) throws IOException {
+    long length;
+    try (InputStream ahead = text.from(position())) {
+      length = LongCsvRecord.lengthBytes(ahead, delimiter);
+    }
+    if (length == LongCsvRecord.BROKEN) {
+      return false;
+    }
+    into.accept(offset, buffer.bytes, start, (int) Math.min(length, buffer.maxRecordBytes + 1L));
+    long end = position() + length;
+    do {
+      start = (int) Math.min(limit, end - base);
+    } while (position() < end && fill());
+    return true;
+  }
+
+  private boolean isFull() {
+    return limit - start > buffer.maxRecordBytes;
   }
 
   /** The next record, or an empty array if there is none. */
@@ -155,12 +189,11 @@ final class RecordScanner implements Closeable {
   }
 
   /** Looks no further than the longest record, so the answer never depends on the buffer. */
-  private int findEnd() {
-    boolean full = limit - start > buffer.maxRecordBytes;
-    int sight = full ? start + buffer.maxRecordBytes + 1 : limit;
+  private int findEnd(boolean last) {
+    int sight = isFull() ? start + buffer.maxRecordBytes + 1 : limit;
     return csv
-        ? RecordEnds.ofCsv(buffer.bytes, start, sight, full || atEnd, delimiter)
-        : RecordEnds.ofLine(buffer.bytes, start, sight, full || atEnd);
+        ? RecordEnds.ofCsv(buffer.bytes, start, sight, last, delimiter)
+        : RecordEnds.ofLine(buffer.bytes, start, sight, last);
   }
 
   /** Reads more, keeping the bytes from {@link #start} on. False at the end of the file. */
@@ -174,10 +207,9 @@ final class RecordScanner implements Closeable {
     base += start;
     start = 0;
     int count = file.readNBytes(buffer.bytes, kept, readBytes);
-    atEnd = count == 0;
     limit = kept + count;
     readBytes = Math.min(buffer.maxReadBytes, 2 * readBytes);
-    return !atEnd;
+    return count > 0;
   }
 
   @Override

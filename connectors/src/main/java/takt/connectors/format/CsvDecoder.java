@@ -23,6 +23,9 @@ public final class CsvDecoder<T> implements Decoder<T> {
   /** A row with fewer cells is torn. */
   private final int leastCells;
 
+  /** A row with more cells has a stray delimiter, even if they are empty. */
+  private final int mostCells;
+
   /** The column of each field, or -1. */
   private final int[] columnOf;
 
@@ -35,12 +38,14 @@ public final class CsvDecoder<T> implements Decoder<T> {
       char delimiter,
       int columns,
       int leastCells,
+      int mostCells,
       int[] columnOf) {
     this.type = type;
     this.shape = shape;
     this.delimiter = delimiter;
     this.columns = columns;
     this.leastCells = leastCells;
+    this.mostCells = shape.semantics().atLeastV5() ? mostCells : Integer.MAX_VALUE;
     this.columnOf = columnOf;
     cells = new CsvSplitter(delimiter);
     fieldOf = new int[columns];
@@ -52,39 +57,61 @@ public final class CsvDecoder<T> implements Decoder<T> {
     }
   }
 
-  /** Without a header, a record may leave out optional fields at its end. */
+  /**
+   * Without a header, a record may leave out optional fields at its end. It may end in a spare
+   * delimiter only if its last value cannot be empty, since a stray one would look the same.
+   */
   static <T> CsvDecoder<T> inComponentOrder(Class<T> type, RecordShape shape) {
     int[] columnOf = IntStream.range(0, shape.size()).toArray();
-    return new CsvDecoder<>(type, shape, ',', shape.size(), 0, columnOf);
+    int last = shape.size() - 1;
+    boolean endsInValue =
+        last < 0
+            || (shape.field(last).required()
+                && shape.field(last).type().javaClass() != String.class);
+    return new CsvDecoder<>(
+        type,
+        shape,
+        ',',
+        shape.size(),
+        0,
+        endsInValue ? Integer.MAX_VALUE : shape.size(),
+        columnOf);
   }
 
   /**
    * Makes a decoder that finds its columns by a header line, in any order.
    *
+   * @param rows those after the header, of which the first few are read at once
    * @throws DecodeException if the header is not CSV, or lacks or repeats a needed column
    */
   public static <T> CsvDecoder<T> withHeader(
-      Class<T> type, SourceContext job, byte[] header, char delimiter) throws DecodeException {
+      Class<T> type, SourceContext job, byte[] header, char delimiter, CsvWidth.Rows rows)
+      throws IOException {
     RecordShape shape = new RecordShape(type, job.optionalFields(), job.semantics());
     List<String> names = new ArrayList<>();
-    new CsvSplitter(delimiter).cellsOf(header).forEach(cell -> names.add(cell.trimmed()));
+    CsvSplitter splitter = new CsvSplitter(delimiter);
+    splitter.cellsOf(header).forEach(cell -> names.add(cell.trimmed()));
     int columns = names.size();
     if (job.semantics() == Semantics.V1) {
       names.replaceAll(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_'));
       int[] columnOf = new int[shape.size()];
       Arrays.setAll(columnOf, field -> names.indexOf(shape.field(field).name()));
-      return new CsvDecoder<>(type, shape, delimiter, columns, 0, columnOf);
+      return new CsvDecoder<>(type, shape, delimiter, columns, 0, Integer.MAX_VALUE, columnOf);
     }
     int[] columnOf = shape.names().columns(names);
+    int mostCells = CsvWidth.most(names, rows, splitter);
     return new CsvDecoder<>(
-        type, shape, delimiter, columns, FieldNames.namedWidth(names), columnOf);
+        type, shape, delimiter, columns, FieldNames.namedWidth(names), mostCells, columnOf);
   }
 
   @Override
   public T decode(byte[] bytes, int start, int length) throws IOException {
-    plain.open(bytes, start, length);
+    int mark = shape.semantics().atLeastV5() ? ByteOrderMark.lengthAt(bytes, start, length) : 0;
+    plain.open(bytes, start + mark, length - mark);
     @Nullable Object[] values = new Object[columnOf.length];
-    return readPlain(values) ? type.cast(shape.make(values)) : parse(bytes, start, length);
+    return readPlain(values)
+        ? type.cast(shape.make(values))
+        : parse(bytes, start + mark, length - mark);
   }
 
   /** Says whether the record has every column, and each holds {@link PlainText}. */
@@ -130,7 +157,7 @@ public final class CsvDecoder<T> implements Decoder<T> {
     }
     for (int surplus = columns; surplus < count; surplus++) {
       // A stray delimiter, as in 1,234, has moved the values after it to the wrong columns.
-      if (cells.trimmedStart(surplus) < cells.end(surplus)) {
+      if (count > mostCells || cells.trimmedStart(surplus) < cells.end(surplus)) {
         throw new DecodeException(count + " values for " + columns + " columns");
       }
     }

@@ -56,7 +56,12 @@ public final class FieldNames {
       hashes.add(hashOfLetters(fold(fields.get(i).name())));
       byFoldedName.putIfAbsent(fold(fields.get(i).name()), i);
       if (semantics.atLeastV3() && fields.get(i).mayBeAbsent() && !fields.get(i).exact()) {
-        optionalByBareName.putIfAbsent(bare(fold(fields.get(i).name())), i);
+        String bare = bare(fold(fields.get(i).name()));
+        optionalByBareName.putIfAbsent(bare, i);
+        // An underscore may be there only to avoid a keyword of Java, as in _default.
+        if (semantics.atLeastV5() && bare.startsWith("_")) {
+          optionalByBareName.putIfAbsent(bare.substring(1), i);
+        }
       }
     }
   }

@@ -84,8 +84,10 @@ final class RecordShape implements ValueType {
 
   private Field describe(RecordComponent component, Set<String> optionals, List<Class<?>> path) {
     Named named = component.getAnnotation(Named.class);
+    // Jackson drops one leading underscore.
+    String lead = semantics.atLeastV5() && component.getName().startsWith("_") ? "_" : "";
     String own = SNAKE_CASE.translate(component.getName());
-    String name = named == null ? own : named.value();
+    String name = named == null ? lead + own : named.value();
     String place = type.getSimpleName() + "." + component.getName();
     boolean optional = optionals.contains(own) || optionals.contains(component.getName());
     boolean lenient = component.isAnnotationPresent(Lenient.class);

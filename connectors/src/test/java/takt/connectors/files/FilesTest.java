@@ -37,7 +37,6 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.SourceReading;
 import takt.fuzzer.Fuzzer;
-import takt.knownbugs.KnownBug;
 
 class FilesTest {
   record Sale(long saleId, String item, byte label) {}
@@ -442,7 +441,6 @@ class FilesTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A12", failsWith = "[the row with an empty last cell]")
   void aStrayDelimiterIsARejectThoughTheLastCellIsEmpty() throws IOException {
     write("a.csv", "sale_id,item,note\n1,tea,\n1,250,jam,paid\n1,251,jam,\n");
     List<String> read = records(open(""));
@@ -454,7 +452,6 @@ class FilesTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A12", failsWith = "[records around a cell of 1.2 MB]")
   void theLinesOfALongCellAreNoRecords() throws IOException {
     String text = "sale_id,item,note\n1,tea,\"%s\"\n2,jam,\n";
     String line = "9,pasted," + "x".repeat(100_000) + "\n";
@@ -463,5 +460,23 @@ class FilesTest {
 
     write("a.csv", text.formatted(line.repeat(12)));
     assertThat(records(open(""))).as("records around a cell of 1.2 MB").hasSize(2);
+  }
+
+  @Test
+  void rowsMayAllEndInADelimiterThatTheHeaderLacks() throws IOException {
+    write("a.csv", "sale_id,item,note\n1,251,jam,,\n2,tea,paid,\n3,jam,,\n");
+    List<String> read = records(open(""));
+
+    assertThat(read.get(0)).contains("5 values for 3 columns");
+    assertThat(read.subList(1, 3)).noneMatch(each -> each.contains("columns"));
+  }
+
+  @Test
+  void aStrayQuoteSpoilsOnlyItsLineHoweverFarTheNextOneIs() throws IOException {
+    String rows = ("9,tea," + "x".repeat(100_000) + "\n").repeat(12);
+    for (String last : List.of("2,jam,\n", "2,\"jam\",\n")) {
+      write("a.csv", "sale_id,item,note\n1,tea,\"open\n" + rows + last);
+      assertThat(records(open(""))).hasSize(14);
+    }
   }
 }

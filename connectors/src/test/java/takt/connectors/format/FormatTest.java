@@ -27,7 +27,6 @@ import takt.api.Named;
 import takt.api.connector.Decoder;
 import takt.api.connector.Semantics;
 import takt.api.connector.SourceContext;
-import takt.knownbugs.KnownBug;
 
 class FormatTest {
   private enum Colour {
@@ -286,7 +285,6 @@ class FormatTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A11", failsWith = "[the component _id]")
   void aComponentWithALeadingUnderscoreReadsItsOwnKey() throws IOException {
     record Annotated(@Named("_id") long value) {}
     record Document(long _id) {}
@@ -297,7 +295,6 @@ class FormatTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A12", failsWith = "[the record behind the mark]")
   void aByteOrderMarkIsNoPartOfACsvCell() throws IOException {
     record Order(String customer, long cents) {}
     Order order = new Order("ann", 5);
@@ -306,5 +303,32 @@ class FormatTest {
     assertThat(decode(Format.CSV, Order.class, "\uFEFFann,5"))
         .as("the record behind the mark")
         .isEqualTo(order);
+  }
+
+  @Test
+  void anOptionalComponentIsNotLeftEmptyBesideItsNameWithoutTheUnderscore() {
+    record Setting(long id, @Nullable Long _default) {}
+    assertThatThrownBy(() -> decode(Format.JSON, Setting.class, "{\"id\":1,\"default\":2}"))
+        .hasMessageContaining("may or may not be the field _default");
+  }
+
+  record Noted(String _id, String note) {}
+
+  @Test
+  void withoutAHeaderASpareCellIsARejectIfTheLastValueMayBeEmpty() {
+    assertThatThrownBy(() -> decode(Format.CSV, Noted.class, "Smith, Jones,"))
+        .hasMessageContaining("3 values for 2 columns");
+  }
+
+  @Test
+  void batchesOfV4AreDecodedAsTheyWere() throws IOException {
+    var job = new SourceContext("j", 1, 100, Noted.class, Set.of(), Semantics.V4);
+    byte[] csv = "\uFEFFa,b,".getBytes(UTF_8);
+    byte[] json = "{\"_id\":\"a\",\"id\":\"b\",\"note\":\"\"}".getBytes(UTF_8);
+
+    assertThat(Format.CSV.decoder(Noted.class, job).decode(csv, 0, csv.length))
+        .isEqualTo(new Noted("\uFEFFa", "b"));
+    assertThat(Format.JSON.decoder(Noted.class, job).decode(json, 0, json.length))
+        .isEqualTo(new Noted("b", ""));
   }
 }

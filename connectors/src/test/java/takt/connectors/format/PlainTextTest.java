@@ -52,7 +52,8 @@ class PlainTextTest {
   void csvIsDecodedAsTheParserWould() throws IOException {
     byte[] header = String.join(",", NAMES).getBytes(UTF_8);
     CsvDecoder<Row> decoder =
-        CsvDecoder.withHeader(Row.class, SourceReading.context(Row.class, 100), header, ',');
+        CsvDecoder.withHeader(
+            Row.class, SourceReading.context(Row.class, 100), header, ',', () -> new byte[0]);
     int rows = 0;
     for (int i = 0; i < RECORDS; i++) {
       String line = String.join(",", values(random.nextBoolean() ? "\"" : ""));

@@ -137,13 +137,14 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
             .filter(i -> columns[i] != FieldNames.NONE)
             .findFirst()
             .orElseThrow();
+    int mostCells = text.mostCells(header);
     long sizeBytes = 0;
     while (records.size() < limit) {
       List<Cell> row = text.next();
       if (row.isEmpty()) {
         break;
       }
-      requireWhole(row, header, text);
+      requireWhole(row, header, mostCells, text);
       List<@Nullable String> values = values(row, columns);
       // An object with only the other columns' keys would be rejected as one of another kind.
       Set<Integer> kept = resembled;
@@ -194,8 +195,10 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
             .orElse(""));
   }
 
-  private static void requireWhole(List<Cell> row, List<String> header, CsvText text) {
+  private static void requireWhole(
+      List<Cell> row, List<String> header, int mostCells, CsvText text) {
     if (row.size() < FieldNames.namedWidth(header)
+        || row.size() > mostCells
         || row.stream().skip(header.size()).anyMatch(cell -> !cell.trimmed().isEmpty())) {
       throw refusal(
           "line %d has %d values for %d columns".formatted(text.line(), row.size(), header.size()));
