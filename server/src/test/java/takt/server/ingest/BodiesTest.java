@@ -72,7 +72,7 @@ class BodiesTest {
         "\uFEFFPaid, Shop Name ,note,country,price,items\r\n"
             + "TRUE, caf\u00e9 ,x,040,+.5,\"[1, 2]\"\r\n"
             + "  \r\n"
-            + "false,\" a,\nb \",x,-0,12.,[],\r"
+            + "false,\" a,\nb \",x,-0,12.,[]\r"
             + "false,c,x,12.0,1,[]\n"
             + "false,c,x,1,1,\"[],\"\"paid\"\":true\"\n"
             + ",,,,,\nfalse,c,x,1,,\n";
@@ -94,6 +94,15 @@ class BodiesTest {
             new Note("", null, null, 1L),
             new Note("", "", null, 2L),
             new Note("a", null, Size.BIG, null));
+  }
+
+  @Test
+  void aSpareCellIsRefusedUnlessEveryRowHasIt() {
+    String start = "paid,shop name,country,price,items,note\n";
+    assertRefused(true, start + "true,a,1,2,[],\ntrue,a,1,250,2,[],\n", "line 3 has 7 values");
+    assertThat(read(true, Format.JSON, start + "true,a,1,2,[],x,\n".repeat(2)))
+        .hasSize(2)
+        .containsOnly(new Sale("a", 1, 2, true, List.of()));
   }
 
   @Test
@@ -235,7 +244,7 @@ class BodiesTest {
     assertThat(peakReservedFor(false, "{\"title\":\"a\"}\n".repeat(1000))).isLessThan(500_000);
     assertThat(peakReservedFor(true, header + "x".repeat(5000) + "\na,,,,1".repeat(1000)))
         .isBetween(5_000_000L, 6_000_000L);
-    assertThat(peakReservedFor(true, header + "x\na" + ",".repeat(100_000)))
+    assertThat(peakReservedFor(true, header + "x" + ("\na" + ",".repeat(100_000)).repeat(2)))
         .isGreaterThan(5_000_000);
   }
 }
