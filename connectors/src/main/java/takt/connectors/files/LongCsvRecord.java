@@ -24,7 +24,7 @@ final class LongCsvRecord {
     InputStream in = new BufferedInputStream(text);
     Place place = Place.BEFORE_CELL;
     long length = 0;
-    for (int next; (next = in.read()) >= 0; length++) {
+    for (int next = in.read(); next >= 0; next = in.read(), length++) {
       if (place == Place.IN_QUOTES) {
         place = next == '"' ? Place.AFTER_QUOTE : place;
       } else if (RecordEnds.isLineEnd((byte) next)) {

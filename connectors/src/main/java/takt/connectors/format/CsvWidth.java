@@ -27,10 +27,11 @@ public final class CsvWidth {
     int named = FieldNames.namedWidth(header);
     int least = Integer.MAX_VALUE;
     int sound = 0;
-    byte[] row;
-    for (int seen = 0;
-        seen < ROWS_SEEN && least > named && (row = rows.next()).length > 0;
-        seen++) {
+    for (int seen = 0; seen < ROWS_SEEN && least > named; seen++) {
+      byte[] row = rows.next();
+      if (row.length == 0) {
+        break;
+      }
       try {
         int cells = splitter.split(row, 0, row.length);
         if (cells >= named && !isHeader(header, splitter)) {
