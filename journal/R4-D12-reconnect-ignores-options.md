@@ -19,8 +19,14 @@ Refusing every change would have been shorter, but an operator could then keep m
 
 `TopicReadingTest` and `SinkSuccessionTest` have the cases.
 
+## The same mistake in an heir
+
+A job from an export or an archive got `keep_hours=168` whatever its forebear had, and could leave a secret option out. A source's facts did not say either.
+Version 3 of the facts has `keep_ms` and the names of the secret options. It is written only if one of them is needed, and c9991584 then refuses it by name.
+An export of c9991584 has neither, so its heir must still be given them.
+
+`reconnect` also refuses another `group`, or a range's other `end`. `TopicReadingTest` has these cases too.
+
 ## Open
 
-- **D12:** a job from an export gets `keep_hours=168`, whatever its forebear had.
-- **T10:** such a job may still leave a secret option out. Both need the next version of a source's facts, and have a test that is expected to fail.
-- **B2:** `reconnect` still ignores another `group` or a range's other `end`, and refuses a lone source's name that `submit` took.
+- **B2:** `reconnect` refuses a lone source's name that `submit` took.

@@ -3,6 +3,7 @@ package takt.kafka.source;
 import static takt.kafka.KafkaAddress.DECODER_PREFIX;
 import static takt.kafka.KafkaAddress.SECRET_DECODER_PREFIX;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -66,15 +67,20 @@ record DecodingSettings(Map<String, String> open, Map<String, String> secret) {
     return names;
   }
 
-  /** For a reconnect. Throws a message for the user, which has no value. */
-  void requireSameAs(DecodingSettings earlier) {
-    for (String name : earlier.secret.keySet()) {
+  /** Refuses to do without any of a job's secret settings. */
+  void requireAll(Collection<String> secrets) {
+    for (String name : secrets) {
       if (!names().contains(name)) {
         throw new IllegalArgumentException(
             "the job's decoder has secret.%s; give it again, with its old or a new value"
                 .formatted(name));
       }
     }
+  }
+
+  /** For a reconnect. Throws a message for the user, which has no value. */
+  void requireSameAs(DecodingSettings earlier) {
+    requireAll(earlier.secret.keySet());
     for (String name : comparedWith(earlier.open.keySet())) {
       if (!Objects.equals(
           open.get(name), earlier.open.getOrDefault(name, earlier.secret.get(name)))) {

@@ -41,6 +41,7 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
           "cut_logs");
   private static final long CAP_BYTES_A_SECOND = 8 << 20;
   private static final long MAX_CAP_BYTES = 256 << 20;
+  static final long USUAL_KEEP_MS = TimeUnit.DAYS.toMillis(7);
 
   @Override
   public String scheme() {
@@ -89,7 +90,8 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
           known, decoder, settings, decoders.optionNames(), capBytes, address.accepted());
     }
     long backlog = backlog(address, UsualBacklog.CHOSEN);
-    long keepMs = keepMs(address, TimeUnit.DAYS.toMillis(7));
+    Long keptMs = before == null ? null : before.keepMs();
+    long keepMs = keepMs(address, keptMs == null ? USUAL_KEEP_MS : keptMs);
     Beginning.Start start = Beginning.parse(address.option("start").orElse("earliest"));
     Optional<Long> endMs = address.option("end").map(end -> Beginning.parseEnd(end, start));
     if (endMs.isPresent() && address.option("cut_logs").isPresent()) {

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
 import takt.api.connector.SourceContext;
 import takt.connectors.Pins;
@@ -31,8 +33,10 @@ final class Relogin {
     address.requireKept("format", old.format());
     address.requireKept("decoder", old.decoder());
     address.requireKept("cap_bytes", old.capBytes());
-    if (old.range() == null) {
-      address.requireKept("end", null);
+    requireSameEnd(address, old.range());
+    // With start=group, the option named the group to begin at, which is not stored.
+    if (!address.option("start").orElse("").equals("group")) {
+      address.requireKept("group", old.group());
     }
     if (old.cuts() == null && old.range() == null) {
       address.requireKept("cuts", "none");
@@ -89,5 +93,17 @@ final class Relogin {
       next = Pins.with(next, "/cuts", "accepts_other_answers", acceptsOtherAnswers);
     }
     return Pins.with(next, "/cuts", "connection", toCuts);
+  }
+
+  private static void requireSameEnd(KafkaAddress address, @Nullable TopicRange range) {
+    if (range == null) {
+      address.requireKept("end", null);
+    } else if (address
+        .option("end")
+        .filter(end -> Beginning.parseEnd(end, Beginning.Place.EARLIEST) != range.endMs())
+        .isPresent()) {
+      address.requireKept(
+          "end", range.endMs() == Long.MAX_VALUE ? "latest" : Instant.ofEpochMilli(range.endMs()));
+    }
   }
 }

@@ -24,7 +24,7 @@ record TopicFacts(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String registryAddress,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading) {
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   static TopicFacts of(String text) throws IOException {
     PinnedTopic pinned = PinnedTopic.read(text);
@@ -71,7 +71,8 @@ record TopicFacts(
             reading);
   }
 
+  /** In the oldest version that holds it. */
   String write() throws IOException {
-    return Pins.write(VERSION, this);
+    return Pins.write(reading != null && reading.needsVersion3() ? VERSION : 2, this);
   }
 }

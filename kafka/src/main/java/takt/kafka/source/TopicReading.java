@@ -6,6 +6,7 @@ import static takt.kafka.KafkaAddress.DECODER_PREFIX;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,18 +19,23 @@ import takt.connectors.Pins;
 
 /**
  * What an export says of the options that decide which records a job makes of its topic, and in
- * which batches. A job from the export must keep them. It has no option's value, and no trace of a
- * secret one.
+ * which batches. A job from the export must keep them. It has no value of a decoder's option, and
+ * only the name of a secret one.
  *
  * @param decoding only in version 1: a checksum of the open {@link DecodingSettings} but for those
  *     with names like a login's
  * @param digests since version 2: of each open setting, or {@link #WITHHELD}
+ * @param secrets since version 3: the names of the secret settings; null if there are none
+ * @param keepMs since version 3: see {@link PinnedTopic#keepMs}; null for the default. An heir may
+ *     be given another.
  */
 record TopicReading(
     String decoder,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String decoding,
     long capBytes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> digests) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> digests,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> secrets,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long keepMs) {
   /**
    * For {@code accept=}. It gains a job from an export that reads its topic in another way; there
    * is no figure, since the job is otherwise refused. Off because the job may then give other
@@ -59,13 +65,24 @@ record TopicReading(
 
   static TopicReading of(PinnedTopic pinned) {
     Map<String, String> digests = new TreeMap<>();
-    DecodingSettings.of(pinned.connection())
+    DecodingSettings settings = DecodingSettings.of(pinned.connection());
+    settings
         .open()
         .forEach(
             (name, value) ->
                 digests.put(
                     name, mayBeALogin(name) ? WITHHELD : digest(pinned.topicId(), name, value)));
-    return new TopicReading(pinned.decoder(), null, pinned.capBytes(), digests);
+    return new TopicReading(
+        pinned.decoder(),
+        null,
+        pinned.capBytes(),
+        digests,
+        settings.secret().isEmpty() ? null : List.copyOf(settings.secret().keySet()),
+        pinned.keepMs() == KafkaSourceProvider.USUAL_KEEP_MS ? null : pinned.keepMs());
+  }
+
+  boolean needsVersion3() {
+    return secrets != null || keepMs != null;
   }
 
   /**
@@ -92,6 +109,9 @@ record TopicReading(
     } else if (!accepted.contains(OTHER)) {
       before.requireKept(decoder, capBytes);
       Set<String> unknown = before.compare(exported.topicId(), settings, asked);
+      if (before.secrets != null) {
+        settings.requireAll(before.secrets);
+      }
       if (!unknown.isEmpty()) {
         requireAccepted(
             "does not say which value its job had for " + String.join(", ", unknown),

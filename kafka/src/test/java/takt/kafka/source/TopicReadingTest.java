@@ -16,7 +16,6 @@ import takt.api.Options;
 import takt.api.connector.Decoder;
 import takt.connectors.Pins;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** A job from an export reads its topic as the exported job did, or is refused. */
 @Timeout(120)
@@ -86,7 +85,6 @@ class TopicReadingTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T10", failsWith = "Expecting code to raise a throwable")
   void norDoesAJobFromAnExport() throws Exception {
     try (ReaderRun run = new ReaderRun(newTopic(1), MARKED + SECRET + "a")) {
       assertThatThrownBy(() -> pinOfHeir(run, MARKED)).hasMessageContaining("decoder.password");
@@ -109,12 +107,33 @@ class TopicReadingTest {
   }
 
   @Test
-  @KnownBug(id = "R4-D12", failsWith = "[the input that it keeps]")
+  void aReconnectRefusesAnotherGroupOrEnd() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), "group=a&end=2020-01-01T00:00:00Z")) {
+      assertThat(repin(run, "group=a&end=2020-01-01T01:00:00+01:00")).isEqualTo(run.pinned);
+      assertThatThrownBy(() -> repin(run, "group=b")).hasMessageContaining("group is fixed");
+      assertThatThrownBy(() -> repin(run, "end=latest")).hasMessageContaining("end is fixed");
+    }
+  }
+
+  @Test
+  void onlyFactsThatNeedItHaveVersion3() throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), "")) {
+      assertThat(provider.facts(run.pinned))
+          .startsWith("{\"version\":2,")
+          .endsWith("\"digests\":{}}}");
+      assertThat(provider.facts(repin(run, "keep_hours=0")))
+          .startsWith("{\"version\":3,")
+          .endsWith("\"digests\":{},\"keep_ms\":0}}");
+    }
+  }
+
+  @Test
   void aJobFromAnExportKeepsAsMuchInput() throws Exception {
     try (ReaderRun run = new ReaderRun(newTopic(1), "keep_hours=9000")) {
       assertThat(pinOfHeir(run, "").keepMs())
           .as("the input that it keeps")
           .isEqualTo(PinnedTopic.read(run.pinned).keepMs());
+      assertThat(pinOfHeir(run, "keep_hours=1").keepMs()).isEqualTo(3_600_000);
     }
   }
 
