@@ -138,11 +138,13 @@ class TopicReadingTest {
   }
 
   @Test
-  void anExportHasNoValueAndNoTraceOfASecret() throws Exception {
+  void anExportHasNoValueAndOnlyTheNameOfASecret() throws Exception {
     try (ReaderRun run = new ReaderRun(newTopic(1), MARKED + SECRET + "a")) {
       assertThat(provider.facts(Pins.with(run.pinned, "", "topic_id", "id")))
-          .endsWith("\"digests\":{\"decoder.mark\":\"ed99b7cfcc510167\"}}}")
-          .doesNotContain("stars", "password");
+          .endsWith(
+              "\"digests\":{\"decoder.mark\":\"ed99b7cfcc510167\"},\"secrets\":[\"decoder.password\"]}}")
+          .doesNotContain("stars")
+          .containsOnlyOnce("password");
       assertThat(provider.facts(repin(run, MARKED + SECRET + "b")))
           .isEqualTo(provider.facts(run.pinned));
     }
