@@ -2,6 +2,7 @@ package takt.kafka.practice;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -17,6 +18,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -30,16 +33,22 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.ListGroupsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
+import takt.kafka.source.DeletedJobs;
 
 /**
- * Answers the requests that Takt's source and sink need. Consumer groups are refused. Thread-safe.
+ * Answers the requests that Takt's source and sink need. Consumer groups are refused, but for the
+ * traces of earlier jobs, which are empty. Thread-safe.
  */
 final class PracticeAnswers {
   private static final List<ApiKeys> OFFERED =
@@ -54,13 +63,16 @@ final class PracticeAnswers {
           ApiKeys.LIST_OFFSETS,
           ApiKeys.DESCRIBE_PRODUCERS,
           ApiKeys.FIND_COORDINATOR,
+          ApiKeys.OFFSET_FETCH,
           ApiKeys.LIST_GROUPS);
 
   private final PracticeTopics topics;
+  private final Node self;
   private long producers;
 
   PracticeAnswers(InetSocketAddress address) {
     topics = new PracticeTopics(address);
+    self = new Node(0, address.getHostString(), address.getPort());
   }
 
   /** Does nothing if there is no such partition. */
@@ -102,8 +114,25 @@ final class PracticeAnswers {
       case LIST_OFFSETS -> offsets((ListOffsetsRequestData) request.data());
       case DESCRIBE_PRODUCERS -> producers((DescribeProducersRequestData) request.data());
       case LIST_GROUPS -> new ListGroupsResponse(new ListGroupsResponseData());
+      case FIND_COORDINATOR -> coordinator((FindCoordinatorRequest) request);
+      case OFFSET_FETCH -> noOffsets((OffsetFetchRequest) request);
       default -> request.getErrorResponse(Errors.GROUP_AUTHORIZATION_FAILED.exception());
     };
+  }
+
+  private AbstractResponse coordinator(FindCoordinatorRequest request) {
+    List<String> groups = request.data().coordinatorKeys();
+    return groups.size() == 1 && DeletedJobs.isTrace(groups.get(0))
+        ? FindCoordinatorResponse.prepareResponse(Errors.NONE, groups.get(0), self)
+        : request.getErrorResponse(Errors.GROUP_AUTHORIZATION_FAILED.exception());
+  }
+
+  private static OffsetFetchResponse noOffsets(OffsetFetchRequest request) {
+    var answer = new OffsetFetchResponseData();
+    request
+        .groupIds()
+        .forEach(group -> answer.groups().add(new OffsetFetchResponseGroup().setGroupId(group)));
+    return new OffsetFetchResponse(answer, request.version());
   }
 
   private static ApiVersionsResponse versions() {

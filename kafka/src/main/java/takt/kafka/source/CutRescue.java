@@ -78,11 +78,15 @@ final class CutRescue {
     return Groups.noted(0, numbers.stream().mapToLong(Long::longValue).toArray());
   }
 
+  static boolean haveBegun(Topics cuts, String topic, int logs) throws IOException {
+    return cuts.offsets(topic, logs, OffsetSpec.latest()).stream()
+        .noneMatch(end -> end.offset() == 0);
+  }
+
   /** Returns whether the logs have begun. If not, it is to be called again soon. */
   synchronized boolean begin(Topics cuts, BrokerRequests wire, Uuid id, int logs, Topics inputs)
       throws IOException {
-    if (cuts.offsets(wire.topic(), logs, OffsetSpec.latest()).stream()
-        .noneMatch(end -> end.offset() == 0)) {
+    if (haveBegun(cuts, wire.topic(), logs)) {
       return true;
     }
     long askedAtNanos = System.nanoTime();

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -130,12 +131,25 @@ final class CutTopic implements Closeable {
     Topics topics = links.topics();
     TopicDescription found = topics.describe(pin.topic()).orElse(null);
     if (found == null) {
+      if (topics.clusterId().hashCode() != pin.home()) {
+        throw new IOException(
+            ("the brokers at %s are another Kafka cluster than the one with the job's cuts. Lead the"
+                    + " address back. If the cuts are gone for good, reconnect with accept=%s")
+                .formatted(pin.connection(), LostCuts.RISK));
+      }
       LOG.warn("Making '{}', without the cuts of the batches so far", pin.topic());
       found = topics.createIfMissing(pin.topic(), usualLogs(topics, partitions), pin.settings());
     }
     if (!found.topicId().equals(begun) || found.topicId().equals(Uuid.ZERO_UUID)) {
+      int logs = found.partitions().size();
+      if (!CutRescue.haveBegun(topics, pin.topic(), logs)) {
+        Optional<String> why =
+            LostCuts.whyUnknown(input.topics(), input.pinned.topicId(), pin.connection());
+        if (why.isPresent()) {
+          throw new IOException(why.get());
+        }
+      }
       try (BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic())) {
-        int logs = found.partitions().size();
         if (rescue(input).begin(topics, wire, found.topicId(), logs, input.topics())) {
           begun = found.topicId();
         }

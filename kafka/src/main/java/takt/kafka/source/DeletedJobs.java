@@ -15,15 +15,15 @@ import takt.kafka.Topics;
  * being trimmed. Offsets that others have committed stay, and so does a trace of how far each topic
  * was cut, by which later jobs know of {@link LostCuts}. It needs nothing of a job but its id.
  */
-final class DeletedJobs {
-  private static final String TRACE_PREFIX = "takt-reached-";
+public final class DeletedJobs {
+  static final String TRACE_PREFIX = "takt-reached-";
 
   /** Keeps two removals from overwriting each other's part of a trace. */
   private static final Object TRACES = new Object();
 
   private DeletedJobs() {}
 
-  static boolean isTrace(String group) {
+  public static boolean isTrace(String group) {
     return group.startsWith(TRACE_PREFIX);
   }
 

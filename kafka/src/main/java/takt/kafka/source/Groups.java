@@ -236,7 +236,7 @@ final class Groups {
     }
   }
 
-  private static void passIfNotAllowed(KafkaFailure failure) throws KafkaFailure {
+  static void passIfNotAllowed(KafkaFailure failure) throws KafkaFailure {
     if (!failure.is(AuthorizationException.class)) {
       throw failure;
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -11,6 +12,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import takt.api.connector.Position;
 import takt.kafka.BrokerRequests;
+import takt.kafka.KafkaConnection;
+import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 
 /**
@@ -42,8 +45,36 @@ final class LostCuts {
     return offsets;
   }
 
+  /**
+   * A message for the user if the login may not read earlier jobs' groups, which brokers then leave
+   * out of their lists. A login whose cuts are kept elsewhere need only read the input.
+   */
+  static Optional<String> whyUnknown(Topics inputs, String topicId, KafkaConnection toCuts)
+      throws IOException {
+    try {
+      if (toCuts.equals(inputs.connection())) {
+        var unused = Groups.offsets(inputs, DeletedJobs.TRACE_PREFIX + topicId);
+      }
+      return Optional.empty();
+    } catch (KafkaFailure e) {
+      Groups.passIfNotAllowed(e);
+      return Optional.of(
+          "%s\nTakt's consumer groups tell whether earlier jobs' cuts are lost. Allow it Read on groups that start with %s"
+              .formatted(e.getMessage(), Groups.PREFIX));
+    }
+  }
+
+  static void refuseIfUnknown(Topics inputs, String topicId, KafkaConnection toCuts)
+      throws IOException {
+    Optional<String> why = whyUnknown(inputs, topicId, toCuts);
+    if (why.isPresent()) {
+      throw new IllegalArgumentException(why.get());
+    }
+  }
+
   /** Throws a message for the user if a job that begins here would cross lost cuts. */
   static void refuseAt(List<Position> from, InputTopic input, CutTopic cuts) throws IOException {
+    refuseIfUnknown(input.topics(), input.pinned.topicId(), cuts.pin.connection());
     OptionalLong home = OptionalLong.of(cuts.pin.home());
     var groups = Groups.all(input.topics());
     var elsewhere = reaches(groups, input.pinned.topic(), its -> !its.equals(home));

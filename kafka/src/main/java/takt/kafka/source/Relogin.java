@@ -82,7 +82,11 @@ final class Relogin {
             : cuts.connection().equals(old.connection()) ? connection : cuts.connection();
     try (Topics topics = new Topics(toCuts)) {
       if (!old.isRangeWithoutCuts() && topics.describe(cuts.topic()).isEmpty()) {
-        throw new IllegalArgumentException(topics.missing(cuts.topic()));
+        if (old.range() != null || !address.accepted().contains(LostCuts.RISK)) {
+          throw new IllegalArgumentException(topics.missing(cuts.topic()));
+        }
+        int logs = CutTopic.usualLogs(topics, old.firstOffsets().size());
+        var unused = topics.createIfMissing(cuts.topic(), logs, cuts.settings());
       }
     }
     if (address.accepted().contains(LostCuts.RISK)) {

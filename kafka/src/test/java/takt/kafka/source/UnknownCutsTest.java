@@ -1,0 +1,90 @@
+package takt.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static takt.kafka.SharedBroker.ADMIN;
+import static takt.kafka.SharedBroker.TOPICS;
+import static takt.kafka.SharedBroker.newTopic;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import takt.api.connector.Source;
+import takt.connectors.Pins;
+import takt.kafka.KafkaConnection;
+import takt.kafka.SharedBroker;
+import takt.kafka.Topics;
+
+/** Cuts and traces that a job cannot see do not count as absent. */
+@Timeout(120)
+class UnknownCutsTest {
+  private static final String THE_ACL = "Read on groups that start with takt-";
+
+  private final KafkaSourceProvider provider = new KafkaSourceProvider();
+
+  @Test
+  void aLoginThatMayNotReadTheTracesBeginsNoCuts() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
+      live.pause();
+      PinnedTopic pinned = PinnedTopic.read(live.pinned);
+      deny(DeletedJobs.TRACE_PREFIX + pinned.topicId());
+      assertThat(live.source.partitions()).as("while its cuts are whole").isOne();
+      String cuts = requireNonNull(pinned.cuts()).topic();
+      ADMIN.deleteTopics(List.of(cuts)).all().get();
+      while (TOPICS.exists(cuts)) {
+        Thread.sleep(10);
+      }
+
+      assertThatThrownBy(live.source::partitions)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining(THE_ACL);
+      for (String options : List.of("", "end=latest")) {
+        assertThatThrownBy(() -> new ReaderRun(topic, options).close())
+            .hasMessageContaining(THE_ACL);
+      }
+    }
+  }
+
+  @Test
+  void anotherClusterGetsTheCutsOnlyIfTheirLossIsAccepted(@TempDir Path dir) throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow();
+        PlainKafka other = new PlainKafka(dir);
+        Topics there = new Topics(new KafkaConnection(other.bootstrap, Map.of()))) {
+      String misled = Pins.with(live.pinned, "/cuts", "connection", there.connection());
+      try (Source source = provider.open(misled, live.job)) {
+        assertThatThrownBy(source::partitions).hasMessageContaining("another Kafka cluster");
+      }
+      assertThat(there.exists(requireNonNull(PinnedTopic.read(misled).cuts()).topic())).isFalse();
+
+      String moved =
+          provider.repin(misled, SharedBroker.address(topic, "accept=lost_cuts"), live.job);
+      try (Source source = provider.open(moved, live.job)) {
+        assertThat(source.partitions()).isOne();
+      }
+    }
+  }
+
+  private static void deny(String group) throws Exception {
+    var resource = new ResourcePattern(ResourceType.GROUP, group, PatternType.LITERAL);
+    var nobody = new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY);
+    ADMIN.createAcls(List.of(new AclBinding(resource, nobody))).all().get();
+    while (catchThrowable(() -> Groups.offsets(TOPICS, group)) == null) {
+      Thread.sleep(10);
+    }
+  }
+}
