@@ -27,6 +27,4 @@ An export of c9991584 has neither, so its heir must still be given them.
 
 `reconnect` also refuses another `group`, or a range's other `end`. `TopicReadingTest` has these cases too.
 
-## Open
-
-- **B2:** `reconnect` refuses a lone source's name that `submit` took.
+It refused a lone source's name that `submit` took, since such a source is stored without one. `SourceChoiceTest` shows that it now takes it.

@@ -1,6 +1,6 @@
 # A source that is added by export is cut short, and the job says `finished`
 
-**Found by** the independent test of the core, at c9991584. **State:** open.
+**Found by** the independent test of the core, at c9991584. **State:** fixed.
 
 **How it showed.** The job read one batch of the new source, 120 of 300 records, and ended with exit status 0 and no rejects. Seen in 3 of 3 runs; control, stopped one
 batch earlier, 0 of 2.
@@ -10,7 +10,7 @@ final batch. Export it, and submit it with `--from` and a second, longer source.
 
 **Cause, from reading.** The exported carry has the watermark `EventTime.ENDED`. `TimeFeedback.advance` ends the job on that alone, though the new source has more.
 
-**A fix to consider.** Refuse to add a source to an export whose input has ended. None was tried.
+**Fix.** The submit refuses to add a source to such an export (`JobSources`). To go on, the job would need the watermark that its last input batch would have given,
+and `ENDED` has replaced it. The old input is bounded, so a new job can read it again.
 
-**Test.** Expected to fail: `SeveralSourcesTest.aJobThatGetsMoreInputJustBeforeItsFinalBatchDoesNotEnd`. It shows the cause without an export, so a refusal at the submit
-needs another test in its place.
+**Test.** `SourceChoiceTest.aJobWhoseTimeHasEndedGainsNoSource`. It replaces the marked test in `SeveralSourcesTest`, which had no submit to refuse.

@@ -1,16 +1,26 @@
 package takt.cli.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.cli.jobs.Shared.takt;
 
 import java.io.IOException;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import takt.client.Exporter;
+import takt.engine.job.Export;
+import takt.engine.job.Settings;
+import takt.engine.job.Submission;
+import takt.runtime.Step;
+import takt.runtime.time.TimeFeedback;
+import takt.server.job.Loader;
 
 @ExtendWith(Shared.class)
 @Timeout(180)
@@ -67,5 +77,59 @@ class SourceChoiceTest {
         .isNotEmpty()
         .allMatch(row -> row.endsWith(",10") || row.endsWith(",11"))
         .isEqualTo(whole.stream().skip(before.size()).sorted().toList());
+  }
+
+  @Test
+  void aJobWhoseTimeHasEndedGainsNoSource() throws Exception {
+    Path one = Jars.build(folder, "one", RECORDS, COUNTED + "counted.output(\"priced\");");
+    Path two = Jars.build(folder, "two", RECORDS, COUNTED + PRICED);
+    Path fees = Files.writeString(folder.resolve("fees.csv"), "digit,cents\n0,10\n1,11\n");
+    String txns = "synthetic:" + new SampleTraffic(3, 60).profile().strip();
+    takt("submit", "--name=ends", one.toString(), "--source=" + txns).ok();
+    Shared.awaitBatches("ends", 2);
+    takt("stop", "--name=ends").ok();
+    Export stopped =
+        Exporter.export(Shared.client(), "ends", folder.resolve("export"), notice -> {});
+    takt("cancel", "--name=ends").ok();
+    TimeFeedback time = TimeFeedback.INSTANCE;
+    Step last = new Step(1, 100, time.firstCarry(), Map.of(), 0);
+    Export ended = withCarry(stopped, time.advance(last, new byte[0], true).carry());
+    String code = stopped.code().name();
+    Submission same =
+        new Submission(
+            "next", code, Files.readAllBytes(one), Map.of(), txns, "store", Settings.DEFAULT);
+    Submission more =
+        new Submission(
+                "next", code, Files.readAllBytes(two), Map.of(), txns, "store", Settings.DEFAULT)
+            .withSources(Map.of("fees", "files:" + fees));
+    Loader loader = new Loader(folder);
+
+    assertThat(loader.pin(1, more.startingFrom(stopped, "")).source().parts()).hasSize(2);
+    assertThat(loader.pin(1, same.startingFrom(ended, "")).source().parts()).hasSize(1);
+    assertThatThrownBy(() -> loader.pin(1, more.startingFrom(ended, "")))
+        .hasMessageContaining("cannot take a new source");
+  }
+
+  @Test
+  void aReconnectTakesALoneSourcesName() throws IOException {
+    Path jar =
+        Jars.build(folder, "lone", RECORDS, "pipeline.source(\"pay\", Txn.class).output(\"all\");");
+    String txns = "=synthetic:" + new SampleTraffic(3, 60).profile().strip();
+    takt("submit", "--name=lone-source", jar.toString(), "--source=pay" + txns).ok();
+    takt("reconnect", "--name=lone-source", "--source=pay" + txns).ok();
+    takt("reconnect", "--name=lone-source", "--source=other" + txns).failsWith("no such source");
+    takt("cancel", "--name=lone-source").ok();
+  }
+
+  private static Export withCarry(Export export, byte[] carry) throws ReflectiveOperationException {
+    RecordComponent[] parts = Export.class.getRecordComponents();
+    Class<?>[] types = new Class<?>[parts.length];
+    Object[] values = new Object[parts.length];
+    for (int i = 0; i < parts.length; i++) {
+      types[i] = parts[i].getType();
+      values[i] =
+          parts[i].getName().equals("carry") ? carry : parts[i].getAccessor().invoke(export);
+    }
+    return Export.class.getConstructor(types).newInstance(values);
   }
 }

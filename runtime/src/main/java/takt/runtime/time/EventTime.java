@@ -34,6 +34,13 @@ public record EventTime(long closedMs, long watermarkMs) {
     return new EventTime(carry.getLong(), carry.getLong());
   }
 
+  /** Whether any job's carry is one of these, from after its input's last batch. */
+  public static boolean saysInputEnded(byte[] carry) {
+    return carry.length == BYTES
+        && carry[0] == VERSION
+        && ByteBuffer.wrap(carry).order(ByteOrder.LITTLE_ENDIAN).getLong(1 + Long.BYTES) == ENDED;
+  }
+
   byte[] toCarry() {
     return ByteBuffer.allocate(BYTES)
         .order(ByteOrder.LITTLE_ENDIAN)

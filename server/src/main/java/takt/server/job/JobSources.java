@@ -21,6 +21,7 @@ import takt.engine.job.Submission;
 import takt.runtime.input.CombinedSource;
 import takt.runtime.input.EachPart;
 import takt.runtime.input.InputSchema;
+import takt.runtime.time.EventTime;
 
 /**
  * Matches the sources that a job declares with their addresses. A job's only source is stored
@@ -37,6 +38,13 @@ final class JobSources {
 
   Endpoint pin(long jobId, Submission submission) throws IOException {
     List<String> addresses = addresses(submission);
+    Export from = submission.from();
+    if (from != null
+        && inputs.size() > from.sourceCount()
+        && EventTime.saysInputEnded(from.carry())) {
+      throw new IllegalArgumentException(
+          "the exported job's input has ended, and its next batch closes all windows and timers for good, so it cannot take a new source; submit the job without --from");
+    }
     List<Endpoint.Member> parts = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       String name = storedNames().get(index);
@@ -87,7 +95,10 @@ final class JobSources {
           }
           return pinned;
         };
-    return each.apply("source", spec.source(), addresses);
+    // A lone source is stored without its name.
+    String lone =
+        inputs.size() == 1 && addresses.size() == 1 ? addresses.get(inputs.get(0).name()) : null;
+    return each.apply("source", spec.source(), lone == null ? addresses : Map.of("", lone));
   }
 
   /** Asks nothing of the old source that needs its login. */
