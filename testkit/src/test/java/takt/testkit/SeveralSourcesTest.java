@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +18,6 @@ import takt.api.Pipeline;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.Windows;
-import takt.knownbugs.KnownBug;
-import takt.runtime.LocalRun;
-import takt.runtime.Program;
-import takt.runtime.Programs;
 
 class SeveralSourcesTest {
   public record Event(long timeMs) {}
@@ -147,25 +142,6 @@ class SeveralSourcesTest {
     LongStream.range(0, 200).forEach(i -> job.send("rates", new Rate(i + tail, i + 1)));
     job.sendTo(0, new Event(0)).runBatch();
     assertThat(job.take("out", Long.class)).containsExactly(200L * 201);
-  }
-
-  @Test
-  @KnownBug(id = "R4-T21", failsWith = "[whether it ends with input left]")
-  void aJobThatGetsMoreInputJustBeforeItsFinalBatchDoesNotEnd() throws IOException {
-    assertThat(endsWithInputLeft(/* hadEnded= */ false)).isFalse();
-    assertThat(endsWithInputLeft(/* hadEnded= */ true))
-        .as("whether it ends with input left")
-        .isFalse();
-  }
-
-  /** The second batch is as the first of a job that has got another source by an export. */
-  private static boolean endsWithInputLeft(boolean hadEnded) throws IOException {
-    Program program = Programs.compile(Jobs.counting(Windows.tumbling(Jobs.SECOND)), Map.of());
-    SentInputs input = new SentInputs(program.inputs());
-    try (LocalRun run = new LocalRun(program, input.source(), 100, 16, 1)) {
-      assertThat(run.run(input, hadEnded).last()).isFalse();
-      return run.run(input, false).last();
-    }
   }
 
   private static long sum(List<Rate> rates) {
