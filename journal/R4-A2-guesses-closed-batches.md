@@ -17,3 +17,5 @@
 | Unchanged Kafka, each frozen for 4 s | 12 | 0 of 137,096 |
 
 **Tests.** `EndProofTest` has one for each guess, and marked ones for two clocks that still move records. `StampedEndTest` and `StampClockTest` test the ticks.
+
+**The waits, on real nodes.** One run each on Takt's brokers and on unchanged Kafka, with a transaction open for about 80 s. The status named it, `stop` took under 5 s twice, and a killed worker's partitions moved. The job had all 61 records within 3 s of the commit, and none was late. Then a leader was cut off from Takt's nodes alone for 35 s. On Takt's brokers the job was on time after 5 s. On unchanged Kafka it waited, named the broker, and caught up within 4 s of the cut's end.

@@ -31,6 +31,7 @@ import takt.api.connector.Position;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** What a job may delete on the brokers, of a topic that has ten records. */
 @Timeout(120)
@@ -181,6 +182,16 @@ class HoldsAndGroupsTest {
           .noneMatch(name -> name.endsWith(run.job.jobName() + "-" + run.job.jobId()));
     }
     assertThat(Groups.offsets(TOPICS, group)).isEqualTo(offsets);
+  }
+
+  @Test
+  @KnownBug(id = "K4", failsWith = "[the application's offsets]")
+  void anApplicationsGroupWithTaktsPrefixAndNoOffsetStaysEmpty() throws Exception {
+    String application = Groups.PREFIX + topic;
+    try (ReaderRun run = new ReaderRun(topic, "group=" + topic).until(1)) {
+      run.report();
+      assertThat(Groups.offsets(TOPICS, application)).as("the application's offsets").isEmpty();
+    }
   }
 
   @Test

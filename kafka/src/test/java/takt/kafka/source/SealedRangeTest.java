@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Cut;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** A range makes the batches of the job that has cut its topic. */
 @Timeout(120)
@@ -141,6 +144,37 @@ class SealedRangeTest {
           .isEqualTo(range.pinned);
     }
     assertThat(TOPICS.describe(CutTopicSetup.name(TOPICS.describe(topic).orElseThrow()))).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "E3", failsWith = "[the range's batches]")
+  void aRangeAgreesWithAJobThatCutsItsRecordsLater() throws Exception {
+    String topic = newTopic(1);
+    long nowMs = System.currentTimeMillis();
+    send(topic, 0, nowMs - 60_000, "old");
+    send(topic, 0, nowMs + 20_000, "in the future");
+    try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd();
+        ReaderRun live = new ReaderRun(topic, "").until(2)) {
+      assertThat(range.records).as("the range's batches").isEqualTo(live.records);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-T28", failsWith = "trimmed")
+  void aRangeThatHasEndedNeedsNoLaterRecord() throws Exception {
+    String topic = newTopic(1);
+    long endMs = System.currentTimeMillis() - 10_000;
+    send(topic, 0, endMs - 500, "inside");
+    send(topic, 0, endMs + 500, "outside");
+    try (ReaderRun range = new ReaderRun(topic, "end=" + Instant.ofEpochMilli(endMs)).untilEnd()) {
+      SharedBroker.ADMIN
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+          .all()
+          .get();
+      range.reopen();
+      range.step();
+      assertThat(range.values()).containsExactly("inside");
+    }
   }
 
   @Test

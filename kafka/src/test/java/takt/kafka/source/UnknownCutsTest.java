@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.SharedBroker.ADMIN;
 import static takt.kafka.SharedBroker.TOPICS;
 import static takt.kafka.SharedBroker.newTopic;
+import static takt.kafka.SharedBroker.send;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -27,6 +29,7 @@ import takt.connectors.Pins;
 import takt.kafka.KafkaConnection;
 import takt.kafka.SharedBroker;
 import takt.kafka.Topics;
+import takt.knownbugs.KnownBug;
 
 /** Cuts and traces that a job cannot see do not count as absent. */
 @Timeout(120)
@@ -43,11 +46,7 @@ class UnknownCutsTest {
       PinnedTopic pinned = PinnedTopic.read(live.pinned);
       deny(DeletedJobs.TRACE_PREFIX + pinned.topicId());
       assertThat(live.source.partitions()).as("while its cuts are whole").isOne();
-      String cuts = requireNonNull(pinned.cuts()).topic();
-      ADMIN.deleteTopics(List.of(cuts)).all().get();
-      while (TOPICS.exists(cuts)) {
-        Thread.sleep(10);
-      }
+      deleteCuts(pinned);
 
       assertThatThrownBy(live.source::partitions)
           .isInstanceOf(IOException.class)
@@ -76,6 +75,51 @@ class UnknownCutsTest {
       try (Source source = provider.open(moved, live.job)) {
         assertThat(source.partitions()).isOne();
       }
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-A19", failsWith = "Expecting code to raise a throwable")
+  void aJobThatMayOnlyReadItsInputLeavesATrace() throws Exception {
+    String topic = newTopic(1);
+    send(topic, 0, System.currentTimeMillis(), "cut");
+    String elsewhere = "cuts=%1$s,%1$s".formatted(TOPICS.connection().bootstrap());
+    try (ReaderRun live = new ReaderRun(topic, elsewhere).until(1)) {
+      deny("takt-reach-" + live.job.jobName() + "-" + live.job.jobId());
+      deny(JobProgress.usualGroup(live.job.jobName()));
+      assertThat(catchThrowable(live::report)).isInstanceOf(IOException.class);
+      live.pause();
+      deleteCuts(PinnedTopic.read(live.pinned));
+    }
+    assertThatThrownBy(() -> new ReaderRun(topic, elsewhere).close())
+        .hasMessageContaining("those cuts are lost");
+  }
+
+  /** Brokers drop a group without members after a week. */
+  @Test
+  @KnownBug(id = "E1", failsWith = "Expecting code to raise a throwable")
+  void aLossShowsAfterTheGroupsHaveExpired() throws Exception {
+    String topic = newTopic(1);
+    send(topic, 0, System.currentTimeMillis(), "cut");
+    PinnedTopic pinned;
+    try (ReaderRun live = new ReaderRun(topic, "").until(1).report()) {
+      pinned = PinnedTopic.read(live.pinned);
+    }
+    for (var group : Groups.all(TOPICS).entrySet()) {
+      if (group.getValue().containsKey(new TopicPartition(topic, 0))) {
+        Groups.delete(TOPICS, group.getKey());
+      }
+    }
+    deleteCuts(pinned);
+    assertThatThrownBy(() -> new ReaderRun(topic, "").close())
+        .hasMessageContaining("those cuts are lost");
+  }
+
+  private static void deleteCuts(PinnedTopic pinned) throws Exception {
+    String cuts = requireNonNull(pinned.cuts()).topic();
+    ADMIN.deleteTopics(List.of(cuts)).all().get();
+    while (TOPICS.exists(cuts)) {
+      Thread.sleep(10);
     }
   }
 
