@@ -43,6 +43,7 @@ import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.SourceContext;
+import takt.connectors.Pins;
 import takt.kafka.SharedBroker;
 import takt.kafka.Topics;
 
@@ -457,7 +458,9 @@ class InputSafetyTest {
     assertThat(pinned.write()).isEqualTo(version4);
     String keyless = version4.replaceAll("}$", ",\"takes_keyless\":true}");
     assertThat(PinnedTopic.read(keyless).write()).isEqualTo(keyless);
-    assertThat(new KafkaSourceProvider().facts(golden))
+    assertThat(
+            new KafkaSourceProvider()
+                .facts(Pins.with(golden, "", "keep_ms", KafkaSourceProvider.USUAL_KEEP_MS)))
         .isEqualTo(
             """
             {"version":2,"topic_id":"id","first_offsets":[5,0],"first_witnesses":[3,0],\
