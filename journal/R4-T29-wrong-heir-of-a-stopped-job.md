@@ -12,3 +12,6 @@ The same held for the right code with `cuts=none` or a sink of one's own: any va
 **Cost.** New code for a stopped job's sink takes two steps from an archive: the heir, and its upgrade. Such a restore with `cuts=none` or a sink of one's own now writes to the archive, as every heir does.
 
 **Test.** `SameJobTest.theSinkOfAStoppedJobMakesAnHeirToo`.
+
+**A regression of this fix.** Its independent test restored a stopped job with a mistyped password. That heir was held at its first record, but its description no longer said that the job had stopped, so the right
+command was refused for good. An heir now keeps that mark until it commits a batch. `SameJobTest.aRestoreThatIsHeldAtOnceLeavesAStoppedJobsArchiveToTheNext` shows it.

@@ -45,7 +45,7 @@ class SameJobTest {
       pipeline.parameter("note", Long.class, 0L);
       int fee = options.integer("fee", 1, 1, 99) * options.integer("secret_fee", 1, 1, 99);
       if (fee == 50) pipeline.parameter("more", Long.class, 0L);
-      pipeline.source(In.class).map(In.class, it -> new In(fee * it.id())).output("out");
+      pipeline.source(In.class).map(In.class, it -> { if (fee == 77) throw new IllegalStateException("login refused"); return new In(fee * it.id()); }).output("out");
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -157,6 +157,43 @@ class SameJobTest {
     client.stop(heir);
     assertThat(client.awaitEnd(heir, status -> {}).state()).isEqualTo(JobState.STOPPED);
     assertThat(description().growth().owner()).isEqualTo(client.catalog().jobOrThrow(heir).id());
+  }
+
+  @Test
+  void aRestoreThatIsHeldAtOnceLeavesAStoppedJobsArchiveToTheNext() throws Exception {
+    job = "mistyped";
+    String source = "--source=kafka://%s/%s?partitions=1&cuts=none".formatted(cluster.kafka(), job);
+    String sink = "--sink=kafka://%s/%s-out".formatted(cluster.kafka(), job);
+    assertThat(takt(job, Stream.of(jar, "--option=secret_fee=5", source, sink))).startsWith("0");
+    send();
+    BenchCluster.await("the record", () -> client.job(job).records() == 1);
+    client.stop(job);
+    client.awaitEnd(job, status -> {});
+    while (!description().settled()) {
+      Thread.sleep(100);
+    }
+    client.delete(job);
+    try (var producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", cluster.kafka()),
+            new StringSerializer(),
+            new StringSerializer())) {
+      producer.send(new ProducerRecord<>(job, "{\"id\":2}")).get();
+    }
+    String restore =
+        "submit --cluster=%s --name=%s --from=%s %s %s --option=secret_fee="
+            .formatted(cluster.folder(), job, archive(), source, sink);
+
+    assertThat(server.takt((restore + "77").split(" "))).startsWith("0");
+    BenchCluster.await("its hold", () -> client.job(job).waitingFor().contains("login refused"));
+    while (description().jobId() != client.catalog().jobOrThrow(job).id()) {
+      Thread.sleep(100);
+    }
+    client.cancel(job);
+    client.delete(job);
+
+    assertThat(server.takt((restore + "5").split(" "))).startsWith("0");
+    client.cancel(job);
   }
 
   @Test

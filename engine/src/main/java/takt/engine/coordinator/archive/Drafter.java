@@ -18,6 +18,7 @@ import takt.engine.archive.StoreCall;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.Archiving;
 import takt.engine.job.Code;
+import takt.engine.job.Descent;
 import takt.engine.job.Export;
 import takt.engine.job.Fingerprint;
 import takt.engine.job.FormerSinks;
@@ -182,13 +183,29 @@ final class Drafter {
     pages.stream().filter(uploads::isStored).forEach(packs::add);
     Export.Contents contents = new Export.Contents(jar, parameters, packs, connectors);
     Export description =
-        Export.of(job, now.head(), state.point(), contents, now.hasStoppedAt(batch), now.atMs())
+        Export.of(
+                job,
+                now.head(),
+                state.point(),
+                contents,
+                isSettled(now, batch, described),
+                now.atMs())
             .with(growth(now, before, serial))
             .withFingerprint(fingerprint);
     return new Draft(
         probation.lasts() ? onProbation(description, requireNonNull(before)) : description,
         state.packs().stream().allMatch(uploads::isStored) ? state.asOf() : null,
         job.upgrade() != null);
+  }
+
+  /** An heir that has committed nothing has left the sinks as its stopped forebear did. */
+  private static boolean isSettled(JobAtRoundStart now, long batch, @Nullable Export described) {
+    Descent descent = now.job().spec().descent();
+    return now.hasStoppedAt(batch)
+        || (described != null
+            && described.settled()
+            && descent != null
+            && now.head().committed() == descent.checkpointBatch());
   }
 
   /** Keeps what the next heir needs if this one is wrong: the sinks, and the code's shape. */
