@@ -75,6 +75,15 @@ class WatermarksTest {
   }
 
   @Test
+  void aHighPartitionHoldsItBackOnceTheSilentOnesAreIdle() {
+    for (int second = 0; second < 12; second++) {
+      job.sendTo(0, at(9000, 9000)).sendTo(700, at(5000, 5000)).advance(SECOND);
+    }
+    assertThat(after(SECOND)).isEqualTo(4000);
+    assertThat(after(IDLE)).isEqualTo(8000);
+  }
+
+  @Test
   void itStopsAtTheFastestPartitionWhenAllAreIdleAndNeverFalls() {
     job.sendTo(0, at(5000, 5000)).sendTo(1, at(9000, 9000));
     assertThat(after(IDLE)).isEqualTo(8000);
