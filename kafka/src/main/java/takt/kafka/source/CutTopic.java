@@ -60,6 +60,12 @@ final class CutTopic implements Closeable {
     Pin acceptingLoss() {
       return new Pin(connection, topic, settings, origin, home, true, acceptsOtherAnswers);
     }
+
+    String notHome() {
+      return ("the brokers at %s are another Kafka cluster than the one with the job's cuts. Lead the"
+              + " address back. If the cuts are gone for good, reconnect with accept=%s")
+          .formatted(connection, LostCuts.RISK);
+    }
   }
 
   /**
@@ -130,13 +136,13 @@ final class CutTopic implements Closeable {
   void provideFor(InputTopic input, int partitions) throws IOException {
     Topics topics = links.topics();
     TopicDescription found = topics.describe(pin.topic()).orElse(null);
+    // Before version 5, a reconnect that moved the cuts left their home as it was.
+    boolean mustBeHome =
+        found == null || (input.pinned.accepted() != null && !found.topicId().equals(begun));
+    if (mustBeHome && topics.clusterId().hashCode() != pin.home()) {
+      throw new IOException(pin.notHome());
+    }
     if (found == null) {
-      if (topics.clusterId().hashCode() != pin.home()) {
-        throw new IOException(
-            ("the brokers at %s are another Kafka cluster than the one with the job's cuts. Lead the"
-                    + " address back. If the cuts are gone for good, reconnect with accept=%s")
-                .formatted(pin.connection(), LostCuts.RISK));
-      }
       LOG.warn("Making '{}', without the cuts of the batches so far", pin.topic());
       found = topics.createIfMissing(pin.topic(), usualLogs(topics, partitions), pin.settings());
     }

@@ -80,17 +80,26 @@ final class Relogin {
         !address.option("cuts").orElse("none").equals("none")
             ? CutTopicSetup.otherBrokers(address)
             : cuts.connection().equals(old.connection()) ? connection : cuts.connection();
+    boolean acceptsLoss = address.accepted().contains(LostCuts.RISK);
+    if (acceptsLoss) {
+      next = Pins.with(next, "", "cuts", cuts.acceptingLoss());
+    }
     try (Topics topics = new Topics(toCuts)) {
       if (!old.isRangeWithoutCuts() && topics.describe(cuts.topic()).isEmpty()) {
-        if (old.range() != null || !address.accepted().contains(LostCuts.RISK)) {
+        if (old.range() != null || !acceptsLoss) {
           throw new IllegalArgumentException(topics.missing(cuts.topic()));
         }
         int logs = CutTopic.usualLogs(topics, old.firstOffsets().size());
         var unused = topics.createIfMissing(cuts.topic(), logs, cuts.settings());
       }
-    }
-    if (address.accepted().contains(LostCuts.RISK)) {
-      next = Pins.with(next, "", "cuts", cuts.acceptingLoss());
+      int home = old.isRangeWithoutCuts() ? cuts.home() : topics.clusterId().hashCode();
+      if (home != cuts.home()) {
+        boolean isMoved = !toCuts.bootstrap().equals(cuts.connection().bootstrap());
+        if (!isMoved && !acceptsLoss && old.accepted() != null) {
+          throw new IllegalArgumentException(cuts.notHome());
+        }
+        next = Pins.with(next, "/cuts", "home", home);
+      }
     }
     boolean acceptsOtherAnswers = address.accepted().contains(DeedLog.RISK);
     if (acceptsOtherAnswers != cuts.acceptsOtherAnswers()) {

@@ -68,13 +68,24 @@ class UnknownCutsTest {
       try (Source source = provider.open(misled, live.job)) {
         assertThatThrownBy(source::partitions).hasMessageContaining("another Kafka cluster");
       }
-      assertThat(there.exists(requireNonNull(PinnedTopic.read(misled).cuts()).topic())).isFalse();
+      CutTopic.Pin cuts = requireNonNull(PinnedTopic.read(misled).cuts());
+      assertThat(there.exists(cuts.topic())).isFalse();
 
       String moved =
           provider.repin(misled, SharedBroker.address(topic, "accept=lost_cuts"), live.job);
       try (Source source = provider.open(moved, live.job)) {
         assertThat(source.partitions()).isOne();
       }
+      assertThat(requireNonNull(PinnedTopic.read(moved).cuts()).home())
+          .as("which tells a backfill where the cuts are")
+          .isEqualTo(there.clusterId().hashCode());
+
+      // That cluster has the topic now, which is no proof for a job that has accepted nothing.
+      try (Source source = provider.open(misled, live.job)) {
+        assertThatThrownBy(source::partitions).hasMessageContaining("another Kafka cluster");
+      }
+      assertThatThrownBy(() -> provider.repin(misled, SharedBroker.address(topic, ""), live.job))
+          .hasMessageContaining("another Kafka cluster");
     }
   }
 
