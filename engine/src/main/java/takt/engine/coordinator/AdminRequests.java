@@ -218,7 +218,7 @@ public final class AdminRequests implements Admin {
   public CompletableFuture<Void> delete(String job, boolean freesInput) {
     return inTerm(
         (leader, done) -> {
-          if (leader.term().tombstones().has(token)) {
+          if (leader.term().tombstones().has(job, token)) {
             done.complete(null);
           } else {
             find(leader, job).delete(token, freesInput, done);
@@ -441,7 +441,7 @@ public final class AdminRequests implements Admin {
                     new IllegalArgumentException(
                         "there is no job " + name + "; `takt status` lists them"));
     if ((jobId.isPresent() && jobId.getAsLong() != found.record().id())
-        || leader.term().tombstones().has(token)) {
+        || leader.term().tombstones().has(name, token)) {
       throw new IllegalArgumentException(
           "job " + name + " has been deleted, and another job has its name now");
     }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.engine.job.ChangeToken;
@@ -48,7 +49,7 @@ public final class Tombstones {
   private record Addition(
       long job,
       boolean holdsInput,
-      List<JobRecord.Change> tokens,
+      @Nullable JobRecord deleted,
       List<Change> also,
       Runnable done) {}
 
@@ -80,9 +81,9 @@ public final class Tombstones {
     return stored.containsKey(job);
   }
 
-  /** Whether a request with this token has changed a job that is deleted now. */
-  boolean has(ChangeToken token) {
-    return spent.has(token);
+  /** Whether a request with this token has changed a job of this name that is deleted now. */
+  boolean has(String name, ChangeToken token) {
+    return spent.has(name, token);
   }
 
   /** Finds those of these jobs that were deleted, and hold no input. */
@@ -109,12 +110,8 @@ public final class Tombstones {
    * Stores a job's tombstone, in one write with other changes, and drops the oldest of too many.
    */
   public void add(
-      long job,
-      boolean holdsInput,
-      List<JobRecord.Change> tokens,
-      List<Change> also,
-      Runnable done) {
-    additions.add(new Addition(job, holdsInput, tokens, also, done));
+      long job, boolean holdsInput, @Nullable JobRecord deleted, List<Change> also, Runnable done) {
+    additions.add(new Addition(job, holdsInput, deleted, also, done));
     if (additions.size() == 1) {
       write(additions.element());
     }
@@ -123,7 +120,7 @@ public final class Tombstones {
   private void write(Addition addition) {
     Tombstone next = new Tombstone(++lastNumber, addition.job());
     List<Change> changes = new ArrayList<>(addition.also());
-    SpentTokens more = spent.with(addition.tokens());
+    SpentTokens more = addition.deleted() == null ? spent : spent.with(addition.deleted());
     changes.add(
         new Metastore.Update(MetastorePaths.DELETED, version, SpentTokens.FORMAT.encode(more)));
     byte[] content = Tombstone.content(addition.holdsInput());
@@ -153,7 +150,7 @@ public final class Tombstones {
   /** Runs a task that stores blocks of a job, once they are sure to be deleted with it. */
   public void beforeBlocksOf(long job, Runnable task) {
     if (reserved.contains(job)) {
-      add(job, false, List.of(), List.of(), task);
+      add(job, false, null, List.of(), task);
     } else {
       task.run();
     }

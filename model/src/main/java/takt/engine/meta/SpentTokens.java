@@ -22,15 +22,23 @@ public record SpentTokens(long[] hashes) {
     return stored.length == 0 ? NONE : FORMAT.decode(stored);
   }
 
-  public boolean has(ChangeToken token) {
-    return LongStream.of(hashes).anyMatch(hash -> hash == token.hash());
+  public boolean has(String job, ChangeToken token) {
+    return LongStream.of(hashes).anyMatch(hash -> hash == hashOf(job, token.hash()));
   }
 
-  public SpentTokens with(List<JobRecord.Change> changes) {
+  public SpentTokens with(JobRecord deleted) {
+    List<JobRecord.Change> changes = deleted.changes();
+    String job = deleted.spec().name();
     return new SpentTokens(
         LongStream.concat(
-                LongStream.of(hashes), changes.stream().mapToLong(JobRecord.Change::token))
+                LongStream.of(hashes),
+                changes.stream().mapToLong(change -> hashOf(job, change.token())))
             .skip(Math.max(0, hashes.length + changes.size() - KEPT))
             .toArray());
+  }
+
+  /** A client may use one token for several jobs. */
+  private static long hashOf(String job, long token) {
+    return 31 * ChangeToken.of(job).hash() + token;
   }
 }

@@ -2,6 +2,7 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -21,10 +22,10 @@ class RepeatedDeletionTest {
         () -> Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("c")).cancel("pay"));
     Supplier<@Nullable Object> delete =
         () -> Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("d")).delete("pay", false));
-    submit();
+    submit("pay");
     assertThat(cancel.get()).isNull();
     assertThat(delete.get()).isNull();
-    submit();
+    submit("pay");
     trial.cluster().leader().machine().kill();
     trial.sim().runFor(5_000);
 
@@ -35,9 +36,24 @@ class RepeatedDeletionTest {
     assertThat(trial.cluster().job("pay")).as("the later job").isNotNull();
   }
 
-  private void submit() {
+  @Test
+  void oneTokenServesSeveralJobs() {
+    for (String name : List.of("pay", "refund")) {
+      submit(name);
+      assertThat(Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("c")).cancel(name)))
+          .isNull();
+      assertThat(
+              Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("d")).delete(name, false)))
+          .isNull();
+      assertThat(Runs.refusalOf(trial, admin -> admin.cancel(name)))
+          .asString()
+          .contains("there is no job");
+    }
+  }
+
+  private void submit(String name) {
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(1, 1000, 1), 100, 7);
-    SimJob job = new SimJob("pay", new Fraud(5), log, Runs.ONE_ATTEMPT, 0);
+    SimJob job = new SimJob(name, new Fraud(5), log, Runs.ONE_ATTEMPT, 0);
     trial.cluster().loader().add(job);
     assertThat(Runs.refusalOf(trial, admin -> admin.submit(job.submission()))).isNull();
   }

@@ -83,7 +83,7 @@ final class InactiveJobCleaner {
                       .add(
                           job,
                           !freesInput && paths.contains(MetastorePaths.archived(job)),
-                          record.changes(),
+                          record,
                           paths.stream().<Metastore.Change>map(Metastore.Delete::new).toList(),
                           () -> {
                             term.context()
