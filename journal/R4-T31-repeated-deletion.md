@@ -9,6 +9,8 @@
 **Fix.** The write that deletes a job moves its tokens, and the deletion's own, to the tombstones' parent entry. A repeated deletion is confirmed, and any other repeat is refused.
 That entry is written with every tombstone and read by every new leader already. In the tombstones themselves, a leader would have had to read 10,000 entries.
 
+At first a token was spent for all jobs, so a `DELETE` of another job with the same token got 200 and did nothing. The independent test of the fix found that. The hash now covers the job's name.
+
 A leader of c9991584 empties the list, which only restores its own behaviour.
 
 **Test.** `RepeatedDeletionTest`.

@@ -394,46 +394,46 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | D5 | an acknowledged call was never stored | [withdrawn slot used again](R4-D5-withdrawn-slot-used-again.md) |  | fixed |
 | D6 | three disks took an heir's first output | [an heirs import on one side](R4-D6-an-heirs-import-on-one-side.md) |  | fixed |
 | D7 | retention took an iterative job's batch 0 | [load expired before it showed](R4-D7-load-expired-before-it-showed.md) |  | fixed |
-| D8 | a topic's settings become unsafe |  | `InputSafetyTest` | open |
-| D9 | a sink publishes behind a gap |  | none | open |
-| D10 | a read-only folder hides lost disks |  | `LostMetadataTest` | open |
+| D8 | a topic's settings become unsafe | [settings become unsafe](R4-D8-settings-become-unsafe.md) |  | fixed for input; the rest is U3 |
+| D9 | a sink publishes behind a gap | [rows behind a gap](R4-D9-rows-behind-a-gap.md) | `SinkOnFailingBrokersTest` | open |
+| D10 | a read-only folder hides lost disks | [read only folder hides lost disks](R4-D10-read-only-folder-hides-lost-disks.md) |  | fixed |
 | D11 | rows under a raised limit miss their topic |  | `SinkLimitsTest` | open |
-| D12 | `keep_hours` was confirmed and ignored | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) | `TopicReadingTest` | open; fixed in part |
+| D12 | `keep_hours` was confirmed and ignored | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
 | A1 | made-up records changed real rows | [made up records](R4-A1-made-up-records.md) |  | fixed |
-| A2 | a fault moves records to other batches | [guesses closed batches](R4-A2-guesses-closed-batches.md) | none | open |
+| A2 | a fault moves records to other batches | [guesses closed batches](R4-A2-guesses-closed-batches.md) | `EndProofTest` | open; fixed in part |
 | A3 | idempotency keys were forgotten | [keys forgotten](R4-A3-keys-forgotten.md) | none | open; fixed in part |
-| A4 | a wrong heir wrote rows and answers | [an heir is the same job](R4-A4-an-heir-is-the-same-job.md) | none | open; fixed in part |
+| A4 | a wrong heir wrote rows and answers | [an heir is the same job](R4-A4-an-heir-is-the-same-job.md) | none | open; fixed but for N972 |
 | A5 | a confirmed change was not in the archive | [confirmed change not in the archive](R4-A5-confirmed-change-not-in-the-archive.md) |  | fixed |
-| A6 | a follower serves aborted and deleted records |  | none | open |
+| A6 | a follower serves aborted and deleted records | [follower serves deleted records](R4-A6-follower-serves-deleted-records.md) | none | open; fixed in part |
 | A7 | a table job kept the old rules | [trial of known code](R4-A7-trial-of-known-code.md) |  | fixed |
-| A8 | "not stored" for a record that is scored |  | none | open |
-| A9 | a skip rejects another window |  | `SkipTest` | open |
-| A10 | tombstones are misread |  | `ErrorsTest`, `MessagesTest` | open |
-| A11 | a name with `_` misses its key |  | `FormatTest` | open |
-| A12 | odd CSV is misread |  | `FilesTest`, `FormatTest` | open |
-| A13 | Avro's numbers and units |  | `MisfitsTest` | open |
+| A8 | "not stored" for a record that is scored | [not stored but scored](R4-A8-not-stored-but-scored.md) |  | fixed |
+| A9 | a skip rejects another window | [skip of another window](R4-A9-skip-of-another-window.md) |  | fixed |
+| A10 | tombstones are misread | [tombstones](R4-A10-tombstones.md) |  | fixed |
+| A11 | a name with `_` misses its key | [leading underscore](R4-A11-leading-underscore.md) |  | fixed |
+| A12 | odd CSV is misread | [csv was guessed at](R4-A12-csv-was-guessed-at.md) |  | fixed |
+| A13 | Avro's numbers and units | [avro units and rounding](R4-A13-avro-units-and-rounding.md) |  | fixed |
 | A14 | files were skipped or doubled | [listing of files](R4-A14-listing-of-files.md) |  | fixed |
-| A15 | a rollback resets a counter |  | `CountersTest` | open |
-| A16 | the test kit makes a record late |  | `JobDriverTest` | open |
+| A15 | a rollback resets a counter | [rollback reset a counter](R4-A15-rollback-reset-a-counter.md) |  | fixed |
+| A16 | the test kit makes a record late | [test kit made a record late](R4-A16-test-kit-made-a-record-late.md) |  | fixed |
 | A17 | an heir began at the wrong record of a mirror | [place in a mirror](R4-A17-place-in-a-mirror.md) | `MirrorTest` | open; fixed in part |
-| A18 | another schema decodes records |  | `MisfitsTest`, `SchemaLogTest` | open |
-| A19 | what a login may not see counts as absent |  | `SinkSuccessionTest` | open |
+| A18 | another schema decodes records | [another schema](R4-A18-another-schema.md) | `SchemaLogTest` | open; fixed in part |
+| A19 | what a login may not see counts as absent | [hidden topics](R4-A19-hidden-topics.md), [unreadable groups](R4-A19-unreadable-groups.md) | `UnknownCutsTest` | open; fixed in part |
 | H1 | requests ended a coordinator | [requests end a coordinator](R4-H1-requests-end-a-coordinator.md) |  | fixed |
-| H2 | expired state stays on disk |  | `ColdStateTest` | open |
-| H3 | large values, lists and tables |  | none | open |
+| H2 | expired state stays on disk | [expired state stayed on disk](R4-H2-expired-state-stayed-on-disk.md) |  | fixed |
+| H3 | large values, lists and tables | [large values and long lists](R4-H3-large-values-and-long-lists.md) |  | fixed |
 | H4 | lineage had no bound | [lineage without a bound](R4-H4-lineage-without-a-bound.md) |  | fixed |
 | H5 | job, sink and archive waited in a circle | [refill waits for its own listing](R4-H5-refill-waits-for-its-own-listing.md), [waits in a circle](R4-H5-waits-in-a-circle.md) |  | fixed |
 | H6 | a warm-up or a skip failed the job | [warm up with untrue steps](R4-H6-warm-up-with-untrue-steps.md) |  | fixed |
 | H7 | a job's own upgrade restarted coordinators | [trial of known code](R4-A7-trial-of-known-code.md) |  | fixed |
-| H8 | a jar meets Takt's libraries |  | `JarClassLoaderTest` | open |
-| H9 | a sink's shards deadlock |  | none | open |
+| H8 | a jar meets Takt's libraries | [a jars own libraries](R4-H8-a-jars-own-libraries.md) |  | fixed |
+| H9 | a sink's shards deadlock | [shards deadlocked on a key](R4-H9-shards-deadlocked-on-a-key.md) |  | fixed |
 | H10 | a stalled upload stopped the job | [stalled upload](R4-H10-stalled-upload.md) |  | fixed |
-| H11 | a stale follower, or a sink's new topic, sticks |  | none | open |
-| H12 | a rollout takes a second member |  | none | open |
-| H13 | 750 jobs depose every leader |  | none | open |
+| H11 | a stale follower, or a sink's new topic, sticks | [sink in a topic made anew](R4-H11-sink-in-a-topic-made-anew.md) |  | fixed |
+| H12 | a rollout takes a second member | [rollout took a second member](R4-H12-rollout-took-a-second-member.md) |  | fixed |
+| H13 | 750 jobs depose every leader | [many jobs deposed leaders](R4-H13-many-jobs-deposed-leaders.md) | none | open; fixed in part |
 | H14 | a slow heir never took over | [slow heir never wins](R4-H14-slow-heir-never-wins.md) |  | fixed |
-| B1 | SIGTERM and rollouts hand nothing over |  | none | open |
-| B2 | `reconnect` ignored options | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) | none | open; fixed in part |
+| B1 | SIGTERM and rollouts hand nothing over |  | none | open; fixed in part |
+| B2 | `reconnect` ignored options | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
 | B3 | `retain` of a finished job |  | `DiskRoomTest` | open |
 | B4 | slow senders, and new tokens |  | `BearersTest` | open |
 | B5 | metrics in an outage |  | none | open |
@@ -445,7 +445,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | B11 | the status page |  | none | open |
 | B12 | short objects were not rewritten | [short objects](R4-B12-short-objects.md) |  | fixed |
 | B13 | a missing ACL is blamed on workers |  | none | open |
-| B14 | a forgotten option gets its default |  | `ModelTest` | open |
+| B14 | a forgotten option gets its default | [forgotten option](R4-B14-forgotten-option.md) |  | fixed |
 | T1 | new code is tried from empty state | [trial of known code](R4-A7-trial-of-known-code.md) | `TrueCallsTest` | open |
 | T2 | a transaction shortened a range | [range behind a transaction](R4-T2-range-behind-a-transaction.md) |  | fixed |
 | T3 | a job fed on its sink | [sink that is the input](R4-T3-sink-that-is-the-input.md) |  | fixed |
@@ -455,25 +455,36 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T7 | an heir with an `end` spoilt the archive | [an heir with an end](R4-T7-an-heir-with-an-end.md) |  | fixed |
 | T8 | the old sink passed for a new one | [old sink taken for new](R4-T8-old-sink-taken-for-new.md) |  | fixed |
 | T9 | an export forgot the sink's key | [old sink taken for new](R4-T8-old-sink-taken-for-new.md) |  | fixed |
-| T10 | a decoder's secret was dropped | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) | `TopicReadingTest` | open; fixed in part |
+| T10 | a decoder's secret was dropped | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
 | T11 | any mirror passed for an expired partition | [place in a mirror](R4-A17-place-in-a-mirror.md) |  | fixed |
 | T12 | a mirror drops a skip | [place in a mirror](R4-A17-place-in-a-mirror.md) | none | open; fixed in part |
-| T13 | a call before the start is never scored | [call before the start](R4-T13-call-before-the-start.md) | `BeginningTest` | open |
-| T14 | another cluster at the sink's address | [other kafka at the sinks address](R4-T14-other-kafka-at-the-sinks-address.md) | none | open |
-| T15 | another cluster at the cuts' address | [other kafka at the cuts address](R4-T15-other-kafka-at-the-cuts-address.md) | none | open |
-| T16 | a broker's clock empties the sink | [one brokers clock empties the sink](R4-T16-one-brokers-clock-empties-the-sink.md) | none | open |
-| T17 | `Gateway` tries only dead connections | [gateway tries only dead connections](R4-T17-gateway-tries-only-dead-connections.md) | none | open |
+| T13 | a call before the start is never scored | [call before the start](R4-T13-call-before-the-start.md) |  | fixed |
+| T14 | another cluster at the sink's address | [other kafka at the sinks address](R4-T14-other-kafka-at-the-sinks-address.md) | `SinkHomeTest` | open; fixed in part |
+| T15 | another cluster at the cuts' address | [other kafka at the cuts address](R4-T15-other-kafka-at-the-cuts-address.md) |  | fixed |
+| T16 | a broker's clock empties the sink | [one brokers clock empties the sink](R4-T16-one-brokers-clock-empties-the-sink.md) | none | open; fixed in part |
+| T17 | `Gateway` tries only dead connections | [gateway tries only dead connections](R4-T17-gateway-tries-only-dead-connections.md) |  | fixed |
 | T18 | purged keys went unnoticed | [purged keys](R4-T18-purged-keys.md) | `KeyLifetimeTest` | open; fixed in part |
-| T19 | `Gateway` gives up on 429 | [gateway gives up on 429](R4-T19-gateway-gives-up-on-429.md) | `GatewayTest` | open |
-| T20 | a window after a union | [window after a union](R4-T20-window-after-a-union.md) | `RunAheadTest` | open |
-| T21 | an added source is cut short | [added source is cut short](R4-T21-added-source-is-cut-short.md) | `SeveralSourcesTest` | open |
-| T22 | a skip of an iterated aggregate | [skip of an iterated aggregate](R4-T22-skip-of-an-iterated-aggregate.md) | `SkipTest` | open |
-| T23 | mini-batches escape the limit on rejects | [mini batches escape the reject limit](R4-T23-mini-batches-escape-the-reject-limit.md) | `ModelTest` | open |
-| T24 | an iterative job's state reads as null | [state of an iterative job is null](R4-T24-state-of-an-iterative-job-is-null.md) | `ModelTest` | open |
+| T19 | `Gateway` gives up on 429 | [gateway gives up on 429](R4-T19-gateway-gives-up-on-429.md) |  | fixed |
+| T20 | a window after a union | [window after a union](R4-T20-window-after-a-union.md) |  | fixed |
+| T21 | an added source is cut short | [added source is cut short](R4-T21-added-source-is-cut-short.md) |  | fixed |
+| T22 | a skip of an iterated aggregate | [skip of an iterated aggregate](R4-T22-skip-of-an-iterated-aggregate.md) |  | fixed |
+| T23 | mini-batches escape the limit on rejects | [mini batches escape the reject limit](R4-T23-mini-batches-escape-the-reject-limit.md) |  | fixed |
+| T24 | an iterative job's state reads as null | [state of an iterative job is null](R4-T24-state-of-an-iterative-job-is-null.md) |  | fixed |
 | T25 | two jobs split the sinks | [two jobs split the sinks](R4-T25-two-jobs-split-the-sinks.md) | none | open |
 | T26 | a restore revives a token | [restore brings a token back](R4-T26-restore-brings-a-token-back.md) | none | open |
-| T27 | a sink gets another registry | [sink reconnects to another registry](R4-T27-sink-reconnects-to-another-registry.md) | `SinkSuccessionTest` | open |
-| T28 | an ended range needs later records | [ended range needs later records](R4-T28-ended-range-needs-later-records.md) | none | open |
+| T27 | a sink gets another registry | [sink reconnects to another registry](R4-T27-sink-reconnects-to-another-registry.md) |  | fixed |
+| T28 | an ended range needs later records | [ended range needs later records](R4-T28-ended-range-needs-later-records.md) | `SealedRangeTest` | open |
+| T29 | a stopped job's archive took a wrong heir | [wrong heir of a stopped job](R4-T29-wrong-heir-of-a-stopped-job.md) |  | fixed |
+| T30 | a moved archive held input for ever | [moved archive holds input](R4-T30-moved-archive-holds-input.md) |  | fixed |
+| T31 | a repeated request deleted a later job | [repeated deletion](R4-T31-repeated-deletion.md) |  | fixed |
+| T32 | two long lists failed the job | [two long lists](R4-T32-two-long-lists.md) |  | fixed |
+| T33 | a jar borrows a node's library | [borrowed library](R4-T33-borrowed-library.md) | none | open |
+| T34 | a failed restore spoilt an archive | [failed restore spoils an archive](R4-T34-failed-restore-spoils-an-archive.md) |  | fixed |
+| T35 | `stop` returns before the archive has it | [stop before the archive](R4-T35-stop-before-the-archive.md) | none | open |
+| T36 | no change without the topic of cuts | [no change without cuts](R4-T36-no-change-without-cuts.md) | none | open |
+| T37 | a repeated submit after a deletion | [repeated submit after deletion](R4-T37-repeated-submit-after-deletion.md) | none | open |
+| T38 | a slow broker returns and leads | [slow broker returns](R4-T38-slow-broker-returns.md) | none | open |
+| T39 | a new partition has no proof | [added partition has no proof](R4-T39-added-partition-has-no-proof.md) | none | open |
 | | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |
 | | a `set` just after a stop was refused | [set after a stop](R4-set-refused-just-after-a-stop.md) | | fixed |
 
@@ -483,32 +494,32 @@ These rows replace the state that the tables above give. U names what only its j
 
 | id | what happens | state |
 | --- | --- | --- |
-| L1 | All metastore members are put back from copies under 2 to 10 s old. | open |
-| U1 | Older copies pass too, for a worker that starts only after 16 more leaders. | open |
-| E8 | Acknowledged input is lost in silence if one acknowledging broker's disk is emptied and the other gets an old image. | open |
-| E9 | State or output is gone though the input is whole: four disks take both sides of a job older than its retention, or five take the lineage. | open |
-| K1 | After the upgrade from 721f7938, three lost disks can still destroy a job's state until repair has moved its checkpoints. | open |
+| L1 | All metastore members are put back from copies under 2 to 10 s old. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
+| U1 | Older copies pass too, for a worker that starts only after 16 more leaders. | [fixed](R4-U1-forgotten-leaders.md) |
+| E8 | Acknowledged input is lost in silence if one acknowledging broker's disk is emptied and the other gets an old image. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
+| E9 | State or output is gone though the input is whole: four disks take both sides of a job older than its retention, or five take the lineage. | open after [an attempt](R4-E9-E4-whole-input.md) |
+| K1 | After the upgrade from 721f7938, three lost disks can still destroy a job's state until repair has moved its checkpoints. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
 | N125 | Three lost disks usually make output of 0dc1a56 unreadable for good. | open |
-| E4 | Rows that a Kafka sink loses do not come again once they are past `--retain`, even if the input is whole. | open |
+| E4 | Rows that a Kafka sink loses do not come again once they are past `--retain`, even if the input is whole. | [open](R4-E9-E4-whole-input.md) |
 | U2 | A gap in the middle of a sink's partition is found only by a background reading, while later rows go on being published. | open |
-| L12, K11 | A loss of sink rows that 0dc1a56 wrote, or that an old export does not account for, is missed unless it hits the last record batch. | open |
-| N35 | A sink's partition loses all rows of ef2796fd, and another producer's batch ends at the same offset. | open |
+| L12, K11 | A loss of sink rows that 0dc1a56 wrote, or that an old export does not account for, is missed unless it hits the last record batch. | L12 is open; for K11, [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
+| N35 | A sink's partition loses all rows of ef2796fd, and another producer's batch ends at the same offset. | [fixed](R4-N35-rows-that-may-have-expired.md) |
 | N187, N189 | One broker serves a compacted topic that was damaged before the upgrade: wrong values, missing keys, wrong offsets. | open |
-| L7 | Rot in a metastore member's very last record is taken for a torn write and cut. | open |
-| U3 | A topic's safe settings are checked only at the submit, so a later change lets acknowledged input or rows be lost or repeated unwarned. | open |
+| L7 | Rot in a metastore member's very last record is taken for a torn write and cut. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
+| U3 | A topic's safe settings are checked only at the submit, so a later change lets acknowledged input or rows be lost or repeated unwarned. | open; fixed in part with D8 |
 | U4 | A row over `max.message.bytes` never reaches its topic; only 256 bytes go to the rejects. | open |
 | K4 | An application's group whose name starts with `takt-`, and has no offset yet, can get the job's offsets and so skip its input. | open |
 | N214 | After a restore without an archive, some batches are in neither the old nor the new sink. | open |
-| K6, N720 | With the defaults (`LogAppendTime`), records go to other batches than in a calm run, which changes decisions (promise 1). | open |
+| K6, N720 | With the defaults (`LogAppendTime`), records go to other batches than in a calm run, which changes decisions (promise 1). | open; fixed in part with A2 |
 | W16, N242 | The same on a topic with producers' timestamps, which is Kafka's default: a broker's freeze, a job that is down, a stamp from the future, or a new partition's first second. | open |
 | E7 | An idempotent librdkafka producer's records are stored and scored twice after a timeout or refusal, or a change of leader on stock Kafka. | open |
 | U5 | A repeat with the same `Idempotency-Key` is scored twice, in silence, once the key is forgotten: after 40 minutes at 1,000 calls a second, and 8 at 20,000. | fixed with A3 |
 | N840 | Keys are also forgotten without notice if both `takt-requests-*` and `takt-keys-*` are deleted, or after a restart if Takt could not create the second. | open |
 | N780 | By default a new Kafka job's functions are called with made-up records. | fixed with A1 |
 | N972 | An heir with a wrong `--option` answers calls before its digests are compared: 134 of 677 keys got a second answer. | open; fixed in part with A4 |
-| N970, N971 | Two replicas of an archive each give a running heir. | N970 is [fixed](R4-N970-the-first-deed-decides.md), and N971 open |
-| N821 | On a source without stored cuts, an old cluster commits other rows than its heir, and a stale replica can end the running job. | open |
-| U6 | The fence has holes on Kafka too. | open |
+| N970, N971 | Two replicas of an archive each give a running heir. | [N970](R4-N970-the-first-deed-decides.md) and [N971](R4-N971-a-change-counts-with-its-deed.md) are fixed; the rest is U6 |
+| N821 | On a source without stored cuts, an old cluster commits other rows than its heir, and a stale replica can end the running job. | [open](R4-N821-no-fence-without-cuts.md) |
+| U6 | The fence has holes on Kafka too. | open; [fixed in part](R4-U6-holes-in-the-fence.md) |
 | U7 | A deposed broker that still answers for `TOPIC._claims` can hide the heir's claim, so the old job goes on publishing. | open |
 | N616 | A job that goes on in a mirror scores aborted or repeated records if they come after the submit, lie beyond 512 MiB, or cannot be told. | open |
 | K2 | A user's `Sink` with several shards gets one key's rows in different shards, so in no order. | open |
@@ -523,8 +534,8 @@ These rows replace the state that the tables above give. U names what only its j
 | N120, N221, W13 | Leftovers of old releases: a first batch comes twice after a backup of 0dc1a56 is restored; a reader gets stale rows if the metastore was restored under ef2796fd; workers read differing copies of a file beyond its first GiB. | open |
 | N370 | A sink's timestamps are out of order across partitions by up to 93 ms, and fall within one after a clock was over a minute ahead. | open |
 | C3, N85 | A job that kills its process without a trace can end every worker. | open |
-| N900 | A job that catches up in a small heap fails for memory, though its state could go to disk. | open |
-| N521 | A job whose broadcast table fits the heap once, but not three times, runs until its first recovery and then fails (800,000 rows in 400 MB). | open |
+| N900 | A job that catches up in a small heap fails for memory, though its state could go to disk. | open; its likely cause is fixed with H3 |
+| N521 | A job whose broadcast table fits the heap once, but not three times, runs until its first recovery and then fails (800,000 rows in 400 MB). | fixed with H3 |
 | N184 | A batch that sends one worker over 1,023 MiB, or whose rows or due windows do not fit, fails the job. | open |
 | N904 | An upgrade paused a job with an archive for over nine minutes. | fixed with H5; shown in the simulator |
 | U8 | A job with an archive stands still for as long as the store is away, if that happens at its start or within a change. | open |
