@@ -482,7 +482,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T34 | a failed restore spoilt an archive | [failed restore spoils an archive](R4-T34-failed-restore-spoils-an-archive.md) |  | fixed |
 | T35 | `stop` returns before the archive has it | [stop before the archive](R4-T35-stop-before-the-archive.md) | none | open |
 | T36 | no change without the topic of cuts | [no change without cuts](R4-T36-no-change-without-cuts.md) | none | open |
-| T37 | a repeated submit after a deletion | [repeated submit after deletion](R4-T37-repeated-submit-after-deletion.md) | none | open |
+| T37 | a repeated submit after a deletion | [repeated submit after deletion](R4-T37-repeated-submit-after-deletion.md) |  | fixed |
 | T38 | a slow broker returns and leads | [slow broker returns](R4-T38-slow-broker-returns.md) | none | open |
 | T39 | a new partition has no proof | [added partition has no proof](R4-T39-added-partition-has-no-proof.md) | none | open |
 | | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |

@@ -82,7 +82,7 @@ public final class Tombstones {
   }
 
   /** Whether a request with this token has changed a job of this name that is deleted now. */
-  boolean has(String name, ChangeToken token) {
+  public boolean has(String name, ChangeToken token) {
     return spent.has(name, token);
   }
 

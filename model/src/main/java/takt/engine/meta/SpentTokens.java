@@ -1,6 +1,5 @@
 package takt.engine.meta;
 
-import java.util.List;
 import java.util.stream.LongStream;
 import takt.base.StoredFormat;
 import takt.engine.job.ChangeToken;
@@ -27,13 +26,17 @@ public record SpentTokens(long[] hashes) {
   }
 
   public SpentTokens with(JobRecord deleted) {
-    List<JobRecord.Change> changes = deleted.changes();
+    long[] tokens =
+        LongStream.concat(
+                LongStream.of(ChangeToken.of(deleted.traits().token()).hash()),
+                deleted.changes().stream().mapToLong(JobRecord.Change::token))
+            .filter(token -> token != ChangeToken.NONE.hash())
+            .toArray();
     String job = deleted.spec().name();
     return new SpentTokens(
         LongStream.concat(
-                LongStream.of(hashes),
-                changes.stream().mapToLong(change -> hashOf(job, change.token())))
-            .skip(Math.max(0, hashes.length + changes.size() - KEPT))
+                LongStream.of(hashes), LongStream.of(tokens).map(token -> hashOf(job, token)))
+            .skip(Math.max(0, hashes.length + tokens.length - KEPT))
             .toArray());
   }
 

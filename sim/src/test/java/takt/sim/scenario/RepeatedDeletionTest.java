@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.JobState;
+import takt.engine.job.Submission;
 import takt.sim.cluster.SimJob;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
@@ -51,10 +52,38 @@ class RepeatedDeletionTest {
     }
   }
 
+  @Test
+  void aRepeatedSubmitDoesNotMakeADeletedJobAgain() {
+    Submission once = submission("pay", "s");
+    assertThat(Runs.refusalOf(trial, admin -> admin.submit(once))).isNull();
+    assertThat(Runs.refusalOf(trial, admin -> admin.cancel("pay"))).isNull();
+    assertThat(Runs.refusalOf(trial, admin -> admin.delete("pay", false))).isNull();
+
+    assertThat(Runs.refusalOf(trial, admin -> admin.submit(once)))
+        .asString()
+        .contains("has been deleted");
+    submit("pay");
+  }
+
   private void submit(String name) {
+    Submission submission = submission(name, "");
+    assertThat(Runs.refusalOf(trial, admin -> admin.submit(submission))).isNull();
+  }
+
+  private Submission submission(String name, String token) {
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(1, 1000, 1), 100, 7);
     SimJob job = new SimJob(name, new Fraud(5), log, Runs.ONE_ATTEMPT, 0);
     trial.cluster().loader().add(job);
-    assertThat(Runs.refusalOf(trial, admin -> admin.submit(job.submission()))).isNull();
+    Submission plain = job.submission();
+    return new Submission(
+        name,
+        plain.code(),
+        plain.jar(),
+        plain.options(),
+        plain.source(),
+        plain.sink(),
+        plain.settings(),
+        token,
+        null);
   }
 }

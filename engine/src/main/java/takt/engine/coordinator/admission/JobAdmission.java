@@ -18,6 +18,7 @@ import takt.engine.coordinator.admission.CodeTrial.Tried;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Jobs;
 import takt.engine.job.Archiving;
+import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
 import takt.engine.job.Descent;
 import takt.engine.job.JobLoader;
@@ -49,6 +50,14 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
   public void submit(
       Submission submission, Consumer<String> notices, CompletableFuture<Void> done) {
     String name = submission.name();
+    if (term.tombstones().has(name, ChangeToken.of(submission.token()))) {
+      done.completeExceptionally(
+          new IllegalArgumentException(
+              "this token has made a job "
+                  + name
+                  + ", which has been deleted; a new job needs a new token"));
+      return;
+    }
     if (term.reserved().containsValue(name)) {
       // Waits for the submission under way, since this may be a repeat of it, and it may yet be
       // refused.
