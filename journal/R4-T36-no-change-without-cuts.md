@@ -5,3 +5,5 @@
 **How it showed.** Each `set` of a stopped or cancelled job with an archive was refused, until it was resumed. Seen in 3 of 3 runs.
 
 **Cause.** Since the fix of [N971](R4-N971-a-change-counts-with-its-deed.md), a change counts only with its deed, and only a running job makes the topic of cuts again. That fix stays, since two answers are worse than a refusal.
+
+The refusal now says to resume the job.

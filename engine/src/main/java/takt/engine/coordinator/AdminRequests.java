@@ -221,7 +221,12 @@ public final class AdminRequests implements Admin {
           if (leader.term().tombstones().has(job, token)) {
             done.complete(null);
           } else {
-            find(leader, job).delete(token, freesInput, done);
+            JobSupervisor found = find(leader, job);
+            Runnable delete = () -> found.delete(token, freesInput, done);
+            found
+                .archiver()
+                .filter(its -> !freesInput)
+                .ifPresentOrElse(its -> its.afterLastCheckpoint(delete, done), delete);
           }
         });
   }

@@ -1,6 +1,7 @@
 package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.sim.scenario.ArchivedRun.NAME;
 
 import java.util.Set;
@@ -44,5 +45,21 @@ class DeletedForebearTest {
     Set<Long> freed = run.ask(run.trial, admin -> admin.deletedAmong(job));
 
     assertThat(freed).isEqualTo(freesInput ? job : Set.of());
+  }
+
+  @Test
+  void aStoppedJobIsDeletedOnlyOnceItsArchiveHasItsEnd() {
+    ArchivedRun run = new ArchivedRun(1);
+    run.until(run.trial, 70);
+    run.bucket.setAway(true);
+    run.ask(run.trial, admin -> admin.stop(NAME).thenApply(none -> true));
+    run.await("the stop", () -> !run.trial.cluster().job(NAME).state().isActive());
+    Runnable delete =
+        () -> run.ask(run.trial, admin -> admin.delete(NAME, false).thenApply(none -> true));
+    assertThatThrownBy(delete::run).hasMessageContaining("lacks its last checkpoint");
+
+    run.bucket.setAway(false);
+    delete.run();
+    assertThat(run.bucket.newestWhole().settled()).isTrue();
   }
 }

@@ -35,6 +35,7 @@ import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 import takt.engine.policy.ArchiveTuning;
+import takt.engine.policy.Intervals;
 import takt.engine.protocol.Heartbeat;
 
 /**
@@ -152,6 +153,33 @@ public final class Archiver {
   public void confirm(long fromBatch, CompletableFuture<Long> done) {
     unconfirmed.add(new Unconfirmed(fromBatch, done));
     scope.run(this::hasten);
+  }
+
+  /**
+   * Runs a task once the archive has the end of a job that has stopped or finished, or refuses it.
+   */
+  public void afterLastCheckpoint(Runnable task, CompletableFuture<?> done) {
+    afterLastCheckpoint(task, done, scope.millis() + ArchiveTuning.CHANGE_PATIENCE_MS);
+  }
+
+  private void afterLastCheckpoint(Runnable task, CompletableFuture<?> done, long untilMs) {
+    JobRecord now = job.record();
+    boolean hasEnd = now.state() == JobState.STOPPED || now.state() == JobState.FINISHED;
+    if (!scope.isOpen()
+        || !hasEnd
+        || lostTo != null
+        || !isDescribable(now)
+        || now.equals(restsAs)) {
+      task.run();
+    } else if (scope.millis() < untilMs) {
+      // In the term's scope, since another request may delete the job meanwhile.
+      term.scope().after(Intervals.QUICK_LOOK_MS, () -> afterLastCheckpoint(task, done, untilMs));
+    } else {
+      done.completeExceptionally(
+          new IllegalArgumentException(
+              "the job's archive %s still lacks its last checkpoint; try again later, or add --free-input if nobody will restore it"
+                  .formatted(address)));
+    }
   }
 
   /** Whether a job has had the archive, and no heir will need the input that it holds. */
@@ -389,7 +417,10 @@ public final class Archiver {
       then.run();
       return;
     }
-    changes.hinder(served, NO_DEED + "; the job goes on unchanged, so try again later");
+    changes.hinder(
+        served,
+        NO_DEED
+            + "; the job goes on unchanged, so try again later. If that topic was deleted, resume the job first");
     deeds.contend(
         job.record().spec(),
         written,
