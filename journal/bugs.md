@@ -432,7 +432,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | H12 | a rollout takes a second member | [rollout took a second member](R4-H12-rollout-took-a-second-member.md) |  | fixed |
 | H13 | 750 jobs depose every leader | [many jobs deposed leaders](R4-H13-many-jobs-deposed-leaders.md) | none | open; fixed in part |
 | H14 | a slow heir never took over | [slow heir never wins](R4-H14-slow-heir-never-wins.md) |  | fixed |
-| B1 | SIGTERM and rollouts hand nothing over |  | none | open; fixed in part |
+| B1 | SIGTERM and rollouts hand nothing over | [sigterm beside an absent sink](R4-B1-sigterm-beside-an-absent-sink.md) |  | fixed |
 | B2 | `reconnect` ignored options | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
 | B3 | `retain` of a finished job |  | `DiskRoomTest` | open |
 | B4 | slow senders, and new tokens |  | `BearersTest` | open |

@@ -9,6 +9,9 @@ public interface LedJob {
   /** A sentence that says why it stands still; empty while it moves. */
   String waitingFor();
 
+  /** Whether it commits nothing. A job that waits only for its sink still commits. */
+  boolean standsStill();
+
   /** Whether its code is new to most workers. */
   boolean isCold();
 

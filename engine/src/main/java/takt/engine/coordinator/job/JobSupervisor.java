@@ -121,6 +121,11 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     return standstill.sentence();
   }
 
+  @Override
+  public boolean standsStill() {
+    return standstill.standsStill();
+  }
+
   public ClusterView.Job clusterView() {
     return attempts.clusterView(waitingFor());
   }

@@ -78,6 +78,10 @@ final class StandstillWatch {
         .formatted(finding.subject(), finding.what(), since, finding.remedy());
   }
 
+  boolean standsStill() {
+    return finding != null && isStill(job.get());
+  }
+
   /** Hears the last committed batch. The first call does not count as progress. */
   void committed(long batch) {
     held.committed(batch);

@@ -232,7 +232,7 @@ public final class Membership {
   private void maybeLetStop(int seat) {
     long staying = IntStream.of(roster.seats(Standing::answers)).filter(s -> !isLeaving(s)).count();
     if (staying < BlockPlacement.quorumOf(roster)
-        || jobs.stream().noneMatch(job -> job.mayNeed(seat) && job.waitingFor().isEmpty())) {
+        || jobs.stream().noneMatch(job -> job.mayNeed(seat) && !job.standsStill())) {
       markDown(seat, "it has stopped");
     } else {
       doubt(seat);
