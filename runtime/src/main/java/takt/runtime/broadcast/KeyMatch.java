@@ -32,9 +32,11 @@ enum KeyMatch {
   }
 
   static KeyMatch of(long word) {
-    if ((int) word < 0 || (int) word >= ALL.length) {
+    int mark = (int) word;
+    boolean mayNameColumn = mark == SAME.word() || mark == TOMBSTONE.word();
+    if (mark < 0 || mark >= ALL.length || (mark != word && !mayNameColumn)) {
       throw new DamagedDataException("Damaged row of a table: its key's mark is " + word);
     }
-    return ALL[(int) word];
+    return ALL[mark];
   }
 }
