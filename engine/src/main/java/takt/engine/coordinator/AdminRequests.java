@@ -223,10 +223,12 @@ public final class AdminRequests implements Admin {
           } else {
             JobSupervisor found = find(leader, job);
             Runnable delete = () -> found.delete(token, freesInput, done);
-            found
-                .archiver()
-                .filter(its -> !freesInput)
-                .ifPresentOrElse(its -> its.afterLastCheckpoint(delete, done), delete);
+            found.onceStopIsKnown(
+                () ->
+                    found
+                        .archiver()
+                        .filter(its -> !freesInput)
+                        .ifPresentOrElse(its -> its.afterLastCheckpoint(delete, done), delete));
           }
         });
   }
