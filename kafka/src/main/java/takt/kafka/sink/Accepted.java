@@ -17,14 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param repeatsBefore the batch before which rows may be written a second time
  * @param gapsBeforeMs the Unix time before which rows were written that may follow a gap
  * @param cluster the id of the Kafka cluster that has become the {@link SinkHome}, if any
+ * @param idsThere producer ids from that cluster, for the eras so far. It may give the job's
+ *     earlier ids to others.
  */
 record Accepted(
     long lossBefore,
     List<Long> producerIds,
     long repeatsBefore,
     long gapsBeforeMs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster) {
-  static final Accepted NOTHING = new Accepted(0, List.of(), 0, 0, null);
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> idsThere) {
+  static final Accepted NOTHING = new Accepted(0, List.of(), 0, 0, null, null);
   static final String LOSS = "accept_loss";
   static final String REPEATS = "accept_repeats";
   static final String GAPS = "accept_gaps";
@@ -38,18 +41,18 @@ record Accepted(
 
   Accepted withLoss(long beforeBatch, long producerId) {
     List<Long> ids = Stream.concat(producerIds.stream(), Stream.of(producerId)).toList();
-    return new Accepted(beforeBatch, ids, repeatsBefore, gapsBeforeMs, cluster);
+    return new Accepted(beforeBatch, ids, repeatsBefore, gapsBeforeMs, cluster, idsThere);
   }
 
   Accepted withRepeats(long beforeBatch) {
-    return new Accepted(lossBefore, producerIds, beforeBatch, gapsBeforeMs, cluster);
+    return new Accepted(lossBefore, producerIds, beforeBatch, gapsBeforeMs, cluster, idsThere);
   }
 
   Accepted withGaps(long beforeMs) {
-    return new Accepted(lossBefore, producerIds, repeatsBefore, beforeMs, cluster);
+    return new Accepted(lossBefore, producerIds, repeatsBefore, beforeMs, cluster, idsThere);
   }
 
-  Accepted withCluster(String id) {
-    return new Accepted(lossBefore, producerIds, repeatsBefore, gapsBeforeMs, id);
+  Accepted withCluster(String id, List<Long> itsIds) {
+    return new Accepted(lossBefore, producerIds, repeatsBefore, gapsBeforeMs, id, itsIds);
   }
 }

@@ -36,12 +36,13 @@ record Bequest(SinkFacts facts, LogSink.Opening reached) {
 
   /** The archived job is no earlier job of its heir's, which counts those rows as its own. */
   PinnedSink appliedTo(PinnedSink fresh) throws IOException {
-    long producerId = SinkPlan.read(reached.plan()).producerId();
+    SinkFacts.Writing was = requireNonNull(facts.writing());
+    PinnedSink accepting = fresh.with(fresh.connection(), was.accepted());
+    long producerId = accepting.producerIds(SinkPlan.read(reached.plan())).get(0);
     List<EarlierJob> earlier =
         requireNonNull(facts.earlierJobs()).stream()
             .filter(job -> !job.producerIds().contains(producerId))
             .toList();
-    SinkFacts.Writing was = requireNonNull(facts.writing());
     PinnedSink heir =
         fresh.after(earlier, facts.earlierPage()).with(fresh.connection(), was.accepted());
     return was.earlierSchemas() == null

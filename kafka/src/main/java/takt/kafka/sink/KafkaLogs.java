@@ -31,6 +31,7 @@ final class KafkaLogs implements HeritableLogs {
   private final SinkClaims claims;
   private final Accepted accepted;
   private final List<Long> producerIds;
+  private final long claimant;
   private final List<Long> oldShards;
   private final List<SinkTopic> topics = new ArrayList<>();
   private final List<SinkTopic> topicOfLog = new ArrayList<>();
@@ -52,6 +53,7 @@ final class KafkaLogs implements HeritableLogs {
     claims = new SinkClaims(pinned, home, job.jobId());
     accepted = pinned.acceptedOrNothing();
     producerIds = pinned.producerIds(plan);
+    claimant = plan.producerId();
     WatchedJobs earlier = new WatchedJobs(pinned);
     for (SinkPlan.Topic planned : plan.topics()) {
       boolean lists = topics.size() == job.outputs().size();
@@ -219,20 +221,18 @@ final class KafkaLogs implements HeritableLogs {
 
   @Override
   public CompletableFuture<Void> claimFrom(long batch) {
-    return onOwnThread(
-        () -> claims.claim(batch, new SinkClaims.Claim(jobName, producerIds.get(0))));
+    return onOwnThread(() -> claims.claim(batch, new SinkClaims.Claim(jobName, claimant)));
   }
 
   @Override
   public void writeAs(int generation) {
-    heirs = new HeirWatch(pinned, producerIds.get(0), generation);
+    heirs = new HeirWatch(pinned, claimant, generation);
   }
 
   @Override
   public CompletableFuture<Void> takeOver(int generation) {
     return onOwnThread(
-        () ->
-            claims.takeOver(producerIds.get(0), generation, new SinkClaims.Claim(jobName, writer)));
+        () -> claims.takeOver(claimant, generation, new SinkClaims.Claim(jobName, writer)));
   }
 
   @Override

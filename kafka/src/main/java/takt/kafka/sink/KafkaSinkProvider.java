@@ -269,7 +269,13 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
     accepted = repeats == 0 ? accepted : accepted.withRepeats(repeats);
     long gaps = address.number(Accepted.GAPS, 1, Long.MAX_VALUE, 0);
     accepted = gaps == 0 ? accepted : accepted.withGaps(gaps);
-    accepted = cluster == null ? accepted : accepted.withCluster(cluster);
+    if (cluster != null && !cluster.equals(accepted.cluster())) {
+      List<Long> ids = new ArrayList<>();
+      while (ids.size() <= accepted.producerIds().size()) {
+        ids.add(sink.newProducerId());
+      }
+      accepted = accepted.withCluster(cluster, ids);
+    }
     return pinned.with(connection, accepted.equals(Accepted.NOTHING) ? null : accepted).write();
   }
 

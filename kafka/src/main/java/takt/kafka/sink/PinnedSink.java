@@ -174,8 +174,11 @@ record PinnedSink(
 
   /** The job's, by era. */
   List<Long> producerIds(SinkPlan plan) {
-    return Stream.concat(Stream.of(plan.producerId()), acceptedOrNothing().producerIds().stream())
-        .toList();
+    Accepted given = acceptedOrNothing();
+    boolean hasMoved = plan.cluster() != null && !plan.cluster().equals(given.cluster());
+    List<Long> there = hasMoved && given.idsThere() != null ? given.idsThere() : List.of();
+    Stream<Long> all = Stream.concat(Stream.of(plan.producerId()), given.producerIds().stream());
+    return Stream.concat(there.stream(), all.skip(there.size())).toList();
   }
 
   /** The earlier jobs, unless an operator has accepted that their rows may be missing. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.LogSink;
@@ -35,6 +36,19 @@ class SinkHomeTest {
 
         try (OpenSink moved = astray.reconnect("accept_cluster=" + here)) {
           moved.append(moved.start(0), "accepted");
+          var partition = new TopicPartition(topic, 0);
+          assertThat(
+                  SharedBroker.ADMIN
+                      .describeProducers(List.of(partition))
+                      .partitionResult(partition)
+                      .get()
+                      .activeProducers())
+              .as("the new cluster may give the old one's producer id to another")
+              .singleElement()
+              .matches(writer -> writer.producerId() != plan.producerId());
+          try (OpenSink again = moved.reconnect("accept_cluster=" + here)) {
+            assertThat(again.start(0).entries()).as("its own row is still known").isOne();
+          }
         }
       }
       assertThat(SharedBroker.values(topic)).containsExactly("accepted");
