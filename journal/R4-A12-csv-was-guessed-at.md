@@ -9,7 +9,7 @@
 | A byte order mark split a key on Kafka. | Only the scanner of files knew the mark. | `CsvDecoder` drops it. |
 
 To reject every spare cell would refuse files whose rows all end in a delimiter. To go by the first row would misread a file whose first row has the stray one.
-So the narrowest of the first 100 rows decides, and a lone row proves nothing. A text whose rows leave out the header's own spare cells keeps to no width, and is read as before.
+To go by the narrowest let one short row reject 4,999 others, as the independent test of this fix showed. So the first 100 rows decide, without their narrowest tenth, and a lone row proves nothing. A text whose rows leave out the header's own spare cells keeps to no width, and is read as before.
 On Kafka there are no other rows to go by. There a spare cell passes only if
 the last value cannot be empty.
 

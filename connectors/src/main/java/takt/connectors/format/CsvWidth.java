@@ -1,6 +1,8 @@
 package takt.connectors.format;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -19,15 +21,14 @@ public final class CsvWidth {
   private CsvWidth() {}
 
   /**
-   * The most cells that a row may have: the header's, or more if several first rows all have more.
-   * There is no limit if a row leaves out the header's own spare cells, since the text's writer
-   * then keeps to no width.
+   * The most cells that a row may have: the header's, or more if nine in ten of several first rows
+   * have more. There is no limit if a row leaves out the header's own spare cells, since the text's
+   * writer then keeps to no width.
    */
   public static int most(List<String> header, Rows rows, CsvSplitter splitter) throws IOException {
     int named = FieldNames.namedWidth(header);
-    int least = Integer.MAX_VALUE;
-    int sound = 0;
-    for (int seen = 0; seen < ROWS_SEEN && least > named; seen++) {
+    List<Integer> widths = new ArrayList<>();
+    for (int seen = 0; seen < ROWS_SEEN; seen++) {
       byte[] row = rows.next();
       if (row.length == 0) {
         break;
@@ -35,21 +36,24 @@ public final class CsvWidth {
       try {
         int cells = splitter.split(row, 0, row.length);
         if (cells >= named && !isHeader(header, splitter)) {
-          least = Math.min(least, cells);
-          sound++;
+          widths.add(cells);
         }
       } catch (DecodeException expected) {
         // It is rejected when it is read.
       }
     }
-    if (least < header.size()) {
+    Collections.sort(widths);
+    if (!widths.isEmpty() && widths.get(0) < header.size()) {
       return Integer.MAX_VALUE;
     }
-    return sound > 1 ? least : header.size();
+    return widths.size() > 1 ? widths.get(widths.size() / 10) : header.size();
   }
 
   /** Whether the row that was just split starts as the header does, as where files were joined. */
   private static boolean isHeader(List<String> header, CsvSplitter row) {
-    return new String(row.text(), 0, row.end(0)).strip().equals(header.get(0));
+    return new String(row.text(), 0, row.end(0))
+        .replace("\uFEFF", "")
+        .strip()
+        .equals(header.get(0));
   }
 }

@@ -479,4 +479,14 @@ class FilesTest {
       assertThat(records(open(""))).hasSize(14);
     }
   }
+
+  @Test
+  void oneOddRowDoesNotNarrowTheOthers() throws IOException {
+    String header = "sale_id,item,note\n";
+    String row = "1,tea,paid,\n";
+    for (String rows : List.of(row.repeat(20) + "2,jam,\n", row + "\uFEFF" + header + row)) {
+      write("a.csv", header + rows);
+      assertThat(records(open(""))).isNotEmpty().noneMatch(each -> each.contains("columns"));
+    }
+  }
 }
