@@ -48,6 +48,7 @@ public final class JobUpgrade {
   private boolean isBeforeBatchZero;
 
   private boolean hasEnded;
+  private boolean isUnasked;
 
   private List<String> earlierFields = List.of();
   private List<String> inputFields = List.of();
@@ -105,22 +106,34 @@ public final class JobUpgrade {
           new IllegalArgumentException(
               "the job's load is part of batch 0, which would run with two revisions; upgrade it"
                   + " once that batch is committed, or submit the new code as a new job"));
-    } else {
+    } else if (old.listedCode().stream().noneMatch(had -> had.isSameAs(next.code(), jar))) {
       RecentInput.find(
-          term,
-          job.scope(),
-          old,
-          next.code(),
-          jar,
-          input -> {
-            UpgradeTrial onInput = new UpgradeTrial(term, old, input);
-            onInput.fetchFiles(
-                job.scope(), term.context().blocks(), () -> tryOut(next, jar, head, onInput));
-          });
+          term, job.scope(), old, input -> tryOutOn(input, RecentInput.NONE, next, jar, head));
+    } else if (isUnasked) {
+      RecentInput.find(
+          term, job.scope(), old, input -> tryOutOn(RecentInput.NONE, input, next, jar, head));
+    } else {
+      // Code that the job has had could fail only for the trial's empty state or its machine.
+      tryOutOn(RecentInput.NONE, RecentInput.NONE, next, jar, head);
     }
   }
 
-  private void tryOut(JobSpec next, byte[] jar, Head head, UpgradeTrial onInput) {
+  /** Marks an upgrade that nobody has asked for; see {@link StricterReading}. */
+  JobUpgrade unasked() {
+    isUnasked = true;
+    return this;
+  }
+
+  private void tryOutOn(
+      RecentInput toRun, RecentInput toDecode, JobSpec next, byte[] jar, Head head) {
+    UpgradeTrial trial = new UpgradeTrial(term, old, toRun);
+    StricterReading reading = new StricterReading(term, old, jar, toDecode);
+    trial.fetchFiles(
+        job.scope(), term.context().blocks(), () -> tryOut(next, jar, head, trial, reading));
+  }
+
+  private void tryOut(
+      JobSpec next, byte[] jar, Head head, UpgradeTrial onInput, StricterReading reading) {
     CodeTrial trial = new CodeTrial(term, jar);
     trial.run(
         () -> {
@@ -131,6 +144,7 @@ public final class JobUpgrade {
                   loaded -> {
                     check(loaded, next.code(), head);
                     onInput.check(loaded);
+                    reading.check(loaded);
                   });
           return fitOutputs(
               tried.with(tried.spec().code().replacing(from.shape(), from.dropped(), inputFields)),

@@ -20,7 +20,6 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.engine.coordinator.LeaderTerm;
-import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
@@ -40,21 +39,10 @@ record RecentInput(List<Manifest> manifests) {
   /** What one batch took of one partition. */
   private record Range(Position from, Position to) {}
 
-  /**
-   * Looks further back the less input the last batches had. Code that the job has had gets none: it
-   * has been tried or has run, and could fail here only for the trial's empty state or its machine.
-   */
-  static void find(
-      LeaderTerm term,
-      Scope scope,
-      JobRecord job,
-      Code next,
-      byte[] jar,
-      Consumer<RecentInput> done) {
-    if (job.listedCode().stream().anyMatch(had -> had.isSameAs(next, jar))) {
-      done.accept(new RecentInput(List.of()));
-      return;
-    }
+  static final RecentInput NONE = new RecentInput(List.of());
+
+  /** Looks further back the less input the last batches had. */
+  static void find(LeaderTerm term, Scope scope, JobRecord job, Consumer<RecentInput> done) {
     LogReader log = new LogReader(scope, term.context().blocks(), job.id());
     log.read(
         Long.MAX_VALUE,
