@@ -17,3 +17,5 @@ A source of c9991584 has no such list. Taking it as empty would refuse the input
 **Left.** Input in the 2 s after a change is acknowledged. The settings of sinks and of the topics of cuts and keys are not checked again.
 
 **Tests.** `DecideTest.whileItsTopicIsUnsafeAJobTakesNoNewInputAndSaysWhy`, `InputSafetyTest.ingestRefusesATopicThatHasBecomeUnsafeSinceTheSubmit`.
+
+The independent test of this fix showed the gap for a job of c9991584: one coordinator's restart cleared the refusal, and 10 acknowledged payments were lost.

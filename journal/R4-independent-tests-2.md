@@ -34,3 +34,11 @@ It found T32 and T33.
 - It read the changed tests of 083156e0, 1058db20 and 488ddb52, and found them as strict. It asked for a case with a high partition, which 21f88d83 adds.
 - Lead: with 6 s batches, values of 200 kB and heaps of 400 MB, the replay after a kill failed for memory, twice.
 - Not tried: skips across V5, resting counters, left-out options, iterative rejects, expiry on disk, recovery of large tables, a jar's URLs.
+
+## The fixes to heirs, at cce1fed1
+
+It found T34 to T37, and a fault in T31's fix. None lost or changed a row.
+
+- 40 races of a `set` against a replica's heir held, with both winners. So did chains of wrong heirs, three PostgreSQL shards under kills, and 408 jobs under kills.
+- It found the changed test of 8c1ef43b as strict.
+- Lead: a wrong heir with another sink did not fail on a sparse job, in 3 of 3 runs. It probably bars the right one then.

@@ -394,7 +394,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | D5 | an acknowledged call was never stored | [withdrawn slot used again](R4-D5-withdrawn-slot-used-again.md) |  | fixed |
 | D6 | three disks took an heir's first output | [an heirs import on one side](R4-D6-an-heirs-import-on-one-side.md) |  | fixed |
 | D7 | retention took an iterative job's batch 0 | [load expired before it showed](R4-D7-load-expired-before-it-showed.md) |  | fixed |
-| D8 | a topic's settings become unsafe | [settings become unsafe](R4-D8-settings-become-unsafe.md) |  | fixed for input; the rest is U3 |
+| D8 | a topic's settings become unsafe | [settings become unsafe](R4-D8-settings-become-unsafe.md) | none | open; fixed for the input of new jobs |
 | D9 | a sink publishes behind a gap | [rows behind a gap](R4-D9-rows-behind-a-gap.md) | `SinkOnFailingBrokersTest` | open |
 | D10 | a read-only folder hides lost disks | [read only folder hides lost disks](R4-D10-read-only-folder-hides-lost-disks.md) |  | fixed |
 | D11 | rows under a raised limit miss their topic |  | `SinkLimitsTest` | open |
@@ -485,6 +485,8 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T37 | a repeated submit after a deletion | [repeated submit after deletion](R4-T37-repeated-submit-after-deletion.md) |  | fixed |
 | T38 | a slow broker returns and leads | [slow broker returns](R4-T38-slow-broker-returns.md) | none | open |
 | T39 | a new partition has no proof | [added partition has no proof](R4-T39-added-partition-has-no-proof.md) | none | open |
+| T40 | a job's own upgrade rejects sound input | [own upgrade rejects sound input](R4-T40-own-upgrade-rejects-sound-input.md) | none | open; fixed in part |
+| T41 | two stray quotes hide the rows between | [two stray quotes](R4-T41-two-stray-quotes.md) | none | open |
 | | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |
 | | a `set` just after a stop was refused | [set after a stop](R4-set-refused-just-after-a-stop.md) | | fixed |
 

@@ -24,6 +24,7 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
+import takt.knownbugs.KnownBug;
 
 /** A value that disagrees with its schema is a reject, and is never read as another value. */
 class MisfitsTest {
@@ -300,6 +301,19 @@ class MisfitsTest {
     assertThat(decode(Format.PROTOBUF, schema.formatted("010"), One.class, eightAndTen).n())
         .as("field 010")
         .isEqualTo(8);
+  }
+
+  @Test
+  @KnownBug(id = "R4-A18", failsWith = "[the nested extension]")
+  void anExtensionInsideAMessageIsRead() throws IOException {
+    record Fee(long n, @Nullable Long fee) {}
+    String schema =
+        "syntax = \"proto2\"; message M { optional int64 n = 1; extensions 2 to 9; }"
+            + " message Fees { extend M { optional int64 fee = 2; } }";
+
+    assertThat(decode(Format.PROTOBUF, schema, Fee.class, "0008011007"))
+        .as("the nested extension")
+        .isEqualTo(new Fee(1, 7L));
   }
 
   @Test
