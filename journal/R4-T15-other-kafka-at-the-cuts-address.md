@@ -13,6 +13,6 @@ the same range, and compare each record's batch.
 **Fix.** A job makes its topic of cuts again only on the cluster of `Pin.home`, and otherwise waits and says why. If that cluster is gone for good, a `reconnect` with
 `accept=lost_cuts` makes the topic on the new one. The first fix checked only where the topic was missing, and let `home` stay. The independent test of that fix broke
 both: a refused submit made the topic on the wrong cluster, and a backfill passed after the cuts had moved, each with 18 wrong rows. A `reconnect` now stores the new home,
-and a job checks it at each topic that is new to it. A source of an earlier release has that check from its next `reconnect`, since its `home` may be stale. A seal that marks a hole was not built.
+and the leader and each worker check it. The leader's check alone changed nothing, since workers go on in any topic that has begun. A source of an earlier release has that check from its next `reconnect`, since its `home` may be stale. A seal that marks a hole was not built.
 
 **Test.** `UnknownCutsTest.anotherClusterGetsTheCutsOnlyIfTheirLossIsAccepted`.

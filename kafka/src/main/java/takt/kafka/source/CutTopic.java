@@ -136,9 +136,7 @@ final class CutTopic implements Closeable {
   void provideFor(InputTopic input, int partitions) throws IOException {
     Topics topics = links.topics();
     TopicDescription found = topics.describe(pin.topic()).orElse(null);
-    // Before version 5, a reconnect that moved the cuts left their home as it was.
-    boolean mustBeHome =
-        found == null || (input.pinned.accepted() != null && !found.topicId().equals(begun));
+    boolean mustBeHome = found == null || (knowsHome(input) && !found.topicId().equals(begun));
     if (mustBeHome && topics.clusterId().hashCode() != pin.home()) {
       throw new IOException(pin.notHome());
     }
@@ -160,6 +158,23 @@ final class CutTopic implements Closeable {
           begun = found.topicId();
         }
       }
+    }
+  }
+
+  /** Before version 5, a reconnect that moved the cuts left their home as it was. */
+  private static boolean knowsHome(InputTopic input) {
+    return input.pinned.accepted() != null;
+  }
+
+  /** Throws if a wire has found the topic on another cluster than the job's cuts are. */
+  void requireHome(InputTopic input, BrokerRequests wire) throws IOException {
+    String cluster = wire.clusterId();
+    if (cluster != null
+        && cluster.hashCode() != pin.home()
+        && knowsHome(input)
+        && wire.knowsTopic()) {
+      wire.refresh(); // Its next user must see that the address leads back.
+      throw new IOException(pin.notHome());
     }
   }
 

@@ -142,6 +142,7 @@ final class SealKeeper {
   /** Makes one step of progress, with a brief poll of the wire. */
   void step() throws IOException {
     incarnation.doubted();
+    cuts.requireHome(wire);
     if (logs.isEmpty()) {
       findLogs();
     }

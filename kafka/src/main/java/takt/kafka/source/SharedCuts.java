@@ -14,6 +14,7 @@ import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.ReaderContext;
+import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaFailure;
 
 /** One job's part, in one process, in the cuts that it shares with other jobs. Thread-safe. */
@@ -41,6 +42,10 @@ final class SharedCuts {
     this.progress = progress;
     this.jobId = jobId;
     clock = new ClockCheck(input, topic.pin.home(), jobId);
+  }
+
+  void requireHome(BrokerRequests wire) throws IOException {
+    topic.requireHome(input, wire);
   }
 
   /** Adds a reader to the keeper that stores and fetches seals for its attempt. */
