@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import takt.api.Context;
 import takt.api.Job;
@@ -33,6 +34,18 @@ class TrueCallsTest {
    * @param seen for each stage and record, all that its calls were given
    */
   private record Watchful(Map<String, Set<String>> seen) implements Mute {
+    /** Equal workloads share a compiled program, also between tests, and so would share notes. */
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(@Nullable Object other) {
+      return this == other;
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(this);
+    }
+
     @Override
     public Job job() {
       return (pipeline, options) -> {
