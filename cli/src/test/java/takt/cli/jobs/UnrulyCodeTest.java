@@ -304,7 +304,7 @@ class UnrulyCodeTest {
     submit("silent").ok();
 
     assertThat(takt("set", "--name=silent", "gate", "\"\"").ok()).isEqualToIgnoringWhitespace("0");
-    takt("upgrade", "--name=silent", jar).ok();
+    takt("upgrade", "--name=silent", jar, "--option=does=silent").ok();
     takt("stop", "--name=silent").ok();
     assertThat(client().job("silent").state()).isEqualTo(JobState.STOPPED);
   }
