@@ -22,3 +22,5 @@ record, by the job's own rule, and ingest and the gateway answer 410 for a recor
 A partition whose beginning has been trimmed counts as begun. Plain producers' records before the start are passed over, as the manual says.
 
 **Test.** `BeginningTest.ingestKnowsExactlyWhichNewRecordsTheJobPassesOver`. It replaces an expected failure that demanded the wrong fix.
+
+The independent test of this fix found two costs. With 128 partitions, a new gateway answered 14 to 20 s late, since it opened a scan for each. One scan now serves all that wait. And a request without a key gets 503, though it is scored, while a transaction hides its partition's first record. That stays.

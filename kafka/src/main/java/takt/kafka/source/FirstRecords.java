@@ -1,7 +1,9 @@
 package takt.kafka.source;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +28,9 @@ final class FirstRecords {
   private final InputTopic topic;
   private final Map<Integer, Passed> known = new ConcurrentHashMap<>();
 
+  /** A scan is dear to open, so it serves all partitions that wait for one. */
+  private final Set<Integer> asked = ConcurrentHashMap.newKeySet();
+
   /** Each question is of a request under way, and those are bounded. */
   private final Executor searcher =
       new ThreadPoolExecutor(
@@ -42,9 +47,11 @@ final class FirstRecords {
 
   /** Completes at once if the partition's first record is known. */
   CompletableFuture<Boolean> passesOver(int partition, long offset) {
-    return isKnown(partition, offset)
-        ? CompletableFuture.completedFuture(offset < passed(partition).offset)
-        : CompletableFuture.supplyAsync(() -> search(partition, offset), searcher);
+    if (isKnown(partition, offset)) {
+      return CompletableFuture.completedFuture(offset < passed(partition).offset);
+    }
+    asked.add(partition);
+    return CompletableFuture.supplyAsync(() -> search(partition, offset), searcher);
   }
 
   private Passed passed(int partition) {
@@ -60,7 +67,9 @@ final class FirstRecords {
   private boolean search(int partition, long offset) {
     if (!isKnown(partition, offset)) {
       try (TopicScan scan = new TopicScan(topic)) {
+        asked.remove(partition);
         readOn(scan, partition);
+        readOnInOthers(scan);
         if (!isKnown(partition, offset)) {
           throw new IOException("an open transaction hides where the job begins to read");
         }
@@ -69,6 +78,19 @@ final class FirstRecords {
       }
     }
     return offset < passed(partition).offset;
+  }
+
+  private void readOnInOthers(TopicScan scan) {
+    try {
+      for (int other : List.copyOf(asked)) {
+        asked.remove(other);
+        if (!passed(other).isFinal) {
+          readOn(scan, other);
+        }
+      }
+    } catch (IOException | IndexOutOfBoundsException expected) {
+      // That partition is away, or newer than the scan. Its own search follows.
+    }
   }
 
   private void readOn(TopicScan scan, int partition) throws IOException {
