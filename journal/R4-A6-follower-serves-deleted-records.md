@@ -19,3 +19,5 @@
 **Left.** A copy that is stale already, or is put back from an image older than `delete.retention.ms`, is still read if it leads or the leader's copy is damaged. Brokers do not compare compacted copies, as in [N187](N187-compaction-hides-damage.md).
 
 **Tests.** `FetchesTest.whatACompactedLeaderHasRemovedIsSoughtOnNoFollower`, `ExpiryTest.tombstonesAndMarkersStayUntilEveryReplicaHasThem`.
+
+The independent test of this fix set the leader's clock two days ahead. It dropped a new tombstone, and a job that now read only the leader kept the key. A cleaner therefore also keeps tombstones while its clock is ahead of most brokers'.

@@ -12,12 +12,19 @@ public final class Tombstones {
   /** Of the cleaning that this thread is at. */
   private static final ThreadLocal<Boolean> ARE_KEPT = ThreadLocal.withInitial(() -> false);
 
+  /** A cleaner goes by its own clock, so it keeps them while that is ahead of the agreed one. */
+  private static final long MOST_AHEAD_MS = 30_000;
+
   private Tombstones() {}
 
   /** Called before a cleaning, which covers only what was committed before. */
   public static void decide(LogToClean work) {
     Guards.Owner owner = Guards.OWNERS.get(work.log().parentDir());
-    ARE_KEPT.set(owner != null && !owner.isOnAllReplicas().test(work.log().topicPartition()));
+    long ownMs = System.currentTimeMillis();
+    ARE_KEPT.set(
+        owner != null
+            && (!owner.isOnAllReplicas().test(work.log().topicPartition())
+                || ownMs - owner.clock().cap(ownMs) > MOST_AHEAD_MS));
   }
 
   /** Replaces {@link Record#hasValue}, by which a key's last record outlasts any cleaning. */

@@ -70,6 +70,25 @@ class ExpiryTest {
     }
   }
 
+  @Test
+  void tombstonesStayUntilMostBrokersVouchForTheClock(@TempDir Path others) throws Exception {
+    try (StoppedBrokers brokers = new StoppedBrokers(others, 3);
+        var clock = new AgreedClock(PeerBroker.of(brokers.options(0)));
+        var log = new GuardedLog(root, Map.of("delete.retention.ms", 0), clock)) {
+      log.append(1, "deleted");
+      log.appendTombstone("deleted");
+      log.append(1, "kept");
+      log.roll();
+      log.isOnAllReplicas = true;
+      compactToTheEnd(log);
+      assertThat(log.offsets()).containsExactly(1L, 2L);
+
+      clock.ask(System.currentTimeMillis());
+      compactToTheEnd(log);
+      assertThat(log.offsets()).containsExactly(2L);
+    }
+  }
+
   /** Kafka removes a transaction's records, then dates its marker, and then removes that. */
   private static void compactToTheEnd(GuardedLog log) throws Exception {
     for (int pass = 0; pass < 4; pass++) {
