@@ -487,6 +487,8 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T39 | a new partition has no proof | [added partition has no proof](R4-T39-added-partition-has-no-proof.md) | none | open |
 | T40 | a job's own upgrade rejects sound input | [own upgrade rejects sound input](R4-T40-own-upgrade-rejects-sound-input.md) | none | open; fixed in part |
 | T41 | two stray quotes hide the rows between | [two stray quotes](R4-T41-two-stray-quotes.md) | none | open |
+| T42 | an heir's sink gets another registry | [heir with another registry](R4-T42-heir-with-another-registry.md) | none | open |
+| T43 | `accept_cluster` on a mirror fails the job | [accepted mirror fails the job](R4-T43-accepted-mirror-fails-the-job.md) | none | open |
 | | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |
 | | a `set` just after a stop was refused | [set after a stop](R4-set-refused-just-after-a-stop.md) | | fixed |
 
