@@ -9,6 +9,8 @@
 **Fix.** The leader refuses an upgrade whose code asks for an option that the job has and the request lacks. `--drop NAME` asks for the default, and a rollback does so for all.
 The check is at the one place that commands, clients and HTTP all pass.
 
+An option whose value is the new code's default may be left out. At first that was refused too, which broke the script of A7's rollback and gained nothing (`LeftOutOptionTest`).
+
 Carrying options over would be shorter to type. But a script that follows the old manual, and leaves one out to get its default, would then change its meaning in silence.
 
 **Test.** `ModelTest.anUpgradeKeepsAForgottenOptionOrIsRefused`.

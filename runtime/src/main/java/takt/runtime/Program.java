@@ -2,7 +2,7 @@ package takt.runtime;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import takt.api.connector.Source;
 import takt.runtime.input.InputSchema;
 
@@ -119,8 +119,8 @@ public interface Program {
    */
   void checkUpgrade(String olderShape);
 
-  /** Likewise if it reads one of the earlier code's options, and was not told what that is now. */
-  void checkOptionsAfter(Set<String> olderOptions);
+  /** Likewise if it was not given one of the earlier code's options, and has another default. */
+  void checkOptionsAfter(Map<String, String> olderOptions);
 
   /** Likewise if some of these sums would be lost under it, unasked. */
   void checkCountersAfter(Counts sums);

@@ -73,9 +73,7 @@ public final class Programs {
     GivenOptions given = new GivenOptions(ofJob);
     define(job, definition, given);
     given.requireAllAsked("job");
-    Set<String> defaulted = given.asked();
-    defaulted.removeAll(ofJob.keySet());
-    return definition.finish(job.getClass().getClassLoader(), drops, defaulted, nanoClock);
+    return definition.finish(job.getClass().getClassLoader(), drops, given.defaults(), nanoClock);
   }
 
   /** The names of the options that a job asks for when it is given these. */

@@ -1,7 +1,9 @@
 package takt.api.connector;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import takt.api.Options;
 
@@ -9,6 +11,7 @@ import takt.api.Options;
 public final class GivenOptions implements Options {
   private final Map<String, String> given;
   private final Set<String> asked = new TreeSet<>();
+  private final Map<String, Set<String>> defaults = new TreeMap<>();
 
   public GivenOptions(Map<String, String> given) {
     this.given = given;
@@ -17,6 +20,9 @@ public final class GivenOptions implements Options {
   @Override
   public String text(String name, String fallback) {
     asked.add(name);
+    if (!given.containsKey(name)) {
+      defaults.computeIfAbsent(name, unused -> new HashSet<>()).add(fallback);
+    }
     return given.getOrDefault(name, fallback);
   }
 
@@ -40,6 +46,11 @@ public final class GivenOptions implements Options {
   /** The names that have been asked for so far, whether they were given or not. */
   public Set<String> asked() {
     return new TreeSet<>(asked);
+  }
+
+  /** For each option that was asked for and not given, the defaults that stood in. */
+  public Map<String, Set<String>> defaults() {
+    return new TreeMap<>(defaults);
   }
 
   /**

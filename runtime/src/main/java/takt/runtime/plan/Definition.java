@@ -376,11 +376,15 @@ public final class Definition implements Pipeline {
   }
 
   /**
-   * @param defaultedOptions those that the job has asked for, and was not given
+   * @param defaultedOptions those that the job has asked for, and was not given, with their
+   *     defaults
    * @param nanoClock measures the load of key groups
    */
   public Program finish(
-      ClassLoader classes, Drops drops, Set<String> defaultedOptions, LongSupplier nanoClock) {
+      ClassLoader classes,
+      Drops drops,
+      Map<String, Set<String>> defaultedOptions,
+      LongSupplier nanoClock) {
     require(!sources.isEmpty(), "The job has no input; call Pipeline.source");
     lastSteps.forEach(Runnable::run);
     List<Splittable> splittable =

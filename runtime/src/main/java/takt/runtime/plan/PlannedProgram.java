@@ -1,6 +1,7 @@
 package takt.runtime.plan;
 
 import io.netty.buffer.ByteBufAllocator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +34,7 @@ final class PlannedProgram implements Program {
   private final Map<String, FileParameter> files;
   private final List<Resource<?>> resources;
   private final Drops drops;
-  private final Set<String> defaultedOptions;
+  private final Map<String, Set<String>> defaultedOptions;
   private final LongSupplier nanoClock;
   private final List<OutputSchema> outputs;
   private final List<List<String>> stageNames;
@@ -44,7 +45,7 @@ final class PlannedProgram implements Program {
       Map<String, FileParameter> files,
       List<Resource<?>> resources,
       Drops drops,
-      Set<String> defaultedOptions,
+      Map<String, Set<String>> defaultedOptions,
       LongSupplier nanoClock) {
     this.drops = drops;
     this.defaultedOptions = defaultedOptions;
@@ -236,10 +237,14 @@ final class PlannedProgram implements Program {
   }
 
   @Override
-  public void checkOptionsAfter(Set<String> olderOptions) {
+  public void checkOptionsAfter(Map<String, String> olderOptions) {
     List<String> forgotten =
-        defaultedOptions.stream()
-            .filter(name -> olderOptions.contains(name) && !drops.has(name))
+        defaultedOptions.keySet().stream()
+            .filter(name -> olderOptions.containsKey(name) && !drops.has(name))
+            .filter(
+                name ->
+                    !Collections.singleton(olderOptions.get(name))
+                        .equals(defaultedOptions.get(name)))
             .toList();
     Definition.require(
         forgotten.isEmpty(),

@@ -159,7 +159,7 @@ public final class JobUpgrade {
   private void check(LoadedJob loaded, Code code, Head head) {
     Program program = loaded.program();
     program.checkUpgrade(from.shape());
-    program.checkOptionsAfter(from.options().keySet());
+    program.checkOptionsAfter(from.options());
     program.checkCountersAfter(head.counts());
     inputFields = loaded.inputFieldsAfter(earlierFields);
     var unused = OutputSchema.afterUpgrade(old.traits().outputs(), program.outputs());
