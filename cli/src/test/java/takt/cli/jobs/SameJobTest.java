@@ -173,19 +173,14 @@ class SameJobTest {
       Thread.sleep(100);
     }
     client.delete(job);
-    try (var producer =
-        new KafkaProducer<>(
-            Map.of("bootstrap.servers", cluster.kafka()),
-            new StringSerializer(),
-            new StringSerializer())) {
-      producer.send(new ProducerRecord<>(job, "{\"id\":2}")).get();
-    }
+    send();
     String restore =
         "submit --cluster=%s --name=%s --from=%s %s %s --option=secret_fee="
             .formatted(cluster.folder(), job, archive(), source, sink);
 
     assertThat(server.takt((restore + "77").split(" "))).startsWith("0");
-    BenchCluster.await("its hold", () -> client.job(job).waitingFor().contains("login refused"));
+    BenchCluster.await(
+        "its hold", () -> client.inspect(job).waitingFor().contains("login refused"));
     while (description().jobId() != client.catalog().jobOrThrow(job).id()) {
       Thread.sleep(100);
     }
