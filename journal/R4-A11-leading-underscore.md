@@ -12,3 +12,5 @@ so such a record is a reject, also for an optional component, and `@Named` is th
 Outputs and state still call the component `id` (`Codecs.ofRecord`). To rename it would drop a field of the state at a job's own upgrade.
 
 **Tests.** `FormatTest`, with `batchesOfV4AreDecodedAsTheyWere`.
+
+On a CSV topic the new name at first counted as a renamed cell, so such a job could not be upgraded. The independent test of this fix found that (`InputFieldsTest`).

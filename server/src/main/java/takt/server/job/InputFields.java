@@ -151,7 +151,10 @@ public record InputFields(
                     + " records have no names; keep the fields' order, and add new ones at the end")
                 .formatted(name, before + 1, now + 1));
       }
-      if (now == FieldNames.NONE && before < fields.size()) {
+      // Before V5, a component's name lost its leading underscore.
+      if (now == FieldNames.NONE
+          && before < fields.size()
+          && !fields.get(before).name().equals("_" + name)) {
         throw new IllegalArgumentException(
             ("the new code reads cell %d, which holds the input field %s, as %s, and the topic's"
                     + " records have no names; add a new field at the end, or give a renamed one"

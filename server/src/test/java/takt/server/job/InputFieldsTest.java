@@ -34,6 +34,11 @@ class InputFieldsTest {
     assertThat(named("a", "b", "c").after(stored)).isEqualTo(named("a", "b", "c"));
   }
 
+  @Test
+  void aFieldMayRegainItsUnderscore() {
+    assertThat(named("_id", "b").after(named("id", "b"))).isEqualTo(named("_id", "b"));
+  }
+
   enum Kind {
     DEBIT
   }
