@@ -1,6 +1,6 @@
 # A13: a change of unit passed, and numbers were rounded
 
-**Found by** the independent test of decoders. **State:** fixed.
+**Found by** the independent test of decoders. **State:** fixed in part.
 
 **How it showed.** After Debezium moved a column to microseconds, times were 1,000 times too large. The double 250000.01 became the float 250000.02.
 
@@ -10,3 +10,5 @@
 reject, also a `long` or `uint64` in a `double`. To demand equal bits would reject the double 0.1 in a `float`, so a float with the same decimal passes.
 
 **Tests.** `MisfitsTest`, with `batchesOfV4AreDecodedAsTheyWere`.
+
+**Left,** as the independent test of this fix showed. JSON and CSV still round into a `float`. A job that learned a unit after its submit forgets it when the topic of schemas is deleted, which now takes effect while it runs. It then committed microseconds as milliseconds.

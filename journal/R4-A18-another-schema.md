@@ -28,3 +28,5 @@ context's schema. A record holds only the id, so no reader can tell which schema
 **Cost.** A submit asks for each stored id. A worker keeps one more connection for each such job, and describes a topic every 3 s.
 
 **Tests.** `SchemaLogTest`, where `aRunningJobNoticesThatAnIdWasGivenOutAgain` is expected to fail, and `MisfitsTest`.
+
+The independent test of this fix found two more cases. An extension inside a message reads as null (`MisfitsTest`, expected to fail). A job that is submitted between a registry's wipe and the id's reuse keeps the old schema too.

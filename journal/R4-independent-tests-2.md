@@ -42,3 +42,18 @@ It found T34 to T37, and a fault in T31's fix. None lost or changed a row.
 - 40 races of a `set` against a replica's heir held, with both winners. So did chains of wrong heirs, three PostgreSQL shards under kills, and 408 jobs under kills.
 - It found the changed test of 8c1ef43b as strict.
 - Lead: a wrong heir with another sink did not fail on a sparse job, in 3 of 3 runs. It probably bars the right one then.
+
+## The Kafka source's fixes
+
+It found T38, T39 and two faults in T15's fix. With two replicas on unchanged Kafka, a follower out of reach also stops a job, as on c9991584.
+
+- Stops, kills, upgrades and deleted cuts during open transactions held, once each. So did freezes, cut links and reassignments.
+- Leads: a new reader may skip the proof if DescribeConfigs is denied. `DescribeProducers` may be slow with very many producers.
+- T38 could end if a broker stamped no lower than `AgreedClock`. For T39, each fetch could ask for the first partition that the job lacks.
+
+## The decoders' fixes
+
+It found T40, T41 and six faults in the fixes of A11, A12, A13 and A18.
+
+- Tombstones matched a model across the upgrade, two kills and a backfill. V4's batches replayed unchanged.
+- It found the changed test of d8742bc4 as strict.

@@ -411,7 +411,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | A10 | tombstones are misread | [tombstones](R4-A10-tombstones.md) |  | fixed |
 | A11 | a name with `_` misses its key | [leading underscore](R4-A11-leading-underscore.md) |  | fixed |
 | A12 | odd CSV is misread | [csv was guessed at](R4-A12-csv-was-guessed-at.md) |  | fixed |
-| A13 | Avro's numbers and units | [avro units and rounding](R4-A13-avro-units-and-rounding.md) |  | fixed |
+| A13 | Avro's numbers and units | [avro units and rounding](R4-A13-avro-units-and-rounding.md) | none | open; fixed in part |
 | A14 | files were skipped or doubled | [listing of files](R4-A14-listing-of-files.md) |  | fixed |
 | A15 | a rollback resets a counter | [rollback reset a counter](R4-A15-rollback-reset-a-counter.md) |  | fixed |
 | A16 | the test kit makes a record late | [test kit made a record late](R4-A16-test-kit-made-a-record-late.md) |  | fixed |
