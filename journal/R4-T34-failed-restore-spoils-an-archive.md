@@ -1,6 +1,6 @@
 # A failed restore spoilt a stopped job's archive
 
-**Found by** the independent test of the fixes to heirs. **State:** fixed in 094e1ff2.
+**Found by** the independent test of the fixes to heirs. **State:** open; fixed in part by 094e1ff2.
 
 **How it showed.** A stopped job with `cuts=none` was restored with a mistyped password, and held before its first record. After `cancel` and `delete`, the right command was refused for good. Seen in 3 of 3 runs, and not on c9991584.
 
@@ -9,3 +9,5 @@
 **Fix.** The description stays settled until the heir commits.
 
 **Test.** `SameJobTest`, with a restore that is held at once. The finder's script holds.
+
+**Left.** On a quiet topic the heir first commits empty batches, and the refusal comes as before. Our first test met that case by chance. It is now a test of its own, which is expected to fail.

@@ -479,7 +479,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T31 | a repeated request deleted a later job | [repeated deletion](R4-T31-repeated-deletion.md) |  | fixed |
 | T32 | two long lists failed the job | [two long lists](R4-T32-two-long-lists.md) |  | fixed |
 | T33 | a jar borrows a node's library | [borrowed library](R4-T33-borrowed-library.md) | none | open |
-| T34 | a failed restore spoilt an archive | [failed restore spoils an archive](R4-T34-failed-restore-spoils-an-archive.md) |  | fixed |
+| T34 | a failed restore spoilt an archive | [failed restore spoils an archive](R4-T34-failed-restore-spoils-an-archive.md) | `SameJobTest` | open; fixed in part |
 | T35 | `stop` returns before the archive has it | [stop before the archive](R4-T35-stop-before-the-archive.md) |  | fixed |
 | T36 | no change without the topic of cuts | [no change without cuts](R4-T36-no-change-without-cuts.md) | none | open |
 | T37 | a repeated submit after a deletion | [repeated submit after deletion](R4-T37-repeated-submit-after-deletion.md) |  | fixed |

@@ -31,6 +31,7 @@ import takt.engine.job.JobState;
 import takt.engine.job.Pack;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.AppendProgress;
+import takt.knownbugs.KnownBug;
 import takt.s3.Bucket;
 import takt.s3.S3Address;
 import takt.tools.bench.BenchCluster;
@@ -45,7 +46,7 @@ class SameJobTest {
       pipeline.parameter("note", Long.class, 0L);
       int fee = options.integer("fee", 1, 1, 99) * options.integer("secret_fee", 1, 1, 99);
       if (fee == 50) pipeline.parameter("more", Long.class, 0L);
-      pipeline.source(In.class).map(In.class, it -> { if (fee == 77) throw new IllegalStateException("login refused"); return new In(fee * it.id()); }).output("out");
+      pipeline.source(In.class).map(In.class, it -> { if (fee == 77 && it.id() == 2) throw new IllegalStateException("login refused"); return new In(fee * it.id()); }).output("out");
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -162,33 +163,53 @@ class SameJobTest {
   @Test
   void aRestoreThatIsHeldAtOnceLeavesAStoppedJobsArchiveToTheNext() throws Exception {
     job = "mistyped";
+    restoreTwice(true);
+  }
+
+  @Test
+  @KnownBug(id = "R4-T34", failsWith = "[the right restore]")
+  void soDoesOneThatIsHeldAfterEmptyBatches() throws Exception {
+    job = "idling";
+    restoreTwice(false);
+  }
+
+  private void restoreTwice(boolean isHeldAtOnce) throws Exception {
     String source = "--source=kafka://%s/%s?partitions=1&cuts=none".formatted(cluster.kafka(), job);
     String sink = "--sink=kafka://%s/%s-out".formatted(cluster.kafka(), job);
-    assertThat(takt(job, Stream.of(jar, "--option=secret_fee=5", source, sink))).startsWith("0");
+    assertThat(takt(job, Stream.of(jar, "--option=secret_fee=77", source, sink))).startsWith("0");
     send();
     BenchCluster.await("the record", () -> client.job(job).records() == 1);
+    if (isHeldAtOnce) {
+      send(2);
+      awaitHold();
+    }
     client.stop(job);
     client.awaitEnd(job, status -> {});
-    while (!description().settled()) {
-      Thread.sleep(100);
-    }
+    do {
+      Thread.sleep(500);
+    } while (!description().settled());
     client.delete(job);
-    send();
+    send(2);
     String restore =
         "submit --cluster=%s --name=%s --from=%s %s %s --option=secret_fee="
             .formatted(cluster.folder(), job, archive(), source, sink);
 
     assertThat(server.takt((restore + "77").split(" "))).startsWith("0");
-    BenchCluster.await(
-        "its hold", () -> client.inspect(job).waitingFor().contains("login refused"));
-    while (description().jobId() != client.catalog().jobOrThrow(job).id()) {
+    awaitHold();
+    while (description().jobId() != client.catalog().jobOrThrow(job).id()
+        || (!isHeldAtOnce && description().settled())) {
       Thread.sleep(100);
     }
     client.cancel(job);
     client.delete(job);
 
-    assertThat(server.takt((restore + "5").split(" "))).startsWith("0");
+    assertThat(server.takt((restore + "5").split(" "))).as("the right restore").startsWith("0");
     client.cancel(job);
+  }
+
+  private void awaitHold() {
+    BenchCluster.await(
+        "its hold", () -> client.inspect(job).waitingFor().contains("login refused"));
   }
 
   @Test
@@ -284,10 +305,14 @@ class SameJobTest {
   }
 
   private void send() throws Exception {
+    send(1);
+  }
+
+  private void send(long id) throws Exception {
     var text = new StringSerializer();
     try (var producer =
         new KafkaProducer<>(Map.of("bootstrap.servers", cluster.kafka()), text, text)) {
-      producer.send(new ProducerRecord<>(job, "{\"id\":1}")).get();
+      producer.send(new ProducerRecord<>(job, "{\"id\":" + id + "}")).get();
     }
   }
 
