@@ -21,7 +21,7 @@ back too.
 | the plan | The publisher knows that: a job has semantics V5 only at level 5. An heir opens the same plan. |
 
 At first the job kept its producer id after `accept_cluster`. The new cluster gave that id to another producer, whose records counted as the job's, so 3 rows were skipped.
-The independent test of the fix found that. The job now takes ids from the accepted cluster, if its plan names another.
+The independent test of the fix found that. The job now takes ids from the accepted cluster, if its plan or an earlier acceptance names another.
 
 **Cost.** Version 3 of the plan, and after `accept_cluster` version 5 of the pin and 3 of the facts. Two more requests at the opening. Brokers with a new cluster id need a `reconnect`.
 

@@ -63,5 +63,5 @@ It found T40, T41 and six faults in the fixes of A11, A12, A13 and A18.
 It found T42, T43, a loss after `accept_cluster` that is mended, and an ACL that the manual lacked. Any value of `accept_gaps` also waives the rows of N35, which is open.
 
 - 14,580 rows were exact through three swaps of the cluster, with kills, a freeze and a cut link.
-- It found the changed tests of 7dc0aea2, d093a686 and ac40bafb as strict. That of b55230fd is stricter, but should give `accept_gaps` the value that the status names.
+- It found the changed tests of f6d19cec, 7e51e90b and 042afc7a as strict. That of b55230fd is stricter, but should give `accept_gaps` the value that the status names.
 - Leads: a plain `reconnect` succeeds while another cluster answers. `HeirWatch` and `MissingPartitions` check no cluster id.

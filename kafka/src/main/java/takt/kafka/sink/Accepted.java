@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the id of the Kafka cluster that has become the {@link SinkHome}, if any
  * @param idsThere producer ids from that cluster, for the eras so far. It may give the job's
  *     earlier ids to others.
+ * @param moved whether another cluster was accepted before
  */
 record Accepted(
     long lossBefore,
@@ -26,8 +27,9 @@ record Accepted(
     long repeatsBefore,
     long gapsBeforeMs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> idsThere) {
-  static final Accepted NOTHING = new Accepted(0, List.of(), 0, 0, null, null);
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> idsThere,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean moved) {
+  static final Accepted NOTHING = new Accepted(0, List.of(), 0, 0, null, null, false);
   static final String LOSS = "accept_loss";
   static final String REPEATS = "accept_repeats";
   static final String GAPS = "accept_gaps";
@@ -41,18 +43,20 @@ record Accepted(
 
   Accepted withLoss(long beforeBatch, long producerId) {
     List<Long> ids = Stream.concat(producerIds.stream(), Stream.of(producerId)).toList();
-    return new Accepted(beforeBatch, ids, repeatsBefore, gapsBeforeMs, cluster, idsThere);
+    return new Accepted(beforeBatch, ids, repeatsBefore, gapsBeforeMs, cluster, idsThere, moved);
   }
 
   Accepted withRepeats(long beforeBatch) {
-    return new Accepted(lossBefore, producerIds, beforeBatch, gapsBeforeMs, cluster, idsThere);
+    return new Accepted(
+        lossBefore, producerIds, beforeBatch, gapsBeforeMs, cluster, idsThere, moved);
   }
 
   Accepted withGaps(long beforeMs) {
-    return new Accepted(lossBefore, producerIds, repeatsBefore, beforeMs, cluster, idsThere);
+    return new Accepted(lossBefore, producerIds, repeatsBefore, beforeMs, cluster, idsThere, moved);
   }
 
   Accepted withCluster(String id, List<Long> itsIds) {
-    return new Accepted(lossBefore, producerIds, repeatsBefore, gapsBeforeMs, id, itsIds);
+    return new Accepted(
+        lossBefore, producerIds, repeatsBefore, gapsBeforeMs, id, itsIds, cluster != null);
   }
 }

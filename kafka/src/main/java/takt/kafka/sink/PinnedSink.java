@@ -175,7 +175,8 @@ record PinnedSink(
   /** The job's, by era. */
   List<Long> producerIds(SinkPlan plan) {
     Accepted given = acceptedOrNothing();
-    boolean hasMoved = plan.cluster() != null && !plan.cluster().equals(given.cluster());
+    boolean hasMoved =
+        plan.cluster() == null ? given.moved() : !plan.cluster().equals(given.cluster());
     List<Long> there = hasMoved && given.idsThere() != null ? given.idsThere() : List.of();
     Stream<Long> all = Stream.concat(Stream.of(plan.producerId()), given.producerIds().stream());
     return Stream.concat(there.stream(), all.skip(there.size())).toList();

@@ -65,6 +65,19 @@ class SinkHomeTest {
   }
 
   @Test
+  void aSinkOfAnEarlierReleaseTakesNewIdsAtItsSecondCluster() throws Exception {
+    try (OpenSink sink = OpenSink.begin(SharedBroker.newName(), "")) {
+      PinnedSink pin = PinnedSink.read(sink.pinned());
+      SinkPlan plan = new SinkPlan(9, List.of(), List.of());
+      Accepted tied = Accepted.NOTHING.withCluster("a", List.of(10L));
+      Accepted moved = tied.withCluster("b", List.of(11L));
+
+      assertThat(pin.with(pin.connection(), tied).producerIds(plan)).containsExactly(9L);
+      assertThat(pin.with(pin.connection(), moved).producerIds(plan)).containsExactly(11L);
+    }
+  }
+
+  @Test
   void theClusterIsStoredInNewVersions() throws Exception {
     String plan =
         """
