@@ -6,9 +6,11 @@
 
 **Cause.** V5 is stricter on purpose, and code that has run gets no trial. The last case is a mistake: a unit that V4 did not pin comes from the topic's oldest stored schema, which the job may never have met.
 
-**Fix.** Before an upgrade that nobody asked for, the leader decodes recent input by both rules (`StricterReading`). If over 1% would become rejects, the job keeps its rules, and an event says why. It is tried again each minute, and `takt upgrade` takes the new rules at once.
+**Fix.** Before an upgrade that nobody asked for, the leader decodes recent input by both rules (`StricterReading`). If over 1% of any source would become rejects, the job keeps its rules, and an event says why. It is tried again each minute, and `takt upgrade` takes the new rules at once.
 The usual trial would have shown this too, but it runs the job's functions from empty state, which was A7.
 
-**Left.** A job with under 10 recent records is not checked. The Debezium job gets V5 only by an export.
+At first all sources counted together, and a busy stream hid a small table, as the independent test of this fix showed.
+
+**Left.** A source with under 10 recent records is not checked. The Debezium job gets V5 only by an export.
 
 **Test.** `SemanticsUpgradeTest`.

@@ -25,6 +25,7 @@ import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.policy.WarmUpTuning;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
 import takt.store.BlockRef;
@@ -108,10 +109,18 @@ public final class JobUpgrade {
                   + " once that batch is committed, or submit the new code as a new job"));
     } else if (old.listedCode().stream().noneMatch(had -> had.isSameAs(next.code(), jar))) {
       RecentInput.find(
-          term, job.scope(), old, input -> tryOutOn(input, RecentInput.NONE, next, jar, head));
+          term,
+          job.scope(),
+          old,
+          WarmUpTuning.TRIAL_FIRST_BATCHES,
+          input -> tryOutOn(input, RecentInput.NONE, next, jar, head));
     } else if (isUnasked) {
       RecentInput.find(
-          term, job.scope(), old, input -> tryOutOn(RecentInput.NONE, input, next, jar, head));
+          term,
+          job.scope(),
+          old,
+          WarmUpTuning.TRIAL_MAX_BATCHES,
+          input -> tryOutOn(RecentInput.NONE, input, next, jar, head));
     } else {
       // Code that the job has had could fail only for the trial's empty state or its machine.
       tryOutOn(RecentInput.NONE, RecentInput.NONE, next, jar, head);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Metadata;
 import takt.api.connector.Position;
@@ -41,14 +42,15 @@ record RecentInput(List<Manifest> manifests) {
 
   static final RecentInput NONE = new RecentInput(List.of());
 
-  /** Looks further back the less input the last batches had. */
-  static void find(LeaderTerm term, Scope scope, JobRecord job, Consumer<RecentInput> done) {
+  /** Looks back so many batches, and further the less input they had. */
+  static void find(
+      LeaderTerm term, Scope scope, JobRecord job, int batches, Consumer<RecentInput> done) {
     LogReader log = new LogReader(scope, term.context().blocks(), job.id());
     log.read(
         Long.MAX_VALUE,
         result -> {
           if (result instanceof LogReader.NotYet end) {
-            lookBack(log, end.head(), WarmUpTuning.TRIAL_FIRST_BATCHES, done);
+            lookBack(log, end.head(), batches, done);
           } else {
             done.accept(new RecentInput(List.of()));
           }
@@ -89,8 +91,10 @@ record RecentInput(List<Manifest> manifests) {
   }
 
   /** Reads a bounded part of it, the newest by preference, and gives that oldest first. Blocks. */
-  List<Sample> read(Source source, ReaderContext context) throws IOException {
+  List<Sample> read(Source source, ReaderContext context, IntPredicate partitions)
+      throws IOException {
     List<Range> ranges = rangesNewestFirst(source);
+    ranges.removeIf(range -> !partitions.test(range.to().partition()));
     Map<Integer, Position> ends = new LinkedHashMap<>();
     ranges.stream()
         .filter(range -> ends.size() < WarmUpTuning.SAMPLE_PARTITIONS)

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import takt.api.connector.Decoder;
 import takt.api.connector.ReaderContext;
 import takt.engine.coordinator.LeaderTerm;
@@ -21,11 +23,22 @@ import takt.runtime.input.PartitionSet;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record StricterReading(LeaderTerm term, JobRecord job, byte[] jar, RecentInput input) {
-  /** Blocks, and throws {@link IllegalArgumentException} if over 1% would become rejects. */
+  /**
+   * Blocks, and throws {@link IllegalArgumentException} if over 1% of a source would become
+   * rejects.
+   */
   void check(LoadedJob next) {
+    int sources = next.program().inputs().size();
+    IntStream.range(0, sources)
+        .forEach(
+            source ->
+                check(next, partition -> PartitionSet.sourceOf(partition, sources) == source));
+  }
+
+  private void check(LoadedJob next, IntPredicate partitions) {
     var context = new ReaderContext(job.originMs(), term.context().clock()::millis, () -> {});
     try {
-      List<Sample> samples = input.read(next.source(), context);
+      List<Sample> samples = input.read(next.source(), context, partitions);
       Map<Sample, String> rejects = rejects(next, samples);
       if (samples.size() < WarmUpTuning.TRIAL_FEW_RECORDS || rejects.isEmpty()) {
         return;
