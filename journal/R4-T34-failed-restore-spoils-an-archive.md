@@ -10,4 +10,4 @@
 
 **Test.** `SameJobTest`, with a restore that is held at once. The finder's script holds.
 
-**Left.** On a quiet topic the heir first commits empty batches, and the refusal comes as before. Our first test met that case by chance. It is now a test of its own, which is expected to fail.
+**Left.** On a quiet topic the heir first commits empty batches, and the refusal comes as before. The test of 094e1ff2 had never run, and could not pass. Once mended, it met that case. It is now a test of its own, which is expected to fail.

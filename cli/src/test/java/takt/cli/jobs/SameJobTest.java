@@ -3,6 +3,7 @@ package takt.cli.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ class SameJobTest {
       pipeline.parameter("note", Long.class, 0L);
       int fee = options.integer("fee", 1, 1, 99) * options.integer("secret_fee", 1, 1, 99);
       if (fee == 50) pipeline.parameter("more", Long.class, 0L);
-      pipeline.source(In.class).map(In.class, it -> { if (fee == 77 && it.id() == 2) throw new IllegalStateException("login refused"); return new In(fee * it.id()); }).output("out");
+      pipeline.source(In.class).map(In.class, it -> { if (it.id() == 2 && (fee == 77 || new java.io.File("OUTAGE").exists())) throw new IllegalStateException("login refused"); return new In(fee * it.id()); }).output("out");
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -69,7 +70,9 @@ class SameJobTest {
         .startsWith("0");
     cluster = LocalCluster.open(folder);
     client = new TaktClient(cluster.access());
-    jar = Jars.build(dir, "fees", RECORDS, BODY).toString();
+    jar =
+        Jars.build(dir, "fees", RECORDS, BODY.replace("OUTAGE", dir.resolve("outage").toString()))
+            .toString();
   }
 
   @AfterAll
@@ -167,7 +170,7 @@ class SameJobTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T34", failsWith = "[the right restore]")
+  @KnownBug(id = "R4-T34", failsWith = "the export was taken as the job ran")
   void soDoesOneThatIsHeldAfterEmptyBatches() throws Exception {
     job = "idling";
     restoreTwice(false);
@@ -176,17 +179,19 @@ class SameJobTest {
   private void restoreTwice(boolean isHeldAtOnce) throws Exception {
     String source = "--source=kafka://%s/%s?partitions=1&cuts=none".formatted(cluster.kafka(), job);
     String sink = "--sink=kafka://%s/%s-out".formatted(cluster.kafka(), job);
-    assertThat(takt(job, Stream.of(jar, "--option=secret_fee=77", source, sink))).startsWith("0");
+    assertThat(takt(job, Stream.of(jar, "--option=secret_fee=5", source, sink))).startsWith("0");
     send();
     BenchCluster.await("the record", () -> client.job(job).records() == 1);
     if (isHeldAtOnce) {
+      Files.createFile(dir.resolve("outage"));
       send(2);
       awaitHold();
     }
     client.stop(job);
     client.awaitEnd(job, status -> {});
+    Files.deleteIfExists(dir.resolve("outage"));
     do {
-      Thread.sleep(500);
+      Thread.sleep(500); // Also puts empty batches before the next record.
     } while (!description().settled());
     client.delete(job);
     send(2);
