@@ -11,6 +11,6 @@ The usual trial would have shown this too, but it runs the job's functions from 
 
 At first all sources counted together, and a busy stream hid a small table, as the independent test of this fix showed.
 
-**Left.** A source with under 10 recent records is not checked. The Debezium job gets V5 only by an export.
+**Left.** A source with under 10 recent records is not checked, so any pause of 4,096 batches ends the protection. The Debezium job gets V5 only by an export.
 
 **Test.** `SemanticsUpgradeTest`.

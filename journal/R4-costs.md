@@ -35,3 +35,17 @@ These ran on Java 25, and every answer was right. Each new median lies within th
 | | worst | 282, 233, 270 | 232, 323, 223 | 51be8ae8 |
 
 Calls for decisions, whose keys are now on disk, were not timed. Nor was the catch-up from Kafka to Kafka.
+
+## With proof of a batch's end, and semantics V5
+
+These also ran on Java 25, in turn, and every answer was right. Each new median lies within the old range.
+
+| load | measured | c9991584 | new | commit |
+| --- | --- | --- | --- | --- |
+| `LENGTH=70 benchmarks/figure unpaced` | million events a second | 22.2, 24.0, 28.6, 25.8 | 23.1, 25.0, 27.5, 22.0 | 75219992 |
+| Kafka to Kafka, 500,000 a second, 8 workers, one killed; 55 s after 30, with the fault | p50 | 144, 136, 137 | 133, 139, 140 | 82525266 |
+| | p99 | 997, 1,498, 1,145 | 1,106, 1,578, 1,110 | 82525266 |
+| | worst | 1,362, 1,883, 1,600 | 1,553, 1,787, 1,537 | 82525266 |
+| | catch-up, s | 1.8, 2.4, 1.9 | 1.9, 2.7, 2.0 | 82525266 |
+
+The host was busy in the runs on Kafka. The decoders' fixes came later, and are not in these figures.

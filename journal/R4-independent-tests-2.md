@@ -65,3 +65,10 @@ It found T42, T43, a loss after `accept_cluster` that is mended, and an ACL that
 - 14,580 rows were exact through three swaps of the cluster, with kills, a freeze and a cut link.
 - It found the changed tests of f6d19cec, 7e51e90b and 042afc7a as strict. That of b55230fd is stricter, but should give `accept_gaps` the value that the status names.
 - Leads: a plain `reconnect` succeeds while another cluster answers. `HeirWatch` and `MissingPartitions` check no cluster id.
+
+## The fixes to brokers and the way in
+
+It showed the remainders of D8 and T16 on real processes, and three regressions in the fixes of A6 and T13. Two of those are mended.
+
+- 7,534 requests held under kills, freezes and emptied disks. So did the brokers' rolling upgrade, and compaction with a follower away.
+- It found the four replaced tests as strict, that of 4e1bbb33 only together with `DecideTest`.
