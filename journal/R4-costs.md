@@ -38,7 +38,7 @@ Calls for decisions, whose keys are now on disk, were not timed. Nor was the cat
 
 ## With proof of a batch's end, and semantics V5
 
-These also ran on Java 25, in turn, and every answer was right. Each new median lies within the old range.
+These also ran on Java 25, in turn, and every check passed. Each new median lies within the old range, but for those of calls.
 
 | load | measured | c9991584 | new | commit |
 | --- | --- | --- | --- | --- |
@@ -47,5 +47,8 @@ These also ran on Java 25, in turn, and every answer was right. Each new median 
 | | p99 | 997, 1,498, 1,145 | 1,106, 1,578, 1,110 | 82525266 |
 | | worst | 1,362, 1,883, 1,600 | 1,553, 1,787, 1,537 | 82525266 |
 | | catch-up, s | 1.8, 2.4, 1.9 | 1.9, 2.7, 2.0 | 82525266 |
+| calls for decisions, 1,000 a second | p50 | 49, 45, 49 | 53, 51, 48 | 31d52a09 |
+| | p99 | 87, 66, 72 | 105, 117, 72 | 31d52a09 |
 
-The host was busy in the runs on Kafka. The decoders' fixes came later, and are not in these figures.
+The host was busy in the runs on Kafka. The decoders' fixes came later, and are not in those figures.
+The calls had 32 s of warm-up in place of 50, and all stalls came before 50 s. So whether they stay slower is not known. Their answers were checked for their records and repeats, and not for their values.
