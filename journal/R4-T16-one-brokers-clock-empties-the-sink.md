@@ -17,6 +17,6 @@ on by the steady clock. Until most have answered once, nothing is old. That cove
 
 **Cost.** One more request between brokers, which c9991584 does not answer. So an upgraded broker expires nothing until most are upgraded, and Kafka may warn of future timestamps meanwhile.
 
-**Left, from reading.** A leader whose clock is over a week *behind* makes the sink stamp rows by that clock. A segment that has only such rows expires early. Your own brokers go by their own clocks.
+**A slow clock.** The independent test of this fix set the leader's clock eight days *behind*. It refused the sink's timestamps, the sink dated its rows by that clock, and they expired, in 2 of 2 runs. Brokers now judge timestamps by [one shared time](R4-brokers-share-one-time.md). Your own brokers go by their own clocks.
 
-**Test.** `ExpiryTest` in `broker`.
+**Tests.** `ExpiryTest` and `WrongClocksTest` in `broker`.

@@ -58,6 +58,8 @@ Only the moment at which a seal is proposed changes. The cuts keep their version
 
 ## What is left
 
+Takt's brokers have since come to [share one time](R4-brokers-share-one-time.md), so on them it takes two wrong clocks to do any of this.
+
 - The clocks of unchanged Kafka, as above.
 - A stamp over 30 s ahead is still ignored. Believing it would stop the topic's jobs until that time, which can be years.
 - A tick is not stored. A clock that is set back while its broker is down, or by over 30 s, breaks its promise. The control record would end this.

@@ -9,13 +9,18 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
- * The time that most brokers' clocks have reached. Records and producers expire by it, so one clock
- * that runs ahead deletes nothing. Thread-safe.
+ * Compares the brokers' clocks. Records and producers expire by the time that most have reached, so
+ * one clock that runs ahead deletes nothing. Records are stamped by the {@link MiddleClock}.
+ * Thread-safe.
  */
 public final class AgreedClock implements AutoCloseable {
   private static final Duration ASK_EVERY = Duration.ofSeconds(5);
 
+  /** A step of this machine's clock is noticed so soon. The others' may have stepped with it. */
+  private static final long LOOK_EVERY_MS = 100;
+
   private final List<PeerBroker> peers;
+  private final MiddleClock middle;
   private final Thread asker = Daemons.of("agreed-clock", this::keepAsking);
 
   /** What to add to the steady clock. Empty until most brokers have answered. */
@@ -23,6 +28,8 @@ public final class AgreedClock implements AutoCloseable {
 
   AgreedClock(List<PeerBroker> peers) {
     this.peers = peers;
+    long others = peers.stream().filter(peer -> peer.index() < MiddleClock.WITNESSES).count();
+    middle = new MiddleClock(others < MiddleClock.WITNESSES);
   }
 
   /** Replaces {@link Time#milliseconds} where Kafka decides what is old. See {@link Patches}. */
@@ -31,7 +38,11 @@ public final class AgreedClock implements AutoCloseable {
     return owner == null ? machine.milliseconds() : owner.clock().cap(machine.milliseconds());
   }
 
+  /** Returns once the others have been asked, so that Kafka's first stamp is by their time. */
   void start() {
+    long promisedMs = ask(System.currentTimeMillis());
+    StampClock.OF_PROCESS.follow(() -> middleMs(System.currentTimeMillis()));
+    StampClock.OF_PROCESS.keep(promisedMs);
     asker.start();
   }
 
@@ -44,15 +55,34 @@ public final class AgreedClock implements AutoCloseable {
     return shift.isEmpty() ? 0 : Math.min(ownMs, steadyMs() + shift.getAsLong());
   }
 
-  /** An answer's delay makes its clock seem behind, which is the safe side. */
-  void ask(long ownMs) {
+  long middleMs(long ownMs) {
+    return middle.timeMs(ownMs, steadyMs());
+  }
+
+  /**
+   * An answer's delay makes its clock seem behind, which is the safe side for expiry.
+   *
+   * @return the latest time that another broker has promised, or 0
+   */
+  long ask(long ownMs) {
     List<Long> shifts = new ArrayList<>(List.of(ownMs - steadyMs()));
-    peers.forEach(peer -> peer.clockMs().ifPresent(itsMs -> shifts.add(itsMs - steadyMs())));
+    long promisedMs = 0;
+    for (PeerBroker peer : peers) {
+      long askedAtMs = steadyMs();
+      PeerBroker.Clocks its = peer.clocks().orElse(null);
+      long answeredAtMs = steadyMs();
+      if (its != null) {
+        shifts.add(its.machineMs() - answeredAtMs);
+        middle.heard(peer.index(), its.machineMs(), askedAtMs, answeredAtMs);
+        promisedMs = Math.max(promisedMs, its.promisedMs());
+      }
+    }
     int majority = (peers.size() + 1) / 2 + 1;
     if (shifts.size() >= majority) {
       shifts.sort(Comparator.reverseOrder());
       shiftMs = OptionalLong.of(shifts.get(majority - 1));
     }
+    return promisedMs;
   }
 
   @Override
@@ -63,12 +93,20 @@ public final class AgreedClock implements AutoCloseable {
   private void keepAsking() {
     try {
       while (true) {
-        ask(System.currentTimeMillis());
-        Thread.sleep(ASK_EVERY.toMillis());
+        long ownShiftMs = ownShiftMs();
+        StampClock.OF_PROCESS.keep(ask(System.currentTimeMillis()));
+        long dueMs = steadyMs() + ASK_EVERY.toMillis();
+        do {
+          Thread.sleep(LOOK_EVERY_MS);
+        } while (steadyMs() < dueMs && Math.abs(ownShiftMs() - ownShiftMs) < LOOK_EVERY_MS);
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private static long ownShiftMs() {
+    return System.currentTimeMillis() - steadyMs();
   }
 
   private static long steadyMs() {

@@ -135,7 +135,10 @@ final class CatchUpServer implements Closeable {
       var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16));
       switch (request) {
         case STANDING -> now.write(out);
-        case CLOCK -> out.writeLong(System.currentTimeMillis());
+        case CLOCK -> {
+          out.writeLong(System.currentTimeMillis());
+          out.writeLong(StampClock.OF_PROCESS.promisedMs());
+        }
         case ROOM -> out.writeByte(now.serving() ? DiskReserve.of(folder.root()).ordinal() : 0);
         default -> admitReader(accepted, request, in, out);
       }

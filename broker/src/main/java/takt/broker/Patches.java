@@ -1,20 +1,21 @@
 package takt.broker;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.lang.invoke.MethodHandles;
-import java.util.Arrays;
+import static takt.broker.Bytecode.alwaysReturn;
+import static takt.broker.Bytecode.beforeReturns;
+import static takt.broker.Bytecode.call;
+import static takt.broker.Bytecode.callFirst;
+import static takt.broker.Bytecode.callWithSelf;
+import static takt.broker.Bytecode.code;
+import static takt.broker.Bytecode.define;
+import static takt.broker.Bytecode.isCall;
+import static takt.broker.Bytecode.method;
+import static takt.broker.Bytecode.methodWith;
+import static takt.broker.Bytecode.redirect;
+import static takt.broker.Bytecode.step;
+
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -59,7 +60,8 @@ final class Patches {
           "org.apache.kafka.storage.internals.log.",
           "LogValidator",
           "OffsetPosition",
-          validator -> redirect(validator, "/Time", "milliseconds", StampClock.class));
+          Patches::stampByAgreement);
+      define("org.apache.kafka.raft.", "RaftUtil", "Isolation", Patches::tellTheStampTime);
       define(
           "org.apache.kafka.storage.internals.log.",
           "UnifiedLog",
@@ -181,7 +183,7 @@ final class Patches {
     method(channel, "<init>")
         .instructions
         .insert(
-            copyOf(
+            code(
                 new VarInsnNode(Opcodes.ALOAD, timeout),
                 new VarInsnNode(Opcodes.ALOAD, settings),
                 call(ControllerLine.class, "requestMs"),
@@ -201,7 +203,7 @@ final class Patches {
     MethodNode build = methodWith(dialer, makesClient, "make a client");
     build.instructions.insert(
         step(build, makesClient),
-        copyOf(new InsnNode(Opcodes.DUP), call(NamedLinks.class, "greetByName")));
+        code(new InsnNode(Opcodes.DUP), call(NamedLinks.class, "greetByName")));
   }
 
   private static void checkGreetings(ClassNode requests, String hook) {
@@ -222,7 +224,7 @@ final class Patches {
     String client = "Lorg/apache/kafka/clients/KafkaClient;";
     LabelNode current = new LabelNode();
     InsnList check =
-        copyOf(
+        code(
             self,
             self,
             new FieldInsnNode(Opcodes.GETFIELD, sender.name, "networkClient", client),
@@ -232,8 +234,7 @@ final class Patches {
     check.add(new JumpInsnNode(Opcodes.IFEQ, current));
     MethodNode leave = method(sender, "maybeDisconnectAndUpdateController");
     check.add(
-        copyOf(
-            self, new MethodInsnNode(Opcodes.INVOKEVIRTUAL, sender.name, leave.name, leave.desc)));
+        code(self, new MethodInsnNode(Opcodes.INVOKEVIRTUAL, sender.name, leave.name, leave.desc)));
     check.add(current);
     check.add(new FrameNode(Opcodes.F_SAME, 0, null, 0, null));
     work.instructions.insert(check);
@@ -242,7 +243,7 @@ final class Patches {
   private static void noteProducers(ClassNode requests) {
     MethodNode produce = method(requests, "handleProduceRequest");
     produce.instructions.insert(
-        copyOf(new VarInsnNode(Opcodes.ALOAD, 1), call(SequenceGaps.class, "begin")));
+        code(new VarInsnNode(Opcodes.ALOAD, 1), call(SequenceGaps.class, "begin")));
     beforeReturns(produce, call(SequenceGaps.class, "end"));
   }
 
@@ -271,13 +272,13 @@ final class Patches {
             Opcodes.GETFIELD, fetcher.name, "brokerConfig", "Lkafka/server/KafkaConfig;");
     method(fetcher, "doWork")
         .instructions
-        .insert(copyOf(self, self, settings, call(FetcherPause.class, "awaitQuorum")));
+        .insert(code(self, self, settings, call(FetcherPause.class, "awaitQuorum")));
   }
 
   private static void guardCleaning(ClassNode cleaner) {
     method(cleaner, "doClean")
         .instructions
-        .insert(copyOf(new VarInsnNode(Opcodes.ALOAD, 1), call(CleanerGuard.class, "check")));
+        .insert(code(new VarInsnNode(Opcodes.ALOAD, 1), call(CleanerGuard.class, "check")));
     redirect(cleaner, "/FileRecords", "readInto", CleanerGuard.class);
     beforeReturns(
         method(cleaner, "buildOffsetMap"),
@@ -292,7 +293,7 @@ final class Patches {
 
   private static void keepTombstones(ClassNode cleaner) {
     var first = new VarInsnNode(Opcodes.ALOAD, 1);
-    method(cleaner, "doClean").instructions.insert(copyOf(first, call(Tombstones.class, "decide")));
+    method(cleaner, "doClean").instructions.insert(code(first, call(Tombstones.class, "decide")));
     redirect(cleaner, "/Record", "hasValue", Tombstones.class);
     beforeReturns(
         method(cleaner, "shouldDiscardBatch"), first, call(Tombstones.class, "mayDiscard"));
@@ -303,6 +304,39 @@ final class Patches {
         List.of(method(log, "deleteRetentionMsBreachedSegments"), method(log, "lambda$new$0"))) {
       callWithSelf(expiry, "milliseconds", AgreedClock.class, "milliseconds");
     }
+    Predicate<AbstractInsnNode> loadsProducers = isCall("truncateAndReload");
+    MethodNode load = methodWith(log, loadsProducers, "load producers");
+    load.instructions.insertBefore(
+        step(load, loadsProducers),
+        code(new InsnNode(Opcodes.POP2), call(StampClock.class, "nowMs")));
+  }
+
+  private static void stampByAgreement(ClassNode validator) {
+    var self = new VarInsnNode(Opcodes.ALOAD, 0);
+    String origin = "Lorg/apache/kafka/storage/internals/log/AppendOrigin;";
+    String type = "Lorg/apache/kafka/common/record/TimestampType;";
+    String time = "Lorg/apache/kafka/common/utils/Time;";
+    beforeReturns(
+        methodWith(
+            validator,
+            step ->
+                step.getOpcode() == Opcodes.PUTFIELD && ((FieldInsnNode) step).name.equals("time"),
+            "take a clock"),
+        self,
+        self,
+        new FieldInsnNode(Opcodes.GETFIELD, validator.name, "origin", origin),
+        self,
+        new FieldInsnNode(Opcodes.GETFIELD, validator.name, "timestampType", type),
+        call(StampClock.class, "ofAppend"),
+        new FieldInsnNode(Opcodes.PUTFIELD, validator.name, "time", time));
+  }
+
+  /** Readers take the last fetch of the quorum's leader, which is now, for the brokers' time. */
+  private static void tellTheStampTime(ClassNode answers) {
+    int nowMs = 3;
+    method(answers, "toReplicaState(SILorg/apache/kafka/raft/LeaderState$ReplicaState;J)")
+        .instructions
+        .insert(code(call(StampClock.class, "nowMs"), new VarInsnNode(Opcodes.LSTORE, nowMs)));
   }
 
   private static void guardTimes(ClassNode log) {
@@ -320,7 +354,7 @@ final class Patches {
     MethodNode append = methodWith(log, stamps, "stamp records");
     append.instructions.insertBefore(
         step(append, stamps),
-        copyOf(new VarInsnNode(Opcodes.ALOAD, 0), call(StampedAppends.class, "begin")));
+        code(new VarInsnNode(Opcodes.ALOAD, 0), call(StampedAppends.class, "begin")));
   }
 
   private static void awaitStampedAppend(ClassNode partition) {
@@ -351,70 +385,11 @@ final class Patches {
     redirect(log, "/ProducerAppendInfo", "append", SequenceGaps.class);
     method(log, "analyzeAndValidateProducerState")
         .instructions
-        .insert(copyOf(self, call(SequenceGaps.class, "enter")));
+        .insert(code(self, call(SequenceGaps.class, "enter")));
     beforeReturns(method(log, "truncateTo"), self, call(LedgerHooks.class, "cut"));
     for (String name :
         List.of("flush(JZ)", "maybeIncrementLogStartOffset", "truncateFullyAndStartAt")) {
       beforeReturns(method(log, name), self, call(LedgerHooks.class, "moved"));
-    }
-  }
-
-  /** Turns a method's one call of a name into that of a hook, which gets the caller last. */
-  private static void callWithSelf(MethodNode caller, String name, Class<?> hooks, String hook) {
-    AbstractInsnNode old = step(caller, isCall(name));
-    caller.instructions.insertBefore(old, new VarInsnNode(Opcodes.ALOAD, 0));
-    caller.instructions.set(old, call(hooks, hook));
-  }
-
-  /** Makes a method begin with a call that gets the object and one of the arguments. */
-  private static void callFirst(MethodNode method, int load, int argument, MethodInsnNode call) {
-    method.instructions.insert(
-        copyOf(new VarInsnNode(Opcodes.ALOAD, 0), new VarInsnNode(load, argument), call));
-  }
-
-  private static void alwaysReturn(MethodNode method, int constant) {
-    beforeReturns(method, new InsnNode(Opcodes.POP), new InsnNode(constant));
-  }
-
-  private static void beforeReturns(MethodNode method, AbstractInsnNode... steps) {
-    for (AbstractInsnNode step : method.instructions.toArray()) {
-      if (step.getOpcode() >= Opcodes.IRETURN && step.getOpcode() <= Opcodes.RETURN) {
-        method.instructions.insertBefore(step, copyOf(steps));
-      }
-    }
-  }
-
-  private static InsnList copyOf(AbstractInsnNode... steps) {
-    InsnList list = new InsnList();
-    Arrays.stream(steps).forEach(step -> list.add(step.clone(Map.of())));
-    return list;
-  }
-
-  /** The class is read as bytes, since reflection would load Kafka's classes unchanged. */
-  private static MethodInsnNode call(Class<?> hooks, String name) {
-    ClassNode type = read(hooks.getName());
-    return new MethodInsnNode(Opcodes.INVOKESTATIC, type.name, name, method(type, name).desc);
-  }
-
-  /**
-   * Turns calls into those of a static method with the same name, which gets the receiver first.
-   */
-  private static void redirect(ClassNode caller, String owner, String name, Class<?> to) {
-    List<MethodInsnNode> calls =
-        caller.methods.stream()
-            .flatMap(method -> Arrays.stream(method.instructions.toArray()))
-            .filter(MethodInsnNode.class::isInstance)
-            .map(MethodInsnNode.class::cast)
-            .filter(call -> call.owner.endsWith(owner) && call.name.equals(name))
-            .toList();
-    if (calls.isEmpty()) {
-      throw new IllegalStateException("this version of Kafka has no call of " + name);
-    }
-    for (MethodInsnNode call : calls) {
-      call.setOpcode(Opcodes.INVOKESTATIC);
-      call.itf = false;
-      call.desc = "(L" + call.owner + ";" + call.desc.substring(1);
-      call.owner = Type.getInternalName(to);
     }
   }
 
@@ -433,73 +408,5 @@ final class Patches {
     guard.add(full);
     guard.add(new FrameNode(Opcodes.F_SAME, 0, null, 0, null));
     method(index, "flush").instructions.insert(guard);
-  }
-
-  /** A class can be defined only through a neighbour in its package. */
-  private static void define(
-      String prefix, String name, String neighbour, Consumer<ClassNode> edit) {
-    ClassLoader loader = Patches.class.getClassLoader();
-    ClassNode type = read(prefix + name);
-    edit.accept(type);
-    ClassWriter edited = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-    type.accept(edited);
-    try {
-      MethodHandles.privateLookupIn(loader.loadClass(prefix + neighbour), MethodHandles.lookup())
-          .defineClass(edited.toByteArray());
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("cannot change Kafka's " + name, e);
-    }
-  }
-
-  private static ClassNode read(String name) {
-    ClassNode type = new ClassNode();
-    try (InputStream in =
-        Patches.class.getResourceAsStream("/" + name.replace('.', '/') + ".class")) {
-      new ClassReader(Objects.requireNonNull(in, name)).accept(type, 0);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return type;
-  }
-
-  /** The name may be followed by the arguments' descriptor. */
-  private static MethodNode method(ClassNode type, String name) {
-    return only(
-        type.methods.stream()
-            .filter(
-                each -> (each.name + each.desc).startsWith(name.contains("(") ? name : name + "(")),
-        "'" + name + "'");
-  }
-
-  private static MethodNode methodWith(
-      ClassNode type, Predicate<AbstractInsnNode> step, String deed) {
-    return only(
-        type.methods.stream()
-            .filter(each -> Arrays.stream(each.instructions.toArray()).anyMatch(step)),
-        "the methods that " + deed);
-  }
-
-  private static Predicate<AbstractInsnNode> isCall(String name) {
-    return step -> step instanceof MethodInsnNode call && call.name.equals(name);
-  }
-
-  private static Predicate<AbstractInsnNode> isCall(String owner, String name) {
-    return isCall(name).and(step -> ((MethodInsnNode) step).owner.endsWith(owner));
-  }
-
-  private static AbstractInsnNode step(MethodNode method, Predicate<AbstractInsnNode> wanted) {
-    return only(
-        Arrays.stream(method.instructions.toArray()).filter(wanted),
-        "a step in '" + method.name + "'");
-  }
-
-  private static <T> T only(Stream<T> matches, String what) {
-    List<T> found = matches.toList();
-    if (found.size() != 1) {
-      throw new IllegalStateException(
-          "this version of Kafka has %d of %s where Takt expects one"
-              .formatted(found.size(), what));
-    }
-    return found.get(0);
   }
 }

@@ -12,7 +12,6 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import javax.net.SocketFactory;
 
 /** Another broker's {@link CatchUpServer}. */
@@ -23,6 +22,9 @@ final class PeerBroker implements Donor {
     STARTING,
     SERVING
   }
+
+  /** A machine's time, and its broker's {@link StampClock#promisedMs}. */
+  record Clocks(long machineMs, long promisedMs) {}
 
   private static final int ANSWER_TIMEOUT_MS = 1_500;
   private static final int DISK_TIMEOUT_MS = 60_000;
@@ -101,11 +103,12 @@ final class PeerBroker implements Donor {
   }
 
   /** Empty if it is silent, or of a release that does not tell. */
-  OptionalLong clockMs() {
+  Optional<Clocks> clocks() {
     try (Call call = new Call(CatchUpServer.CLOCK, ANSWER_TIMEOUT_MS)) {
-      return OptionalLong.of(call.answer().readLong());
+      DataInputStream in = call.answer();
+      return Optional.of(new Clocks(in.readLong(), in.readLong()));
     } catch (IOException e) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
   }
 

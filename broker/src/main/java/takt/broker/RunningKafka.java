@@ -60,6 +60,7 @@ final class RunningKafka implements AutoCloseable {
         new Guards.Owner(room, scrubber, folder.ledger(), contact, clock, this::isOnAllReplicas));
     room.start(options.index(), folder, peers, () -> restart.accept("its disk is full"));
     doors = new ConnectionGate(options.self(), options.ownersOnly(), contact::holds);
+    clock.start();
     try {
       kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
       broker =
@@ -70,6 +71,7 @@ final class RunningKafka implements AutoCloseable {
     } catch (RuntimeException e) {
       room.close();
       doors.close();
+      clock.close();
       LOG.error("Kafka did not start", e);
       throw new IOException(
           ("Kafka did not start on %s: %s. If that folder is damaged and other brokers have its"
@@ -86,7 +88,6 @@ final class RunningKafka implements AutoCloseable {
     }
     scrubber.start();
     leaders.start();
-    clock.start();
   }
 
   boolean servesClients() {

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import org.apache.kafka.common.record.internal.FileRecords.TimestampAndOffset;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.storage.internals.log.OffsetResultHolder;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -37,7 +36,7 @@ public final class StampedAppends {
    * moved the end and is only being synced.
    */
   public static long logEndOffset(UnifiedLog log) {
-    TICK_MS.set(StampClock.milliseconds(Time.SYSTEM));
+    TICK_MS.set(StampClock.nowMs());
     Long begunAt = BEGUN_AT.get(log);
     long end = log.logEndOffset();
     if (begunAt == null || begunAt != end) {

@@ -16,6 +16,10 @@ import takt.testports.ReservedPorts;
 /** Brokers that a test can kill, each in a process of its own. */
 final class BrokerProcesses implements AutoCloseable {
   final Ensemble ensemble;
+
+  /** By index, the variables that a broker's process gets beside this one's. */
+  final Map<Integer, Map<String, String>> environments = new HashMap<>();
+
   private final Path root;
   private final List<String> settings;
   private final Process[] processes;
@@ -88,8 +92,10 @@ final class BrokerProcesses implements AutoCloseable {
         command.addAll(
             1, List.of("-Djdk.net.hosts.file=" + hostsFile(index), "-Dsun.net.inetaddr.ttl=0"));
       }
+      var builder = new ProcessBuilder(command);
+      builder.environment().putAll(environments.getOrDefault(index, Map.of()));
       processes[index] =
-          new ProcessBuilder(command)
+          builder
               .redirectErrorStream(true)
               .redirectOutput(
                   ProcessBuilder.Redirect.appendTo(root.resolve(index + ".txt").toFile()))

@@ -19,6 +19,15 @@ class StampClockTest {
     assertThat(readings(9_000_000, 20_000, 20_001)).containsExactly(9_000_000, 20_000, 20_001);
   }
 
+  @Test
+  void itKeepsAnotherBrokersPromiseUnlessThatIsFarAhead() {
+    clock.follow(() -> 40_000);
+    clock.keep(50_000);
+    clock.keep(45_000);
+    clock.keep(9_000_000);
+    assertThat(readings(40_000, 50_001)).containsExactly(50_000, 50_001);
+  }
+
   private long[] readings(long... machineMs) {
     return LongStream.of(machineMs).map(ms -> clock.read(() -> ms)).toArray();
   }
