@@ -39,7 +39,9 @@ A place is "after the n-th record with this timestamp and value", and both sides
 
 **What is left.** A landmark whose count missed an earlier twin still matches that twin, if the mirror ends between the two and either ends exactly on it or has a later timestamp after it.
 That takes a landmark of c9991584, for which nothing more was stored, or a twin over 4 MiB back with no third between, or one that the job's topic has trimmed.
-The independent test of the fix found the last, and that a mirror which ends in only the *first* record of a repeat is accepted. That has a test which is expected to fail.
+The independent test of the fix found the last. No fix is possible for it: the trimmed records are gone when the landmark is made, and with other records in their place the same mirror is exact. It has a marked test.
+
+That test also found that a mirror which ends in only the *first* record of a repeat was accepted. `RepeatSearch` asked for two, and now one is enough at the mirror's end. A sound mirror that ends in a producer's own repeat is then refused until its next record comes.
 
 ## Tests
 

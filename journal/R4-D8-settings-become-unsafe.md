@@ -9,13 +9,24 @@
 **Fix.** The source stores `accepted`. `RiskWatch` repeats the submit's check every 2 s, on the leader and on each gateway that has had a call. While it finds a risk, new requests get 409,
 repeats are answered, and `waiting_for` names the setting. `reconnect` can add accepted risks. The job reads on: stopping it would only leave more records at risk.
 
-A source of c9991584 has no such list. Taking it as empty would refuse the input of every job on a managed service after the upgrade, so the risks that a coordinator first finds count as accepted. A
-`reconnect` whose address accepts all present risks stores the list.
+The watch also covers the topics of cuts and of idempotency keys, each on a thread of its own, so that absent brokers of the cuts delay no other check.
 
-**Cost.** Version 5 of a job's source, written only once all nodes read it. Two more requests to a broker every 2 s, for each source and coordinator. A check for each call would add a round trip, and still race with the change.
+## A job of c9991584
 
-**Left.** Input in the 2 s after a change is acknowledged. The settings of sinks and of the topics of cuts and keys are not checked again.
+Its source has no such list. At first each coordinator took the risks that it first found as accepted. The independent test of that fix restarted one, which cleared the refusal, and 10 acknowledged payments were lost.
 
-**Tests.** `DecideTest.whileItsTopicIsUnsafeAJobTakesNoNewInputAndSaysWhy`, `InputSafetyTest.ingestRefusesATopicThatHasBecomeUnsafeSinceTheSubmit`.
+| option | verdict |
+| --- | --- |
+| Nothing is accepted | It refuses the input of every job on a managed service, from the middle of the upgrade on, when no `reconnect` can store a list yet. |
+| The leader stores the first risks in the source | Only once all nodes are upgraded, and gateways judge by themselves until then. |
+| **The first process stores them in a consumer group** | Kept (`AcceptedRisks`). It works beside old nodes, which also delete the group with the job. It is renewed every 30 s, so that it does not expire. |
 
-The independent test of this fix showed the gap for a job of c9991584: one coordinator's restart cleared the refusal, and 10 acknowledged payments were lost.
+A login that may write the input, and not that group, has accepted nothing. A topic that became unsafe *before* the upgrade leaves the same source and settings as one whose risk the submit accepted, so no rule can tell the two apart.
+
+## Cost and limits
+
+Version 5 of a job's source, written only once all nodes read it. Up to nine small requests every 2 s, for each source and coordinator. After a coordinator's start, an old job with a risk takes input only once its group has been read.
+
+Input in the 2 s after a change is acknowledged. A check for each call would add a round trip, and protect nothing more for certain: the change can come just after the check, and an unclean election also takes records from before it.
+
+**Tests.** `DecideTest.whileItsTopicIsUnsafeAJobTakesNoNewInputAndSaysWhy`, `InputSafetyTest.ingestRefusesATopicThatHasBecomeUnsafeSinceTheSubmit` and `RiskWatchTest`.

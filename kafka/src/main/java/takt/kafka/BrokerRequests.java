@@ -185,6 +185,11 @@ public final class BrokerRequests implements Closeable {
     return metadata.currentLeader(new TopicPartition(topic, partition)).epoch;
   }
 
+  /** All of the cluster's brokers that are up. */
+  public List<Node> brokers() {
+    return metadata.fetch().nodes();
+  }
+
   /** The brokers with a copy of a partition. One that is down {@link Node#isEmpty is empty}. */
   public List<Node> copies(int partition) {
     PartitionInfo info = metadata.fetch().partition(new TopicPartition(topic, partition));
@@ -306,6 +311,16 @@ public final class BrokerRequests implements Closeable {
           slowAnswers.endOther(broker);
           answered.accept(answer);
         });
+  }
+
+  /** Asks a broker that {@link #isReady} what it knows of the topic. The answer may never come. */
+  public void describeTopic(Node broker, Consumer<MetadataResponse> answered) {
+    send(
+        broker,
+        new MetadataRequest.Builder(List.of(topic), false),
+        0,
+        MetadataResponse.class,
+        answer -> Optional.ofNullable(answer).ifPresent(answered));
   }
 
   /** Sends a fetch, for which a broker gets as long as it has {@linkplain SlowAnswers needed}. */

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.TopicDescription;
 
@@ -68,6 +69,16 @@ public final class TopicRisks {
     return this;
   }
 
+  /** Adds the risk that idempotency keys expire before this time. */
+  public TopicRisks asKeys(Duration kept) {
+    long retentionMs = number("retention.ms");
+    check(
+        "retention.ms",
+        retentionMs >= 0 && retentionMs < kept.toMillis(),
+        "a request that is sent again could be stored twice; set it to -1");
+    return this;
+  }
+
   /**
    * Adds the risk that a broker forgets a producer while it still takes a stalled worker's write.
    * It refuses one by its timestamp, or has closed the idle connection.
@@ -125,6 +136,16 @@ public final class TopicRisks {
         .filter(name -> !accepted.contains(name))
         .map(name -> name + "=" + settings.get(name) + ": " + risks.get(name))
         .toList();
+  }
+
+  /** For a source that runs: a sentence that names each risk which is not accepted, if any. */
+  public Optional<String> whyNoLongerSafe(Collection<String> accepted) {
+    return Optional.of(beyond(accepted))
+        .filter(open -> !open.isEmpty())
+        .map(
+            open ->
+                "topic '%s' is no longer safe (%s). To take the risk instead, give 'takt reconnect' the source's address with accept=%s"
+                    .formatted(topic, String.join(". ", open), String.join(",", risks.keySet())));
   }
 
   /** Throws a message for the user that names every risk which they have not accepted. */

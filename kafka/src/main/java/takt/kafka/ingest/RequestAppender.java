@@ -3,9 +3,12 @@ package takt.kafka.ingest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
 import takt.kafka.KafkaConnection;
+import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
 /**
@@ -38,6 +41,14 @@ public final class RequestAppender implements Closeable {
     this.topic = topic;
     this.topicId = topicId;
     sender = new PieceSender(connection, topic, topicId);
+  }
+
+  /** Those of the topic that has an input's idempotency keys, if it exists. */
+  public static Optional<TopicRisks> risksOfKeys(Topics topics, String topicId) throws IOException {
+    TopicDescription keys = topics.describeAtOnce(ClaimTopic.nameFor(topicId)).orElse(null);
+    return keys == null
+        ? Optional.empty()
+        : Optional.of(new TopicRisks(topics, keys).asKeys(ClaimAges.KEPT));
   }
 
   /** The largest record that the topic takes. It is read anew if the wanted size seems too much. */

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
+import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
 /**
@@ -203,6 +204,16 @@ final class CutTopic implements Closeable {
     } catch (KafkaFailure e) {
       LOG.debug("{}", e.getMessage());
     }
+  }
+
+  /** Those of its present settings, unless it is missing. */
+  Optional<TopicRisks> risks(InputTopic input, long rereadMs) throws IOException {
+    Topics topics =
+        pin.connection().equals(input.pinned.connection()) ? input.topics() : links.topics();
+    TopicDescription found = topics.describeAtOnce(pin.topic()).orElse(null);
+    return found == null
+        ? Optional.empty()
+        : Optional.of(new TopicRisks(topics, found).asInput(rereadMs));
   }
 
   /** 0 if the topic is missing. */

@@ -43,6 +43,23 @@ final class EndQuestions {
     this.wire = wire;
   }
 
+  /**
+   * @param epochs by partition, the leader's epoch, or -1 for any
+   */
+  static ListOffsetsRequest.Builder request(BrokerRequests wire, Map<Integer, Integer> epochs) {
+    ListOffsetsTopic topic = new ListOffsetsTopic().setName(wire.topic());
+    epochs.forEach(
+        (partition, epoch) ->
+            topic
+                .partitions()
+                .add(
+                    new ListOffsetsPartition()
+                        .setPartitionIndex(partition)
+                        .setCurrentLeaderEpoch(epoch)
+                        .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
+    return TopicEnds.toAnyCopy().setTargetTimes(List.of(topic));
+  }
+
   /** Call it after each poll. */
   void goOn() {
     for (var each : List.copyOf(halfAsked.entrySet())) {
@@ -105,19 +122,9 @@ final class EndQuestions {
       Map<Integer, Integer> epochs,
       Map<Integer, Short> unlocked,
       Consumer<Map<Integer, ListOffsetsPartitionResponse>> answered) {
-    ListOffsetsTopic topic = new ListOffsetsTopic().setName(wire.topic());
-    epochs.forEach(
-        (partition, epoch) ->
-            topic
-                .partitions()
-                .add(
-                    new ListOffsetsPartition()
-                        .setPartitionIndex(partition)
-                        .setCurrentLeaderEpoch(epoch)
-                        .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
     wire.send(
         broker,
-        TopicEnds.toAnyCopy().setTargetTimes(List.of(topic)),
+        request(wire, epochs),
         0,
         ListOffsetsResponse.class,
         answer -> {

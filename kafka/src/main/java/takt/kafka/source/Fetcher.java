@@ -3,10 +3,12 @@ package takt.kafka.source;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 import takt.api.connector.Position;
 import takt.kafka.BrokerRequests;
@@ -26,6 +28,11 @@ final class Fetcher implements FetchThread.Work {
   /** Enough to be worth unpacking before the batch closes, and less than a fetch's usual limit. */
   private static final int GATHER_BYTES = 48 << 10;
 
+  /** A record of this age closes no batch that a partition could be in which is not yet counted. */
+  private static final long COUNTED_AFTER_MS = 2 * CutRules.MAX_AHEAD_MS;
+
+  private record Withheld(Fetches.Fetched fetched, long neededNanos) {}
+
   private final BrokerRequests wire;
   private final InputTopic topic;
   private final ReaderPartitions partitions;
@@ -42,7 +49,7 @@ final class Fetcher implements FetchThread.Work {
    * What has come while the count of partitions was old or too high. It stays small: each broker is
    * asked for the count before its next fetch, and a high count ends the fetches.
    */
-  private final List<Fetches.Fetched> withheld = new ArrayList<>();
+  private final Queue<Withheld> withheld = new ArrayDeque<>();
 
   /** Since the last fetch. Slow or throttled questions could otherwise take every turn. */
   private boolean askedForSetting;
@@ -71,7 +78,7 @@ final class Fetcher implements FetchThread.Work {
       cursors.add(topic.cursor(at, from.size()));
       fetchedTo.put(at.partition(), at.offset());
     }
-    ends = new PartitionEnds(wire, topic, pauses, cursors, clockMs);
+    ends = new PartitionEnds(wire, topic, pauses, count, cursors, clockMs);
     for (Position at : from) {
       if (!Marks.isUncut(at)) {
         ends.resumes(at.partition(), partitions.sealedMs(List.of(at.partition())));
@@ -105,12 +112,32 @@ final class Fetcher implements FetchThread.Work {
       if (!each.atEnd() && each.endOffset() > requireNonNull(before)) {
         topic.fetchedBacklog(clockMs.getAsLong());
       }
+      if (mayCloseRecentBatch(each, nowMs)) {
+        count.doubt(each.partition());
+      }
     }
-    withheld.addAll(ends.vouchFor(answers));
-    if (!withheld.isEmpty() && count.isWhole()) {
-      withheld.forEach(each -> requireNonNull(decoding.get(each.partition())).add(each.messages()));
-      partitions.add(List.copyOf(withheld), clockMs.getAsLong());
-      withheld.clear();
+    for (Fetches.Fetched each : ends.vouchFor(answers)) {
+      withheld.add(new Withheld(each, count.neededNanos(each.partition())));
+    }
+    handOn();
+  }
+
+  private boolean mayCloseRecentBatch(Fetches.Fetched fetched, long nowMs) {
+    if (fetched.messages().isEmpty()) {
+      return false;
+    }
+    long fromMs = Math.max(nowMs - COUNTED_AFTER_MS, partitions.nextCloseMs(fetched.partition()));
+    return fetched.messages().stream().anyMatch(record -> record.timeMs() >= fromMs);
+  }
+
+  private void handOn() {
+    List<Fetches.Fetched> counted = new ArrayList<>();
+    while (!withheld.isEmpty() && count.isWhole(withheld.element().neededNanos())) {
+      counted.add(withheld.remove().fetched());
+    }
+    if (!counted.isEmpty()) {
+      counted.forEach(each -> requireNonNull(decoding.get(each.partition())).add(each.messages()));
+      partitions.add(counted, clockMs.getAsLong());
     }
   }
 

@@ -58,6 +58,23 @@ final class Groups {
     return false;
   }
 
+  /** Whether the brokers remember that a group has had a member, which Takt's own never have. */
+  static boolean wasJoined(Topics topics, String group) throws IOException {
+    try {
+      return !topics
+          .askAnyBroker(
+              "describe group '" + group + "'",
+              any ->
+                  any.describeConsumerGroups(List.of(group)).all().thenApply(all -> all.get(group)))
+          .isSimpleConsumerGroup();
+    } catch (KafkaFailure e) {
+      if (e.is(GroupIdNotFoundException.class)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   static OffsetAndMetadata noted(long offset, long... numbers) {
     return new OffsetAndMetadata(
         offset,

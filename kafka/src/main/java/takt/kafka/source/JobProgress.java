@@ -77,7 +77,7 @@ final class JobProgress {
         && groups.contains(ownGroup(group.substring(Groups.PREFIX.length()), jobId));
   }
 
-  private static String ownGroup(String jobName, long jobId) {
+  static String ownGroup(String jobName, long jobId) {
     return OWN_PREFIX + jobName + "-" + jobId;
   }
 
@@ -157,12 +157,14 @@ final class JobProgress {
 
   /** An application may have a name with Takt's prefix too, and then keeps its group. */
   private void show(Map<TopicPartition, OffsetAndMetadata> offsets) throws IOException {
-    boolean isTaken = Groups.haveStranger(Groups.offsets(once(), lagGroup));
+    var shown = Groups.offsets(once(), lagGroup);
+    boolean isTaken =
+        shown.isEmpty() ? Groups.wasJoined(once(), lagGroup) : Groups.haveStranger(shown);
     if (!isTaken) {
       Groups.commit(once(), lagGroup, offsets);
     } else if (!metStranger) {
       LOG.warn(
-          "Group '{}' has offsets that are not Takt's, so only '{}' shows the job's progress",
+          "Group '{}' is an application's, so only '{}' shows the job's progress",
           lagGroup,
           ownGroup);
     }

@@ -119,6 +119,8 @@ final class PartitionEnds implements AutoCloseable {
   private final FormerLeaders formerLeaders;
   private final BrokerPauses pauses;
   private final EndQuestions requests;
+  private final Bystanders bystanders;
+  private final PartitionCount.Watch count;
   private final boolean ownBrokers;
 
   /** The brokers that have answered since the last {@link #ask}. */
@@ -131,10 +133,13 @@ final class PartitionEnds implements AutoCloseable {
       BrokerRequests wire,
       InputTopic topic,
       BrokerPauses pauses,
+      PartitionCount.Watch count,
       List<Cursor> cursors,
       LongSupplier clockMs) {
     this.pauses = pauses;
     this.wire = wire;
+    this.count = count;
+    bystanders = new Bystanders(wire);
     ownBrokers = !topic.pinned.ownCluster().isEmpty();
     requests = new EndQuestions(wire, ownBrokers);
     history = topic.history;
@@ -158,6 +163,7 @@ final class PartitionEnds implements AutoCloseable {
     long nowMs = clockMs.getAsLong();
     Map<Node, List<Question>> questions = new HashMap<>();
     Set<Node> owingFetches = new HashSet<>();
+    List<Integer> unwitnessed = new ArrayList<>();
     requests.goOn();
     watches.values().forEach(watch -> noteEpoch(watch, nowMs));
     history.note(wire, nowMs);
@@ -181,12 +187,17 @@ final class PartitionEnds implements AutoCloseable {
               && (watch.patience.wantsWord(nowMs) || !isPatient(watch, nowMs));
       watch.dueSinceMs = wanted ? Math.min(watch.dueSinceMs, nowMs) : NEVER;
       watch.patience.isAwaited(wanted, nowMs);
+      watch.confirmedMs = Math.max(watch.confirmedMs, witnessedAtMs(watch));
       boolean unconfirmed = !needsProof(watch) && nowMs - watch.confirmedMs >= CONFIRM_EVERY_MS;
       Node leader = wanted || unconfirmed ? wire.leader(watch.cursor.partition) : null;
       if (leader == null) {
         continue;
       }
       watch.leader = leader;
+      if (lacksFollowers(leader, watch)
+          && (unconfirmed || (needsProof(watch) && watch.end != null && !isWitnessed(watch)))) {
+        unwitnessed.add(watch.cursor.partition);
+      }
       Node standIn = needsProof(watch) ? null : wire.standIn(watch.cursor.partition);
       Node read = standIn == null ? leader : standIn;
       if (needsProof(watch)) {
@@ -218,6 +229,23 @@ final class PartitionEnds implements AutoCloseable {
     justAnswered.clear();
     questions.keySet().removeAll(owingFetches);
     questions.forEach((broker, its) -> send(broker, its, nowMs));
+    unwitnessed.forEach(
+        partition -> bystanders.ask(partition, nowMs, owingFetches, justAnswered::add));
+  }
+
+  /** Whether it has followers, and each serves only the other brokers. */
+  private boolean lacksFollowers(Node leader, Watch watch) {
+    List<Node> others = othersThan(leader, watch);
+    return !others.isEmpty() && others.stream().allMatch(wire::isOutOfReach);
+  }
+
+  private long witnessedAtMs(Watch watch) {
+    return bystanders.confirmedAtMs(watch.cursor.partition, watch.epoch);
+  }
+
+  /** Whether a bystander has confirmed the leader since that was asked for its end. */
+  private boolean isWitnessed(Watch watch) {
+    return watch.end != null && witnessedAtMs(watch) >= watch.end.atMs();
   }
 
   private void seekProof(
@@ -257,7 +285,8 @@ final class PartitionEnds implements AutoCloseable {
     return leader != null
         && watch.proof.has(leader)
         && (watch.epoch < 0
-            || watch.proof.isConfirmedBy(othersThan(leader, watch), wire::isOutOfReach));
+            || watch.proof.isConfirmedBy(othersThan(leader, watch), wire::isOutOfReach)
+            || (isWitnessed(watch) && lacksFollowers(leader, watch)));
   }
 
   private static void forgetEnd(Watch watch) {
@@ -423,6 +452,9 @@ final class PartitionEnds implements AutoCloseable {
     }
     if (watch.unsupported && fetched.atEnd() && !needsProof(watch)) {
       watch.end = new End(fetched.endOffset(), fetched.askedAtMs());
+      if (watch.dueSinceMs != NEVER) {
+        count.doubt(fetched.partition());
+      }
     }
   }
 
@@ -566,6 +598,7 @@ final class PartitionEnds implements AutoCloseable {
       boolean leads = broker.equals(wire.leader(watch.cursor.partition));
       watch.end = new End(part.offset(), askedAtMs - (leads ? 0 : Fetches.FOLLOWER_LAG_MS));
       watch.unsupported = false;
+      count.doubt(watch.cursor.partition);
     } else {
       watch.refusal = error;
       watch.unsupported = refused;

@@ -333,7 +333,7 @@ final class PartitionSealer {
   }
 
   /** When the first batch ends that neither a record nor a seal has closed. */
-  private long nextCloseMs() {
+  long nextCloseMs() {
     return rules.closeMs(rules.batchAt(Math.max(startMs, reachedMs(quietMs()))));
   }
 

@@ -311,6 +311,10 @@ final class ReaderPartitions {
     return earliestMs;
   }
 
+  synchronized long nextCloseMs(int number) {
+    return partition(number).sealer.nextCloseMs();
+  }
+
   synchronized boolean isAnyBusy(List<Cursor> cursors) {
     return cursors.stream().anyMatch(cursor -> partition(cursor.partition).sealer.isBusy());
   }

@@ -49,6 +49,6 @@ final class RepeatSearch {
 
   /** Whether the last records begin a repeat, which is all that a mirror has if it ends there. */
   boolean isInRepeat() {
-    return repeated > 1 && timeChangedAt >= count - period;
+    return repeated > 0 && timeChangedAt >= count - period;
   }
 }

@@ -75,7 +75,7 @@ public final class TopicIngest implements Closeable {
       throws IOException {
     pinned = PinnedTopic.read(pinnedSource);
     topic = new InputTopic(pinned);
-    risks = new RiskWatch(topic, rereadMs);
+    risks = new RiskWatch(topic, jobName, jobId, rereadMs);
     firsts = new FirstRecords(topic);
     loan = SharedAppenders.borrow(pinned.connection(), pinned.topic(), pinned.topicId());
     partitions = pinned.firstOffsets().size();

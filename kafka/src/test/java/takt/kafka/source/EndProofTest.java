@@ -3,10 +3,13 @@ package takt.kafka.source;
 import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.knownbugs.KnownBug;
 
@@ -72,6 +75,29 @@ class EndProofTest extends ScriptedPartition {
     othersSay = Errors.NONE;
     cutUntil(() -> batch > stalled + 10);
     assertThat(batches).containsExactly(0L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CREATE_TIME", "LOG_APPEND_TIME"})
+  void anOnlyFollowerThatIsOutOfReachDoesNotStopTheJob(TimestampType type) throws Exception {
+    copies = List.of(0, 1);
+    hidden.add(1);
+    startStampedBy(type);
+    long then = batchOf(clock.get());
+    cutUntil(() -> batch > then + 20);
+    assertThat(batches).containsExactly(0L);
+  }
+
+  @Test
+  void unlessABrokerWithoutACopyKnowsOfItsElection() throws Exception {
+    anOnlyFollowerThatIsOutOfReachDoesNotStopTheJob(LOG_APPEND_TIME);
+    stored = 1;
+    epoch = 2;
+    long stampMs = clock.get();
+    timesMs.add(stampMs);
+    cutUntil(() -> waitsFor("cannot reach") || batch > batchOf(stampMs));
+    hidden.clear();
+    assertIsInBatchOf(stampMs);
   }
 
   @Test

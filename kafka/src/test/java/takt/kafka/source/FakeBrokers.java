@@ -89,6 +89,11 @@ abstract class FakeBrokers implements Closeable {
     return false;
   }
 
+  /** The brokers that have a copy. */
+  List<Integer> copies() {
+    return COPIES;
+  }
+
   /** As a broker sees it. Broker n leads in epoch n + 1. */
   int epoch(int id) {
     return 1;
@@ -202,8 +207,8 @@ abstract class FakeBrokers implements Closeable {
         new MetadataResponsePartition()
             .setLeaderId(epoch - 1)
             .setLeaderEpoch(epoch)
-            .setReplicaNodes(COPIES)
-            .setIsrNodes(up);
+            .setReplicaNodes(copies())
+            .setIsrNodes(copies().stream().filter(up::contains).toList());
     var topic = new MetadataResponseTopic().setName(TOPIC).setTopicId(ID);
     data.topics().add(topic.setPartitions(List.of(partition)));
     return data;

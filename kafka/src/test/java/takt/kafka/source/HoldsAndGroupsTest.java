@@ -184,6 +184,34 @@ class HoldsAndGroupsTest {
     assertThat(Groups.offsets(TOPICS, group)).isEqualTo(offsets);
   }
 
+  @ParameterizedTest
+  @CsvSource({"classic", "consumer"})
+  void norIsOneThatAnApplicationHasJoinedWithoutACommit(String protocol) throws Exception {
+    String group = Groups.PREFIX + topic;
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            SharedBroker.BOOTSTRAP,
+            "group.protocol",
+            protocol,
+            "group.id",
+            group,
+            "enable.auto.commit",
+            false);
+    try (ReaderRun run = new ReaderRun(topic, "group=" + topic).until(1)) {
+      try (var member =
+          new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+        member.subscribe(List.of(topic));
+        while (member.assignment().isEmpty()) {
+          member.poll(Duration.ofMillis(100));
+        }
+        run.report();
+      }
+      run.report();
+      assertThat(Groups.offsets(TOPICS, group)).isEmpty();
+    }
+  }
+
   @Test
   @KnownBug(id = "K4", failsWith = "[the application's offsets]")
   void anApplicationsGroupWithTaktsPrefixAndNoOffsetStaysEmpty() throws Exception {

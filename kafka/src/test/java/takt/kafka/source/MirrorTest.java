@@ -214,10 +214,37 @@ class MirrorTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A17", failsWith = "Expecting code to raise a throwable")
   void aMirrorThatEndsInTheFirstRecordOfARepeatIsRefused() throws Exception {
     try (ReaderRun old = new ReaderRun(fill(newTopic(1), "a0 b1 c2"), "").until(3)) {
       assertFlaw(old, fill(newTopic(1), "a0 b1 c2 b1"), "twice");
+    }
+  }
+
+  /**
+   * The landmark and the mirror are those of a job that has read "z0 y0 x1", for which it is exact.
+   */
+  @Test
+  @KnownBug(id = "R4-A17", failsWith = "Expecting code to raise a throwable")
+  void aMirrorThatEndsOnATwinWhichTheTopicHasTrimmedIsRefused() throws Exception {
+    String topic = fill(newTopic(1), "x1 y1 x1");
+    try (ReaderRun old = new ReaderRun(topic, "").until(3)) {
+      old.pause();
+      var trim = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2));
+      ADMIN.deleteRecords(trim).all().get();
+      assertFlaw(old, fill(newTopic(1), "x1"), "lacks");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N616", failsWith = "[what the heir has scored]")
+  void aRepeatThatComesAfterTheSubmitIsNotScored() throws Exception {
+    String mirror = fill(newTopic(1), "a0 b1 c2");
+    try (ReaderRun old = new ReaderRun(fill(newTopic(1), "a0"), "").until(1);
+        ReaderRun heir = old.inMirror(mirror, "", old.landmarks(), notices::add)) {
+      fill(mirror, "b1 c2 d3");
+      assertThat(heir.until(3).values())
+          .as("what the heir has scored")
+          .containsExactly("b", "c", "d");
     }
   }
 

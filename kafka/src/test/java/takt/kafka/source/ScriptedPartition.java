@@ -70,6 +70,11 @@ abstract class ScriptedPartition {
   final Map<Integer, Long> behindMs = new ConcurrentHashMap<>();
 
   final AtomicInteger fetchesOfFollowers = new AtomicInteger();
+  volatile List<Integer> copies = FakeBrokers.COPIES;
+
+  /** The brokers that serve only the other brokers. */
+  final Set<Integer> hidden = ConcurrentHashMap.newKeySet();
+
   volatile boolean frozen;
   volatile boolean fenced;
 
@@ -114,6 +119,7 @@ abstract class ScriptedPartition {
   @AfterEach
   void close() throws IOException {
     frozen = false;
+    hidden.clear();
     paused = false;
     reader.close();
     source.close();
@@ -278,7 +284,15 @@ abstract class ScriptedPartition {
     }
 
     @Override
+    List<Integer> copies() {
+      return copies;
+    }
+
+    @Override
     void heard(int id) {
+      while (hidden.contains(id)) {
+        LockSupport.parkNanos(2_000_000);
+      }
       if (outOfReach) {
         sitOutPause(id);
       }
