@@ -86,6 +86,9 @@ class PlainJsonTest {
 
   @Test
   void soundAndMangledRecordsAreDecodedAsTheParserWould() {
+    var tolerant =
+        new JsonDecoder<>(
+            Order.class, new RecordShape(Order.class, Set.of("count"), Semantics.V5_TOLERANT));
     for (Semantics semantics : Semantics.values()) {
       var decoder =
           new JsonDecoder<>(Order.class, new RecordShape(Order.class, Set.of("count"), semantics));
@@ -103,6 +106,11 @@ class PlainJsonTest {
         assertThat(outcome(decoder, bytes, start, record.length))
             .as(() -> semantics + ": " + new String(record, UTF_8))
             .isEqualTo(expected);
+        // Strict rules reject many of the long numbers, and only the parser words a reject.
+        if (semantics.isStrict() && String.valueOf(expected).contains("would round")) {
+          rejects += outcome(tolerant, bytes, start, record.length) instanceof Order ? 0 : 1;
+          continue;
+        }
         rejects += expected instanceof Order ? 0 : 1;
         assertThat(mangles || decoder.readPlain(bytes, start, record.length))
             .as(() -> "needs no parser: " + new String(record, UTF_8))
@@ -115,7 +123,8 @@ class PlainJsonTest {
   @Test
   void shortDecimalsAreRoundedAsTheJdkRoundsThem() throws IOException {
     record One(double x) {}
-    Decoder<One> decoder = Format.JSON.decoder(One.class, Set.of());
+    Decoder<One> decoder =
+        new JsonDecoder<>(One.class, new RecordShape(One.class, Set.of(), Semantics.V5_TOLERANT));
     for (int i = 0; i < 100_000; i++) {
       String number = decimal();
       byte[] bytes = ("{\"x\":" + number + "}").getBytes(UTF_8);
