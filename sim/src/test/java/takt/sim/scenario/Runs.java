@@ -112,8 +112,12 @@ final class Runs {
   }
 
   static Run submit(Trial trial, Workload workload, SimLog log, Settings settings) {
+    return submit(trial, workload, log, settings, 0);
+  }
+
+  static Run submit(Trial trial, Workload workload, SimLog log, Settings settings, int jarBytes) {
     Owner owner =
-        trial.submit(new SimJob("job" + trial.owners().size(), workload, log, settings, 0));
+        trial.submit(new SimJob("job" + trial.owners().size(), workload, log, settings, jarBytes));
     List<CommitJudge.Commit> commits = new ArrayList<>();
     owner.ledger().onCommit(commits::add);
     return new Run(trial, owner, commits);

@@ -2,8 +2,6 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -11,7 +9,9 @@ import takt.api.connector.Semantics;
 import takt.base.Metastore;
 import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
+import takt.engine.job.Settings;
 import takt.engine.meta.MetastorePaths;
+import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -23,34 +23,37 @@ class SemanticsUpgradeTest {
   void aJobIsUpgradedOnceUnlessItHasTheLatest(Semantics stored) {
     Code code = submittedUnder(stored).finish().ledger().record().spec().code();
 
-    boolean latest = stored == Semantics.V5 || stored == Semantics.V5_SIGNED_ZERO;
+    boolean latest = stored.name().startsWith("V5");
     assertThat(code.revision()).isEqualTo(latest ? 0 : 1);
     assertThat(code.semantics()).isEqualTo(latest ? stored : Semantics.LATEST);
   }
 
   @Test
-  void aJobKeepsItsRulesIfTheNewOnesWouldRejectItsInput() {
-    Run run = submittedUnder(Semantics.V4);
-    LongFunction<Record> strict =
-        bits -> {
-          throw new IllegalArgumentException("it would be rounded");
-        };
-    run.trial()
-        .cluster()
-        .loader()
-        .setDecoding(
-            (spec, usual) -> spec.code().semantics().atLeastV5() ? List.of(strict) : usual);
+  void aJarOfEarlierRulesNeverGetsStrictOnes() {
+    Trial trial = Runs.cluster(1, 3);
+    Settings settings = Runs.ONE_ATTEMPT;
+    var log =
+        new SimLog(
+            trial.sim(), SimLog.Kind.PACED, Traffic.steady(8, 200, 2), settings.intervalMs(), 7);
+    Run run = Runs.submit(trial, new Fraud(500), log, settings, 1000).until(30);
+    plant(run, Semantics.V4);
 
-    assertThat(run.finish().ledger().record().spec().code().semantics()).isEqualTo(Semantics.V4);
-    assertThat(Runs.clusterView(run.trial()).events())
-        .anyMatch(event -> event.text().contains("it would be rounded"));
+    Code code = run.finish().ledger().record().spec().code();
+    assertThat(code.semantics()).isEqualTo(Semantics.V5_TOLERANT);
+    assertThat(code.tolerates(run.owner().job().jar())).as("in a rollback").isTrue();
+    assertThat(code.tolerates(new byte[1000])).as("another jar").isFalse();
   }
 
   private static Run submittedUnder(Semantics stored) {
     Trial trial = Runs.cluster(1, 3);
     Run run =
         Runs.paced(trial, new Fraud(500), Traffic.steady(8, 200, 2), Runs.ONE_ATTEMPT).until(30);
-    trial.cluster().leader().machine().kill();
+    plant(run, stored);
+    return run;
+  }
+
+  private static void plant(Run run, Semantics stored) {
+    run.trial().cluster().leader().machine().kill();
     String path = MetastorePaths.job(run.owner().job().name());
     Metastore.Found found = run.sim().metastore().peek(path);
     JobRecord record = JobRecord.FORMAT.decode(found.data());
@@ -58,8 +61,6 @@ class SemanticsUpgradeTest {
     run.sim()
         .metastore()
         .plant(path, new Metastore.Found(JobRecord.FORMAT.encode(earlier), found.version()));
-
-    return run;
   }
 
   static Code with(Code code, Semantics semantics) {
