@@ -13,7 +13,6 @@ import takt.api.Job;
 import takt.api.Parameter;
 import takt.api.StateSpec;
 import takt.api.Windows;
-import takt.knownbugs.KnownBug;
 import takt.testkit.Jobs.Count;
 import takt.testkit.Jobs.Event;
 
@@ -90,7 +89,6 @@ class JobDriverTest {
   }
 
   @Test
-  @KnownBug(id = "R4-B7", failsWith = "Parameter 'limits' is no longer")
   void anUpgradeAddsAFieldToAParameter() {
     record Limits(long most) {}
     record MoreLimits(long most, long least) {}
@@ -101,6 +99,36 @@ class JobDriverTest {
 
     job.upgrade(writingItsParameter(MoreLimits.class, new MoreLimits(1, 0))).send(at(0)).runBatch();
     assertThat(job.take("out", String.class)).containsExactly(new MoreLimits(7, 0).toString());
+  }
+
+  @Test
+  void aParameterGrowsAsAStateDoes() {
+    enum Few {
+      USD
+    }
+    enum More {
+      EUR,
+      USD
+    }
+    record Before(List<Few> blocked, long most) {}
+    record After(List<More> blocked, long most, long least) {}
+    record Less(List<More> blocked) {}
+    Job before = writingItsParameter(Before.class, new Before(List.of(), 1));
+    JobDriver<Event> job = JobDriver.start(before, Event.class);
+    String value = "{\"blocked\":[\"USD\"],\"most\":7}";
+    job.setParameter("limits", value).runBatch();
+
+    job.upgrade(writingItsParameter(After.class, new After(List.of(), 1, 1)))
+        .send(at(0))
+        .runBatch();
+
+    assertThat(job.take("out", String.class))
+        .containsExactly(new After(List.of(More.USD), 7, 0).toString());
+    assertThatThrownBy(() -> job.setParameter("limits", value))
+        .hasMessageContaining("least is missing");
+    assertThatThrownBy(() -> job.upgrade(before)).hasMessageContaining("lost the constant EUR");
+    assertThatThrownBy(() -> job.upgrade(writingItsParameter(Less.class, new Less(List.of()))))
+        .hasMessageContaining("--drop limits.most");
   }
 
   private static <P> Job writingItsParameter(Class<P> type, P fallback) {

@@ -95,6 +95,11 @@ public final class Shapes {
     checkGrowth("State " + state, older, newer, state, drops);
   }
 
+  /** The same for a parameter's types, as {@link #describe} gives them. */
+  public static void checkParameterGrowth(String name, String older, String newer, Drops drops) {
+    checkGrowth("Parameter " + name, parse(older), parse(newer), name, drops);
+  }
+
   private static void checkGrowth(String place, Type older, Type newer, String state, Drops drops) {
     if (older instanceof Type.Struct from && newer instanceof Type.Struct to) {
       for (Type.Field field : from.fields()) {

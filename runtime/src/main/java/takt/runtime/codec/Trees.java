@@ -111,6 +111,11 @@ public final class Trees {
     new Trees(out, false, semantics.atLeastV3()).write(place, type, parse(json));
   }
 
+  /** Encodes JSON of an older type, in one that passed {@link Shapes#checkGrowth}. */
+  public static void migrateJson(String place, Type newer, String json, Words out) {
+    new Trees(out, true, true).write(place, newer, parse(json));
+  }
+
   /** Encodes a value anew, in a type that passed {@link Shapes#checkGrowth}. */
   public static void migrate(Type older, Words in, Type newer, Words out) {
     new Trees(out, true, false).write("", newer, read(older, in));
@@ -263,7 +268,7 @@ public final class Trees {
     for (int i = 0; i < items.size(); i++) {
       word = i % perWord == 0 ? out.addZeros(1) : word;
       Object item = items.get(i);
-      String inner = fillMissing ? place : place + "[" + i + "]";
+      String inner = place.isEmpty() && fillMissing ? place : place + "[" + i + "]";
       if (element instanceof Primitive) {
         out.array[word] |= bits(inner, element, item) << (i % perWord * bits);
       } else if (item != null) {
@@ -276,7 +281,7 @@ public final class Trees {
   private void writeStruct(String place, Type.Struct struct, Map<?, ?> fields) {
     int head = out.addZeros(struct.headWords());
     for (Type.Field field : struct.fields()) {
-      String inner = fillMissing ? place : place + "." + field.name();
+      String inner = place.isEmpty() && fillMissing ? place : place + "." + field.name();
       Object value = fields.get(field.name());
       if (!fields.containsKey(field.name()) && !fillMissing) {
         throw new IllegalArgumentException(inner + " is missing");

@@ -189,11 +189,9 @@ public record JobShape(
       same.forEach(store -> store.checkReplaces(old, drops));
     }
     for (Typed old : older.parameters) {
-      require(
-          parameters.stream().noneMatch(p -> p.name().equals(old.name()) && !p.equals(old)),
-          "Parameter '%s' is no longer %s; give the new type a new name",
-          old.name(),
-          old.type());
+      parameters.stream()
+          .filter(now -> now.name().equals(old.name()))
+          .forEach(now -> Shapes.checkParameterGrowth(old.name(), old.type(), now.type(), drops));
     }
     for (OutputSchema old : older.outputs) {
       boolean kept =

@@ -27,11 +27,22 @@ record JsonParameter(
     return codec.read(words);
   }
 
-  /** Throws {@link IllegalArgumentException} for a value that the job does not take. */
+  /**
+   * Reads a stored value, which may have been set for earlier code with other fields. Throws {@link
+   * IllegalArgumentException} for one that the job does not take.
+   */
   Object parse(String json) {
+    return parse(json, semantics.atLeastV5());
+  }
+
+  private Object parse(String json, boolean mayBeOlder) {
     try {
       Words words = new Words();
-      Trees.fromJson(name, codec.type, json, semantics, words);
+      if (mayBeOlder) {
+        Trees.migrateJson(name, codec.type, json, words);
+      } else {
+        Trees.fromJson(name, codec.type, json, semantics, words);
+      }
       Object value = codec.read(words);
       check.accept(value);
       return value;
@@ -40,8 +51,9 @@ record JsonParameter(
     }
   }
 
-  /** Follows {@link #parse}; see {@link ExactJson}. */
+  /** Checks a new value, which must have every field; see also {@link ExactJson}. */
   void requireExact(String json) {
+    parse(json, false);
     try {
       ExactJson.require(name, codec.type, json);
     } catch (IllegalArgumentException e) {

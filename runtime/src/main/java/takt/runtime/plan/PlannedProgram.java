@@ -180,10 +180,11 @@ final class PlannedProgram implements Program {
 
   @Override
   public void checkNewParameter(String name, String json) {
-    checkOwnParameter(name, json);
     JsonParameter parameter = parameters.get(name);
     if (parameter != null) {
       parameter.requireExact(json);
+    } else {
+      checkOwnParameter(name, json);
     }
   }
 
