@@ -23,6 +23,7 @@ import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
+import takt.runtime.rows.Output;
 import takt.server.replay.OfflineReplay;
 
 /** {@code takt replay}. */
@@ -76,8 +77,9 @@ public final class ReplayCommand extends JobCommand {
     ExportFolder export = from == null ? null : new ExportPlace(from).open();
     Path scratch = Files.createTempDirectory("takt-replay-");
     OutputStream out = new BufferedOutputStream(stdout());
-    try {
-      replay(client, export, last, scratch, out);
+    CommittedRejects rejects = new CommittedRejects(client, name);
+    try (rejects) {
+      replay(client, export, last, scratch, rejects, out);
     } catch (OutOfMemoryError e) {
       throw new TaktException(
           "the job's state does not fit in this process; give it more memory, as in TAKT_JAVA_OPTS=-Xmx40g",
@@ -86,12 +88,24 @@ public final class ReplayCommand extends JobCommand {
       out.flush();
       FileUtils.deleteQuietly(scratch.toFile());
     }
-    tell(name + ": batches " + fromBatch + " to " + last + " came out as they were committed");
+    tell(
+        name
+            + ": batches "
+            + fromBatch
+            + " to "
+            + last
+            + " came out as they were committed"
+            + rejects.doubt().map(doubt -> ", but " + doubt).orElse(""));
   }
 
   /** Starts anew from another checkpoint if one is lost. No batch has been printed then. */
   private void replay(
-      TaktClient client, @Nullable ExportFolder export, long last, Path scratch, OutputStream out)
+      TaktClient client,
+      @Nullable ExportFolder export,
+      long last,
+      Path scratch,
+      CommittedRejects rejects,
+      OutputStream out)
       throws IOException {
     OfflineReplay.Listener printer = null;
     for (int tries = 1; ; tries++) {
@@ -100,6 +114,7 @@ public final class ReplayCommand extends JobCommand {
         if (printer == null) {
           printer =
               output == null ? digests(out) : rows(JobReader.outputOf(history.job(), output), out);
+          printer = Output.REJECTS.equals(output) ? rejects.into(printer) : printer;
         }
         tell(name + ": replaying from " + replay.start());
         replay.run(

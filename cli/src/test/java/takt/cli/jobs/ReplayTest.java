@@ -131,4 +131,31 @@ class ReplayTest {
     Files.writeString(input, "n\n1\n7\n3\n");
     replay("moody", 1, 1).failsWith("changed", "in.csv");
   }
+
+  /** The message stands for one that another JDK words otherwise. */
+  @Test
+  void aRejectIsPrintedWithItsCommittedReason() throws IOException {
+    Path jar =
+        Jars.build(
+            folder,
+            "worded",
+            "public record In(long n) {}",
+            "pipeline.source(In.class).map(In.class, in -> { if (in.n() > 1) throw new IllegalArgumentException(\"at \" + System.nanoTime()); return in; }).output(\"out\");");
+    Path input = Files.writeString(folder.resolve("worded.csv"), "n\n2\n1\n3\n4\n");
+    takt(
+            "submit",
+            "--name",
+            "worded",
+            jar.toString(),
+            "--source",
+            "files:" + input + "?records=1",
+            "--wait")
+        .ok();
+    List<String> committed = takt("read", "--name", "worded", "--output", "rejects").rows();
+
+    assertThat(committed).hasSize(3);
+    assertThat(replay("worded", 0, 3, "--output", "rejects").rows()).isEqualTo(committed);
+    assertThat(replay("worded", 1, 2, "--output", "rejects").rows())
+        .containsExactly(committed.get(1));
+  }
 }
