@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Logins;
 import takt.connectors.Pins;
 
 /**
@@ -71,7 +72,10 @@ record TopicReading(
         .forEach(
             (name, value) ->
                 digests.put(
-                    name, mayBeALogin(name) ? WITHHELD : digest(pinned.topicId(), name, value)));
+                    name,
+                    mayBeALogin(name) || Logins.holdsOne(value)
+                        ? WITHHELD
+                        : digest(pinned.topicId(), name, value)));
     return new TopicReading(
         pinned.decoder(),
         null,
@@ -116,7 +120,7 @@ record TopicReading(
         requireAccepted(
             "does not say which value its job had for " + String.join(", ", unknown),
             unknown.stream()
-                .filter(TopicReading::mayBeALogin)
+                .filter(name -> before.digests != null || mayBeALogin(name))
                 .findFirst()
                 .map(DecodingSettings::howToMark)
                 .orElse(""),
@@ -167,7 +171,8 @@ record TopicReading(
 
   /** Whether an export must have no digest of this option, from which it could be guessed. */
   static boolean mayBeALogin(String name) {
-    return isLikeALogin(name) && !NAMES_A_FIELD.matcher(name).find();
+    return (isLikeALogin(name) || Logins.isNamedLikeOne(name))
+        && !NAMES_A_FIELD.matcher(name).find();
   }
 
   private static boolean isLikeALogin(String name) {

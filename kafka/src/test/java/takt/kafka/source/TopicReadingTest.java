@@ -16,6 +16,7 @@ import takt.api.Options;
 import takt.api.connector.Decoder;
 import takt.connectors.Pins;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** A job from an export reads its topic as the exported job did, or is refused. */
 @Timeout(120)
@@ -241,5 +242,27 @@ class TopicReadingTest {
     try (ReaderRun heir = run.heir(options, true)) {
       return PinnedTopic.read(heir.pinned);
     }
+  }
+
+  private String factsWith(String option) throws Exception {
+    try (ReaderRun run = new ReaderRun(newTopic(1), DECODER + "&" + option)) {
+      return provider.facts(run.pinned);
+    }
+  }
+
+  @Test
+  void anExportWithholdsAllThatAnArchiveDoesOfAJobsOptions() throws Exception {
+    assertThat(List.of("pin", "db_pwd", "passphrase", "credentials"))
+        .allMatch(name -> TopicReading.mayBeALogin("decoder." + name));
+    assertThat(factsWith("decoder.mark=https://ann:hunter2@host"))
+        .contains("\"decoder.mark\":\"\"");
+  }
+
+  @Test
+  @KnownBug(id = "N310", failsWith = "[a password that looks like none]")
+  void anExportWithholdsAPasswordOfAnyName() throws Exception {
+    assertThat(factsWith("decoder.mark=hunter2"))
+        .as("a password that looks like none")
+        .contains("\"decoder.mark\":\"\"");
   }
 }

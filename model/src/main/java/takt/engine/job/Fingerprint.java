@@ -6,9 +6,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
+import takt.api.connector.Logins;
 import takt.base.Wire;
 import takt.runtime.Drops;
 
@@ -18,14 +18,6 @@ import takt.runtime.Drops;
  * together it is one short, salted and slow digest.
  */
 public final class Fingerprint {
-  private static final Pattern NAMES_A_LOGIN =
-      Pattern.compile(
-          "(?i)passw|passphrase|pwd|secret|credential|login|(pass|token|key|auth|salt|pepper|pin)$");
-
-  /** As in a JDBC address, or one with a user. */
-  private static final Pattern HOLDS_A_LOGIN =
-      Pattern.compile("(?i)(password|pwd|secret|token|key|sig)\"?\\s*[=:]|://[^/]*@");
-
   /** About 0.1 s, as for a decoder's options. */
   private static final int ROUNDS = 100_000;
 
@@ -64,10 +56,7 @@ public final class Fingerprint {
   /** The names of the options that it does not cover. */
   public static List<String> leftOut(Map<String, String> options) {
     return options.entrySet().stream()
-        .filter(
-            one ->
-                NAMES_A_LOGIN.matcher(one.getKey()).find()
-                    || HOLDS_A_LOGIN.matcher(one.getValue()).find())
+        .filter(one -> Logins.isNamedLikeOne(one.getKey()) || Logins.holdsOne(one.getValue()))
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
