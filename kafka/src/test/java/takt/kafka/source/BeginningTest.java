@@ -2,6 +2,7 @@ package takt.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.kafka.SharedBroker.TOPICS;
 import static takt.kafka.SharedBroker.newTopic;
 import static takt.kafka.SharedBroker.send;
@@ -122,6 +123,27 @@ class BeginningTest {
       }
 
       assertThat(run.values()).contains("early0").doesNotContain("early1");
+    }
+  }
+
+  @Test
+  void partitionsThatAskAtOnceEachGetTheirOwnAnswer() throws Exception {
+    try (ReaderRun run = new ReaderRun(topic, "start=" + Instant.ofEpochMilli(past + 400));
+        var input = new InputTopic(PinnedTopic.read(run.pinned))) {
+      var ends = SharedBroker.TOPICS.offsets(topic, 2, OffsetSpec.latest());
+      send(topic, 0, past, "after the first");
+      send(topic, 1, past, "before the first");
+      FirstRecords firsts = new FirstRecords(input);
+
+      var ofFirst = firsts.passesOver(0, ends.get(0).offset());
+      var ofSecond = firsts.passesOver(1, ends.get(1).offset());
+      var unseen = firsts.passesOver(1, ends.get(1).offset() + 1);
+
+      assertThat(List.of(ofFirst.get(), ofSecond.get())).containsExactly(false, true);
+      assertThatThrownBy(unseen::get).hasMessageContaining("hides where the job begins");
+      send(topic, 1, past + 500, "the first");
+      assertThat(firsts.passesOver(1, ends.get(1).offset() + 1).get()).isFalse();
+      assertThat(firsts.passesOver(1, ends.get(1).offset())).isCompletedWithValue(true);
     }
   }
 }
