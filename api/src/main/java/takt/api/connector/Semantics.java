@@ -25,7 +25,15 @@ public enum Semantics {
 
   /** As {@link #V5}, with the keys of {@link #V2_SIGNED_ZERO}. */
   @Added(5)
-  V5_SIGNED_ZERO;
+  V5_SIGNED_ZERO,
+
+  /** As {@link #V5}, for a jar that first ran under earlier rules; see {@link #isStrict}. */
+  @Added(5)
+  V5_TOLERANT,
+
+  /** As {@link #V5_TOLERANT}, with the keys of {@link #V2_SIGNED_ZERO}. */
+  @Added(5)
+  V5_TOLERANT_SIGNED_ZERO;
 
   public static final Semantics LATEST = V5;
 
@@ -34,8 +42,14 @@ public enum Semantics {
 
   public boolean hasSignedZeroKeys() {
     return switch (this) {
-      case V1, V2_SIGNED_ZERO, V3_SIGNED_ZERO, V4_SIGNED_ZERO, V5_SIGNED_ZERO -> true;
-      case V2, V3, V4, V5 -> false;
+      case V1,
+          V2_SIGNED_ZERO,
+          V3_SIGNED_ZERO,
+          V4_SIGNED_ZERO,
+          V5_SIGNED_ZERO,
+          V5_TOLERANT_SIGNED_ZERO ->
+          true;
+      case V2, V3, V4, V5, V5_TOLERANT -> false;
     };
   }
 
@@ -51,8 +65,22 @@ public enum Semantics {
     return compareTo(V5) >= 0;
   }
 
+  /**
+   * Whether the rules refuse what {@link #V4} took and a job may rely on: a number that is rounded,
+   * a doubtful CSV row, a change of Debezium's unit, the key {@code x} for a component {@code _x},
+   * and the use of a node's libraries. A jar never goes from other rules to strict ones.
+   */
+  public boolean isStrict() {
+    return this == V5 || this == V5_SIGNED_ZERO;
+  }
+
+  /** The same rules, but not {@linkplain #isStrict strict}. */
+  public Semantics tolerant() {
+    return this == V5 ? V5_TOLERANT : this == V5_SIGNED_ZERO ? V5_TOLERANT_SIGNED_ZERO : this;
+  }
+
   /** Whether an upgrade would leave a job's rules as they are. */
   public boolean isLatest() {
-    return this == LATEST || this == LATEST_SIGNED_ZERO;
+    return atLeastV5();
   }
 }

@@ -85,6 +85,10 @@ public record Code(
         : with(semantics.hasSignedZeroKeys() ? Semantics.V4_SIGNED_ZERO : Semantics.V4);
   }
 
+  public Code tolerantIf(boolean wasTolerated) {
+    return wasTolerated ? with(semantics.tolerant()) : this;
+  }
+
   public Code with(Semantics next) {
     return new Code(
         name,
@@ -235,9 +239,17 @@ public record Code(
 
   /** Whether untried code with this jar is the same program, whatever its file is called. */
   public boolean isSameAs(Code untried, byte[] itsJar) {
-    if (!withoutDrops(options).equals(withoutDrops(untried.options))) {
-      return false;
-    }
+    return withoutDrops(options).equals(withoutDrops(untried.options))
+        && hasJar(itsJar)
+        && (jar != null || name.equals(untried.name));
+  }
+
+  /** Whether it has run this jar by rules that are not {@linkplain Semantics#isStrict strict}. */
+  public boolean tolerates(byte[] aJar) {
+    return jar != null && !semantics.isStrict() && hasJar(aJar);
+  }
+
+  private boolean hasJar(byte[] itsJar) {
     ByteBuf rest = Unpooled.wrappedBuffer(itsJar);
     for (BlockRef block : jarBlocks()) {
       if (!rest.isReadable(block.sizeBytes())
@@ -245,7 +257,7 @@ public record Code(
         return false;
       }
     }
-    return !rest.isReadable() && (jar != null || name.equals(untried.name));
+    return !rest.isReadable();
   }
 
   private List<Piece> contents() {

@@ -82,6 +82,7 @@ public record Export(
    * @param inputFields see {@link Code#inputFields}
    * @param outputs as in {@link Growth#outputs}; none if they are the shape's, and in an archive
    * @param fingerprint of the options' values; empty if unknown, and outside of an archive
+   * @param hasStrictJar whether it has a jar, which ran by strict semantics
    */
   public record CodeNote(
       String name,
@@ -92,7 +93,8 @@ public record Export(
       @Since(2) List<String> dropped,
       @Since(2) List<String> inputFields,
       @Added(5) @Since(4) List<OutputSchema> outputs,
-      @Added(5) @Since(4) String fingerprint) {
+      @Added(5) @Since(4) String fingerprint,
+      @Added(5) @Since(4) boolean hasStrictJar) {
     public CodeNote(
         String name,
         int jarBytes,
@@ -101,7 +103,7 @@ public record Export(
         String shape,
         List<String> dropped,
         List<String> inputFields) {
-      this(name, jarBytes, jarChecksum, options, shape, dropped, inputFields, List.of(), "");
+      this(name, jarBytes, jarChecksum, options, shape, dropped, inputFields, List.of(), "", false);
     }
 
     private CodeNote with(List<OutputSchema> nextOutputs, String nextFingerprint) {
@@ -114,14 +116,23 @@ public record Export(
           dropped,
           inputFields,
           nextOutputs,
-          nextFingerprint);
+          nextFingerprint,
+          hasStrictJar);
+    }
+
+    /** See {@link Code#tolerates}. */
+    public boolean tolerates(byte[] jar) {
+      return jarBytes > 0 && !hasStrictJar && hasJar(jar);
+    }
+
+    private boolean hasJar(byte[] jar) {
+      return jar.length == jarBytes && (jarBytes == 0 || checksum(jar) == jarChecksum);
     }
 
     /** Whether a submission has this very code, and options of the same names. */
     public boolean describes(Submission submission) {
-      byte[] jar = submission.jar();
-      return jar.length == jarBytes
-          && (jarBytes == 0 ? name.equals(submission.code()) : checksum(jar) == jarChecksum)
+      return hasJar(submission.jar())
+          && (jarBytes > 0 || name.equals(submission.code()))
           && ownOptions(submission.options().keySet()).equals(ownOptions(options));
     }
 
@@ -229,7 +240,10 @@ public record Export(
             code.options().keySet().stream().filter(name -> !name.equals(Drops.OPTION)).toList(),
             code.shape(),
             code.dropped(),
-            code.inputFields()),
+            code.inputFields(),
+            List.of(),
+            "",
+            code.jar() != null && code.semantics().isStrict()),
         new SourceNote(
             spec.source().parts().get(0).scheme(), spec.source().label(), job.traits().input()),
         spec.sink().label(),

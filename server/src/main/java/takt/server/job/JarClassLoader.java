@@ -58,7 +58,7 @@ final class JarClassLoader extends URLClassLoader implements JobEnds.Classes {
   private final JarFile jar;
   private final CodeSource source;
 
-  /** Batches from before semantics V5 may have run with the node's libraries, and must replay. */
+  /** A jar that first ran before semantics V5 may rely on the node's libraries. */
   private final boolean borrowsLibraries;
 
   private volatile @Nullable Closeable drivers;
@@ -71,7 +71,7 @@ final class JarClassLoader extends URLClassLoader implements JobEnds.Classes {
     this.file = file;
     this.jar = jar;
     source = new CodeSource(file.toUri().toURL(), (CodeSigner[]) null);
-    borrowsLibraries = !semantics.atLeastV5();
+    borrowsLibraries = !semantics.isStrict();
   }
 
   static JarClassLoader open(String name, byte[] bytes, Semantics semantics, Path scratch)

@@ -67,8 +67,10 @@ class JarClassLoaderTest {
         assertThat(classes.loadClass(name)).isSameAs(Class.forName(name));
       }
     }
-    try (JarClassLoader classes = JarClassLoader.open("job.jar", jar, Semantics.V4, dir)) {
-      assertThat(classes.loadClass(library)).isSameAs(Class.forName(library));
+    for (Semantics earlier : List.of(Semantics.V4, Semantics.V5_TOLERANT)) {
+      try (JarClassLoader classes = JarClassLoader.open("job.jar", jar, earlier, dir)) {
+        assertThat(classes.loadClass(library)).isSameAs(Class.forName(library));
+      }
     }
   }
 

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
 import takt.api.connector.Source;
@@ -46,8 +45,6 @@ public final class SimLoader implements JobLoader {
   private final Map<String, SimJob> jobs = new HashMap<>();
   private final Map<String, List<SimSink>> sinks = new HashMap<>();
   private BiFunction<JobSpec, Program, Program> wrapper = (spec, program) -> program;
-  private BiFunction<JobSpec, List<LongFunction<Record>>, List<LongFunction<Record>>> decoding =
-      (spec, usual) -> usual;
 
   public void add(SimJob job) {
     jobs.put(job.name(), job);
@@ -134,13 +131,6 @@ public final class SimLoader implements JobLoader {
     Simulation.spend(LOAD_NANOS);
     Program program = compile(job);
     return new Loaded(
-        wrapper.apply(spec, program),
-        job.log().open(spec.id(), decoding.apply(spec, job.workload().decoders())));
-  }
-
-  /** Replaces the decoders of code that is loaded from now on. */
-  public void setDecoding(
-      BiFunction<JobSpec, List<LongFunction<Record>>, List<LongFunction<Record>>> decoding) {
-    this.decoding = decoding;
+        wrapper.apply(spec, program), job.log().open(spec.id(), job.workload().decoders()));
   }
 }

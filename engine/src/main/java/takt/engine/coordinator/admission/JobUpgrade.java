@@ -25,7 +25,6 @@ import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
-import takt.engine.policy.WarmUpTuning;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
 import takt.store.BlockRef;
@@ -49,7 +48,6 @@ public final class JobUpgrade {
   private boolean isBeforeBatchZero;
 
   private boolean hasEnded;
-  private boolean isUnasked;
 
   private List<String> earlierFields = List.of();
   private List<String> inputFields = List.of();
@@ -73,6 +71,7 @@ public final class JobUpgrade {
         old.spec()
             .with(
                 Code.following(from.shape(), name, options, from.revision() + 1)
+                    .tolerantIf(old.listedCode().stream().anyMatch(had -> had.tolerates(jar)))
                     .forLevelOf(term.roster()));
     requireRoom(old.withCode(next.code(), null).withoutSurplusCode(from.revision()));
     EarlierFields.find(
@@ -107,42 +106,22 @@ public final class JobUpgrade {
           new IllegalArgumentException(
               "the job's load is part of batch 0, which would run with two revisions; upgrade it"
                   + " once that batch is committed, or submit the new code as a new job"));
-    } else if (old.listedCode().stream().noneMatch(had -> had.isSameAs(next.code(), jar))) {
-      RecentInput.find(
-          term,
-          job.scope(),
-          old,
-          WarmUpTuning.TRIAL_FIRST_BATCHES,
-          input -> tryOutOn(input, RecentInput.NONE, next, jar, head));
-    } else if (isUnasked) {
-      RecentInput.find(
-          term,
-          job.scope(),
-          old,
-          WarmUpTuning.TRIAL_MAX_BATCHES,
-          input -> tryOutOn(RecentInput.NONE, input, next, jar, head));
     } else {
-      // Code that the job has had could fail only for the trial's empty state or its machine.
-      tryOutOn(RecentInput.NONE, RecentInput.NONE, next, jar, head);
+      RecentInput.find(
+          term,
+          job.scope(),
+          old,
+          next.code(),
+          jar,
+          input -> {
+            UpgradeTrial onInput = new UpgradeTrial(term, old, input);
+            onInput.fetchFiles(
+                job.scope(), term.context().blocks(), () -> tryOut(next, jar, head, onInput));
+          });
     }
   }
 
-  /** Marks an upgrade that nobody has asked for; see {@link StricterReading}. */
-  JobUpgrade unasked() {
-    isUnasked = true;
-    return this;
-  }
-
-  private void tryOutOn(
-      RecentInput toRun, RecentInput toDecode, JobSpec next, byte[] jar, Head head) {
-    UpgradeTrial trial = new UpgradeTrial(term, old, toRun);
-    StricterReading reading = new StricterReading(term, old, jar, toDecode);
-    trial.fetchFiles(
-        job.scope(), term.context().blocks(), () -> tryOut(next, jar, head, trial, reading));
-  }
-
-  private void tryOut(
-      JobSpec next, byte[] jar, Head head, UpgradeTrial onInput, StricterReading reading) {
+  private void tryOut(JobSpec next, byte[] jar, Head head, UpgradeTrial onInput) {
     CodeTrial trial = new CodeTrial(term, jar);
     trial.run(
         () -> {
@@ -153,7 +132,6 @@ public final class JobUpgrade {
                   loaded -> {
                     check(loaded, next.code(), head);
                     onInput.check(loaded);
-                    reading.check(loaded);
                   });
           return fitOutputs(
               tried.with(tried.spec().code().replacing(from.shape(), from.dropped(), inputFields)),

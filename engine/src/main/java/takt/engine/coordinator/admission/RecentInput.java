@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Metadata;
 import takt.api.connector.Position;
@@ -21,6 +20,7 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.log.LogReader;
@@ -40,17 +40,27 @@ record RecentInput(List<Manifest> manifests) {
   /** What one batch took of one partition. */
   private record Range(Position from, Position to) {}
 
-  static final RecentInput NONE = new RecentInput(List.of());
-
-  /** Looks back so many batches, and further the less input they had. */
+  /**
+   * Looks further back the less input the last batches had. Code that the job has had gets none: it
+   * has been tried or has run, and could fail here only for the trial's empty state or its machine.
+   */
   static void find(
-      LeaderTerm term, Scope scope, JobRecord job, int batches, Consumer<RecentInput> done) {
+      LeaderTerm term,
+      Scope scope,
+      JobRecord job,
+      Code next,
+      byte[] jar,
+      Consumer<RecentInput> done) {
+    if (job.listedCode().stream().anyMatch(had -> had.isSameAs(next, jar))) {
+      done.accept(new RecentInput(List.of()));
+      return;
+    }
     LogReader log = new LogReader(scope, term.context().blocks(), job.id());
     log.read(
         Long.MAX_VALUE,
         result -> {
           if (result instanceof LogReader.NotYet end) {
-            lookBack(log, end.head(), batches, done);
+            lookBack(log, end.head(), WarmUpTuning.TRIAL_FIRST_BATCHES, done);
           } else {
             done.accept(new RecentInput(List.of()));
           }
@@ -91,10 +101,8 @@ record RecentInput(List<Manifest> manifests) {
   }
 
   /** Reads a bounded part of it, the newest by preference, and gives that oldest first. Blocks. */
-  List<Sample> read(Source source, ReaderContext context, IntPredicate partitions)
-      throws IOException {
+  List<Sample> read(Source source, ReaderContext context) throws IOException {
     List<Range> ranges = rangesNewestFirst(source);
-    ranges.removeIf(range -> !partitions.test(range.to().partition()));
     Map<Integer, Position> ends = new LinkedHashMap<>();
     ranges.stream()
         .filter(range -> ends.size() < WarmUpTuning.SAMPLE_PARTITIONS)

@@ -65,9 +65,7 @@ public record SemanticsUpgrader(LeaderTerm term, JobSupervisor job) {
       return;
     }
     try {
-      new JobUpgrade(term, job, ChangeToken.NONE, done)
-          .unasked()
-          .apply(code.name(), jar, code.options());
+      new JobUpgrade(term, job, ChangeToken.NONE, done).apply(code.name(), jar, code.options());
     } catch (IllegalArgumentException e) {
       done.completeExceptionally(e);
     }

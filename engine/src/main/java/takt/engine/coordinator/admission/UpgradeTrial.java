@@ -126,10 +126,7 @@ final class UpgradeTrial {
     List<RecentInput.Sample> samples;
     try {
       samples =
-          input.read(
-              code.source(),
-              new ReaderContext(job.originMs(), clock::millis, () -> {}),
-              partition -> true);
+          input.read(code.source(), new ReaderContext(job.originMs(), clock::millis, () -> {}));
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "the new code cannot be tried, since recent input cannot be read: " + e.getMessage(), e);
