@@ -9,9 +9,14 @@
 | A byte order mark split a key on Kafka. | Only the scanner of files knew the mark. | `CsvDecoder` drops it. |
 
 To reject every spare cell would refuse files whose rows all end in a delimiter. To go by the first row would misread a file whose first row has the stray one.
-To go by the narrowest let one short row reject 4,999 others, as the independent test of this fix showed. So the first 100 rows decide, without their narrowest tenth, and a lone row proves nothing. A text whose rows leave out the header's own spare cells keeps to no width, and is read as before.
-On Kafka there are no other rows to go by. There a spare cell passes only if
-the last value cannot be empty.
+To go by the narrowest let one short row reject 4,999 others. To go by nine in ten of the first 100 misread a file in which 91 had a stray comma, and still let one short row of nine reject the rest.
+
+So each row is now asked first whether it has a second reading: whether its values also fit the columns' types with a delimiter inside one of them. Most have none, and are read, also alone on Kafka or over HTTP.
+A row with two readings is read only if all sound first rows are as wide. One narrower row among nine or more is excused, except for rows that look split.
+
+No reader can do without that last guess. Eight rows `1,tea,paid,` and a torn `2,jam,` have the form of eight rows `1,Smith,Jones,` and a sound `2,Bob,`. A file in which every row has a stray delimiter likewise has the form of a sound one.
+
+A row without any value, such as `,` or `"",`, is a blank line, over HTTP too: spreadsheets write those below their data. The manual now says so.
 
 FastCSV splits all cells. Finding a record's end stays Takt's own code, since it must give byte positions and go on after a stray quote.
 

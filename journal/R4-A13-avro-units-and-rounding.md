@@ -11,4 +11,8 @@ reject, also a `long` or `uint64` in a `double`. To demand equal bits would reje
 
 **Tests.** `MisfitsTest`, with `batchesOfV4AreDecodedAsTheyWere`.
 
-**Left,** as the independent test of this fix showed. JSON and CSV still round into a `float`. A job that learned a unit after its submit forgets it when the topic of schemas is deleted, which now takes effect while it runs. It then committed microseconds as milliseconds.
+**Numbers in text** were still rounded, as the independent test of this fix showed. To reject all that a `float` cannot hold would refuse most files of features or coordinates, since programs print doubles with 17 digits.
+So a number with up to four decimals counts as exact, and is rejected unless the value that was read prints as it. A longer fraction is read as the nearest value (`Rounding`, `FormatTest`).
+The first fix compared with `Float.toString`, whose digits differ between Java 17 and 19, so a replay could have differed. Jackson's do not.
+
+**Left.** A job that learned a unit after its submit forgets it when the topic of schemas is deleted, which now takes effect while it runs. It then committed microseconds as milliseconds.

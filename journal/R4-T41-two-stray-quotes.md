@@ -1,7 +1,21 @@
 # Two stray quotes make one reject of all rows between them
 
-**Found by** the independent test of the decoders' fixes. **State:** open.
+**Found by** the independent test of the decoders' fixes. **State:** fixed by stopping.
 
 **How it showed.** A row had an unclosed quote, and one 1.6 MB later ended in an inch mark. The 99,994 rows between became one reject, and the job finished. c9991584 read them.
 
-**Cause.** That is a valid CSV record with one long cell, and since [A12](R4-A12-csv-was-guessed-at.md) the lines of such a cell are no records. No reader can tell the two apart. The fix stays, since a reject is better than made-up rows. The reject could count for all its lines, so that the job would fail.
+**Cause.** That is a valid CSV record with one long cell, and since [A12](R4-A12-csv-was-guessed-at.md) the lines of such a cell are no records. No reader can tell the two apart.
+A pasted table of the file's width, in a last column and without a last line end, has the very same bytes.
+
+| option | |
+| --- | --- |
+| Read the lines as rows | A sound file would get made-up rows, which was A12. |
+| A reject for each line | A batch could end inside the record, and a position is only a byte. |
+| Refuse the file at submit | The submit would parse every file to its end. |
+| **Fail the job at that record** | It names the file and the byte, before any row is missing. |
+
+**Fix.** The job fails if the record's last line, and most others, are as wide as the header. Any other overlong record is one reject, as before.
+
+**Cost.** A sound file with such a cell of over 1 MiB now fails its job. Under 1 MiB, the two quotes make one valid record, as in every CSV reader.
+
+**Test.** `FilesTest.rowsBetweenTwoStrayQuotesDoNotVanishBehindOneReject`.

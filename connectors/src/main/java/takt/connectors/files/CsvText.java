@@ -10,6 +10,7 @@ import takt.api.connector.Semantics;
 import takt.connectors.format.CsvSplitter;
 import takt.connectors.format.CsvWidth;
 import takt.connectors.format.DecodeException;
+import takt.connectors.format.InputField;
 
 /** CSV that is held in memory, split into rows and cells by the rules of a file. For one thread. */
 public final class CsvText {
@@ -35,6 +36,7 @@ public final class CsvText {
   private static RecordScanner scan(byte[] text, char delimiter) throws IOException {
     var scanner =
         new RecordScanner(
+            "the text",
             from -> new ByteArrayInputStream(text, (int) from, text.length - (int) from),
             0,
             FileLayout.separatedBy(delimiter),
@@ -44,8 +46,9 @@ public final class CsvText {
     return scanner;
   }
 
-  /** See {@link CsvWidth#most}. It does not move on. */
-  public int mostCells(List<String> names) throws IOException {
+  /** The judge of spare cells. It does not move on. */
+  public CsvWidth width(List<String> names, List<InputField> fields, int[] columnOf)
+      throws IOException {
     RecordScanner rows = scan(text, delimiter);
     rows.nextCopy();
     CsvWidth.Rows announced =
@@ -54,7 +57,7 @@ public final class CsvText {
           beforeSplit.accept(row);
           return row;
         };
-    return CsvWidth.most(names, announced, splitter);
+    return new CsvWidth(names, fields, columnOf, announced, splitter);
   }
 
   /**

@@ -132,7 +132,8 @@ final class InputFile {
   }
 
   private RecordScanner scanner(long mark, RecordScanner.Buffer buffer) throws IOException {
-    return new RecordScanner(this::textFrom, mark, layout(), job.semantics(), buffer);
+    return new RecordScanner(
+        path.toString(), this::textFrom, mark, layout(), job.semantics(), buffer);
   }
 
   private InputStream textFrom(long mark) throws IOException {

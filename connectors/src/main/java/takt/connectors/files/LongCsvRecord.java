@@ -1,5 +1,7 @@
 package takt.connectors.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +10,12 @@ import java.io.InputStream;
 final class LongCsvRecord {
   /** A quote is not properly closed, so the record is only its first line. */
   static final long BROKEN = -1;
+
+  /**
+   * The record's last line and most others are as wide as the file's rows. So it may as well be
+   * rows between two stray quotes.
+   */
+  static final long DOUBTFUL = -2;
 
   private enum Place {
     BEFORE_CELL,
@@ -19,16 +27,27 @@ final class LongCsvRecord {
 
   private LongCsvRecord() {}
 
-  /** The length of the record with which the text starts, or {@link #BROKEN}. */
-  static long lengthBytes(InputStream text, char delimiter) throws IOException {
+  /**
+   * The length of the record with which the text starts, or {@link #BROKEN} or {@link #DOUBTFUL}.
+   *
+   * @param ofHeader how many delimiters the header has. A row may have one more.
+   */
+  static long lengthBytes(InputStream text, char delimiter, int ofHeader) throws IOException {
     InputStream in = new BufferedInputStream(text);
     Place place = Place.BEFORE_CELL;
     long length = 0;
-    for (int next = in.read(); next >= 0; next = in.read(), length++) {
+    long spare = -ofHeader;
+    long rowsAhead = 0;
+    for (int next = in.read(), last = 0; next >= 0; last = next, next = in.read(), length++) {
+      spare += next == delimiter ? 1 : 0;
       if (place == Place.IN_QUOTES) {
         place = next == '"' ? Place.AFTER_QUOTE : place;
+        if (RecordEnds.isLineEnd((byte) next) && !RecordEnds.isLineEnd((byte) last)) {
+          rowsAhead += spare == 0 || spare == 1 ? 1 : -1;
+          spare = -ofHeader;
+        }
       } else if (RecordEnds.isLineEnd((byte) next)) {
-        return length;
+        break;
       } else if (next == delimiter) {
         place = Place.BEFORE_CELL;
       } else if (RecordEnds.isPadding((byte) next, delimiter)) {
@@ -41,6 +60,14 @@ final class LongCsvRecord {
         place = Place.IN_BARE_CELL;
       }
     }
-    return place == Place.IN_QUOTES ? BROKEN : length;
+    boolean mayBeRows = ofHeader > 0 && rowsAhead > 1 && (spare == 0 || spare == 1);
+    return place == Place.IN_QUOTES ? BROKEN : mayBeRows ? DOUBTFUL : length;
+  }
+
+  /** How many delimiters the first line of a text has that is not blank. */
+  static int delimitersOfHeader(InputStream text, char delimiter) throws IOException {
+    String start = new String(text.readNBytes(RecordScanner.MAX_RECORD_BYTES), ISO_8859_1);
+    String header = start.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
+    return (int) header.chars().filter(each -> each == delimiter).count();
   }
 }

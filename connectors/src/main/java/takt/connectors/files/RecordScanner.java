@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import takt.api.connector.InputLostException;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
 import takt.connectors.format.ByteOrderMark;
@@ -52,6 +53,7 @@ final class RecordScanner implements Closeable {
     InputStream from(long position) throws IOException;
   }
 
+  private final String name;
   private final Text text;
   private final InputStream file;
   private final boolean measuresLongRecords;
@@ -67,8 +69,10 @@ final class RecordScanner implements Closeable {
   private int start;
   private int limit;
 
-  RecordScanner(Text text, long position, FileLayout layout, Semantics semantics, Buffer buffer)
+  RecordScanner(
+      String name, Text text, long position, FileLayout layout, Semantics semantics, Buffer buffer)
       throws IOException {
+    this.name = name;
     this.text = text;
     this.file = text.from(position);
     this.measuresLongRecords = layout.isCsv() && semantics.atLeastV5();
@@ -161,8 +165,17 @@ final class RecordScanner implements Closeable {
    */
   private boolean passLongRecord(long offset, RecordSink into) throws IOException {
     long length;
-    try (InputStream ahead = text.from(position())) {
-      length = LongCsvRecord.lengthBytes(ahead, delimiter);
+    try (InputStream ahead = text.from(position());
+        InputStream header = text.from(0)) {
+      length =
+          LongCsvRecord.lengthBytes(
+              ahead, delimiter, LongCsvRecord.delimitersOfHeader(header, delimiter));
+    }
+    if (length == LongCsvRecord.DOUBTFUL) {
+      throw new InputLostException(
+          ("%s has a quote in the row at byte %d that is closed only after over 1 MiB of lines that"
+                  + " look like rows. Remove it if it is a stray one, or else shorten the cell, and submit the file again")
+              .formatted(name, position()));
     }
     if (length == LongCsvRecord.BROKEN) {
       return false;

@@ -33,39 +33,19 @@ final class Conversions {
         : ofFloating(scalar, semantics);
   }
 
-  /** From an unsigned number that is too large for a {@code long}. */
-  static Object ofUnsigned(Scalar target, long bits, Semantics semantics) {
-    String digits = Long.toUnsignedString(bits);
-    Object read = parsed(target, digits);
-    return semantics.atLeastV5() ? unlessRounded(new BigDecimal(digits), read) : read;
-  }
-
   static UnaryOperator<Object> ofFloating(ValueType target, Semantics semantics)
       throws DecodeException {
     UnaryOperator<Object> nearest = toNearest(target);
-    return semantics.atLeastV5()
+    return semantics.isStrict()
         ? value -> unlessRounded((Number) value, nearest.apply(value))
         : nearest;
   }
 
   private static Object unlessRounded(Number given, Object read) {
-    return !(read instanceof Float || read instanceof Double) || isSame(given, (Number) read)
-        ? read
-        : new DecodeException(
-            "a %s would round %s to %s; read it as a wider type"
-                .formatted(read instanceof Float ? "float" : "double", given, read));
-  }
-
-  /** The double 0.1 and the float 0.1 are the same, since both stand for that decimal. */
-  private static boolean isSame(Number given, Number floating) {
-    double read = floating.doubleValue();
-    if (given instanceof Float || given instanceof Double) {
-      return Double.compare(given.doubleValue(), read) == 0
-          || given.doubleValue() == Double.parseDouble(floating.toString());
-    }
-    return given instanceof BigDecimal large
-        ? large.compareTo(new BigDecimal(read)) == 0
-        : read < 0x1p63 && (long) read == given.longValue();
+    return (read instanceof Float || read instanceof Double)
+            && Rounding.changes(given, (Number) read)
+        ? Rounding.complaint(given, (Number) read)
+        : read;
   }
 
   private static UnaryOperator<Object> toNearest(ValueType target) throws DecodeException {

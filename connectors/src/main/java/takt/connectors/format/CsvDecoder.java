@@ -23,8 +23,7 @@ public final class CsvDecoder<T> implements Decoder<T> {
   /** A row with fewer cells is torn. */
   private final int leastCells;
 
-  /** A row with more cells has a stray delimiter, even if they are empty. */
-  private final int mostCells;
+  private final CsvWidth width;
 
   /** The column of each field, or -1. */
   private final int[] columnOf;
@@ -38,14 +37,14 @@ public final class CsvDecoder<T> implements Decoder<T> {
       char delimiter,
       int columns,
       int leastCells,
-      int mostCells,
+      CsvWidth width,
       int[] columnOf) {
     this.type = type;
     this.shape = shape;
     this.delimiter = delimiter;
     this.columns = columns;
     this.leastCells = leastCells;
-    this.mostCells = shape.semantics().atLeastV5() ? mostCells : Integer.MAX_VALUE;
+    this.width = width;
     this.columnOf = columnOf;
     cells = new CsvSplitter(delimiter);
     fieldOf = new int[columns];
@@ -57,25 +56,11 @@ public final class CsvDecoder<T> implements Decoder<T> {
     }
   }
 
-  /**
-   * Without a header, a record may leave out optional fields at its end. It may end in a spare
-   * delimiter only if its last value cannot be empty, since a stray one would look the same.
-   */
+  /** Without a header, a record may leave out optional fields at its end. */
   static <T> CsvDecoder<T> inComponentOrder(Class<T> type, RecordShape shape) {
     int[] columnOf = IntStream.range(0, shape.size()).toArray();
-    int last = shape.size() - 1;
-    boolean endsInValue =
-        last < 0
-            || (shape.field(last).required()
-                && shape.field(last).type().javaClass() != String.class);
-    return new CsvDecoder<>(
-        type,
-        shape,
-        ',',
-        shape.size(),
-        0,
-        endsInValue ? Integer.MAX_VALUE : shape.size(),
-        columnOf);
+    CsvWidth width = new CsvWidth(shape.size(), shape.names().fields(), columnOf);
+    return new CsvDecoder<>(type, shape, ',', shape.size(), 0, width, columnOf);
   }
 
   /**
@@ -96,12 +81,19 @@ public final class CsvDecoder<T> implements Decoder<T> {
       names.replaceAll(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_'));
       int[] columnOf = new int[shape.size()];
       Arrays.setAll(columnOf, field -> names.indexOf(shape.field(field).name()));
-      return new CsvDecoder<>(type, shape, delimiter, columns, 0, Integer.MAX_VALUE, columnOf);
+      return new CsvDecoder<>(
+          type,
+          shape,
+          delimiter,
+          columns,
+          0,
+          new CsvWidth(columns, shape.names().fields(), columnOf),
+          columnOf);
     }
     int[] columnOf = shape.names().columns(names);
-    int mostCells = CsvWidth.most(names, rows, splitter);
+    CsvWidth width = new CsvWidth(names, shape.names().fields(), columnOf, rows, splitter);
     return new CsvDecoder<>(
-        type, shape, delimiter, columns, FieldNames.namedWidth(names), mostCells, columnOf);
+        type, shape, delimiter, columns, FieldNames.namedWidth(names), width, columnOf);
   }
 
   @Override
@@ -155,9 +147,13 @@ public final class CsvDecoder<T> implements Decoder<T> {
       throw new DecodeException(
           count + " values for " + leastCells + " columns; the row is cut off");
     }
+    boolean isTooWide =
+        shape.semantics().isStrict()
+            && !width.admitsAll(count)
+            && !width.admits(cells.cellsOf(Arrays.copyOfRange(bytes, start, start + length)));
     for (int surplus = columns; surplus < count; surplus++) {
       // A stray delimiter, as in 1,234, has moved the values after it to the wrong columns.
-      if (count > mostCells || cells.trimmedStart(surplus) < cells.end(surplus)) {
+      if (isTooWide || cells.trimmedStart(surplus) < cells.end(surplus)) {
         throw new DecodeException(count + " values for " + columns + " columns");
       }
     }

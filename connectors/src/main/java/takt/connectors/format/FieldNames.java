@@ -59,11 +59,26 @@ public final class FieldNames {
         String bare = bare(fold(fields.get(i).name()));
         optionalByBareName.putIfAbsent(bare, i);
         // An underscore may be there only to avoid a keyword of Java, as in _default.
-        if (semantics.atLeastV5() && bare.startsWith("_")) {
+        if (semantics.isStrict() && bare.startsWith("_")) {
           optionalByBareName.putIfAbsent(bare.substring(1), i);
         }
       }
     }
+  }
+
+  /**
+   * Lets a field whose name has lost its leading underscore read the name with it, if the input has
+   * that. To be called before any look-up.
+   */
+  void preferUnderscored(int field) {
+    if (!fields.get(field).exact()) {
+      byFoldedName.putIfAbsent("_" + fold(fields.get(field).name()), field);
+    }
+  }
+
+  /** Of two names that a field takes, whether the first is read and the second passed over. */
+  static boolean outranks(String name, String other) {
+    return fold(name).length() > fold(other).length();
   }
 
   /** What all spellings of a name have in common. */
@@ -166,13 +181,14 @@ public final class FieldNames {
       if (field == NONE || !takes(field, name)) {
         continue;
       }
-      if (columnOf[field] != NONE) {
+      String rival = columnOf[field] == NONE ? null : header.get(columnOf[field]);
+      if (rival == null || outranks(name, rival)) {
+        columnOf[field] = column;
+      } else if (!outranks(rival, name)) {
         throw new DecodeException(
             "the column %s appears twice, as %s"
-                .formatted(
-                    fields.get(field).name(), shown(List.of(header.get(columnOf[field]), name))));
+                .formatted(fields.get(field).name(), shown(List.of(rival, name))));
       }
-      columnOf[field] = column;
     }
     for (String name : header) {
       int field = resembledBy(name);

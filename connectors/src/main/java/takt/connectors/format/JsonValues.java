@@ -94,7 +94,7 @@ final class JsonValues {
     expect(parser.isExpectedStartObjectToken(), "an object", parser);
     JsonStreamContext object = parser.getParsingContext();
     @Nullable Object[] values = new Object[shape.size()];
-    boolean[] seen = new boolean[shape.size()];
+    @Nullable String[] seen = new String[shape.size()];
     Map<Integer, String> misspelled = null;
     List<String> strangers = null;
     int likely = 0;
@@ -129,11 +129,16 @@ final class JsonValues {
       }
       likely = index + 1;
       RecordShape.Field field = shape.field(index);
+      String rival = seen[index];
+      if (rival != null && FieldNames.outranks(rival, key)) {
+        parser.skipChildren();
+        continue;
+      }
       try {
-        if (seen[index]) {
+        if (rival != null && !FieldNames.outranks(key, rival)) {
           throw new DecodeException("given twice");
         }
-        seen[index] = true;
+        seen[index] = key;
         values[index] = token == JsonToken.VALUE_NULL ? null : value(field.type(), parser);
       } catch (DecodeException e) {
         if (!field.lenient()) {
@@ -170,11 +175,11 @@ final class JsonValues {
 
   /** A key that only resembles a field's name is ignored if the field has its own key too. */
   private static void requireSeen(
-      @Nullable Map<Integer, String> misspelled, boolean[] seen, RecordShape shape)
+      @Nullable Map<Integer, String> misspelled, @Nullable String[] seen, RecordShape shape)
       throws DecodeException {
     if (misspelled != null) {
       for (Map.Entry<Integer, String> key : misspelled.entrySet()) {
-        if (!seen[key.getKey()]) {
+        if (seen[key.getKey()] == null) {
           throw shape.names().misspelled(key.getKey(), key.getValue());
         }
       }

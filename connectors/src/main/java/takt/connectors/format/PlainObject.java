@@ -16,9 +16,9 @@ final class PlainObject {
     final boolean required;
 
     /** Null unless the component is primitive. */
-    final Scalar.@Nullable Kind primitive;
+    final @Nullable Scalar primitive;
 
-    /** The same, if that is a whole number. */
+    /** Its kind, if that is a whole number. */
     final Scalar.@Nullable Kind whole;
 
     final PlainValues.Reader reader;
@@ -30,10 +30,8 @@ final class PlainObject {
       this.index = index;
       required = field.required();
       primitive =
-          field.type() instanceof Scalar scalar && scalar.javaClass().isPrimitive()
-              ? scalar.kind()
-              : null;
-      whole = primitive != null && primitive.isWhole() ? primitive : null;
+          field.type() instanceof Scalar scalar && scalar.javaClass().isPrimitive() ? scalar : null;
+      whole = primitive != null && primitive.isWhole() ? primitive.kind() : null;
       reader = PlainValues.of(field.type());
     }
   }

@@ -115,7 +115,8 @@ class PlainText {
   }
 
   /** Reads a number or a truth value into {@link #primitive}, and says whether it was plain. */
-  final boolean readPrimitive(Scalar.Kind kind) {
+  final boolean readPrimitive(Scalar type) {
+    Scalar.Kind kind = type.kind();
     if (kind.isWhole()) {
       return readWhole(kind);
     }
@@ -123,14 +124,14 @@ class PlainText {
       primitive = isAt('t') ? 1 : 0;
       return skipWord(primitive == 1 ? TRUE : FALSE);
     }
-    return readFloating(kind);
+    return readFloating(kind, type.isStrict());
   }
 
   /** Reads a number or a truth value, or else a text in quotes. Null if it is not plain. */
   final @Nullable Object value(Scalar type) {
     int start = at;
     if (!type.isText()) {
-      return readPrimitive(type.kind()) ? boxed(type) : null;
+      return readPrimitive(type) ? boxed(type) : null;
     }
     if (type.kind() == Scalar.Kind.DECIMAL && !isAt('"')) {
       return skipNumber() ? parse(type, start, at) : null;
@@ -230,7 +231,7 @@ class PlainText {
         && kind.holds(primitive);
   }
 
-  private boolean readFloating(Scalar.Kind kind) {
+  private boolean readFloating(Scalar.Kind kind, boolean isStrict) {
     int start = at;
     if (!skipNumber()) {
       return false;
@@ -245,7 +246,11 @@ class PlainText {
       value = bytes[start] == '-' ? -size : size;
     }
     primitive = Double.doubleToRawLongBits(value);
-    return !Double.isInfinite(value);
+    boolean isFloat = kind == Scalar.Kind.FLOAT;
+    return !Double.isInfinite(value)
+        && !(isStrict
+            && (isFloat || decimals < 0)
+            && Rounding.changes(token, 0, at - start, value, isFloat));
   }
 
   /** Moves past any digits, and appends them to a number, which may overflow. */

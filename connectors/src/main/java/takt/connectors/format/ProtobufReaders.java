@@ -182,7 +182,7 @@ final class ProtobufReaders {
         yield value ->
             (Long) value >= 0
                 ? whole.apply(value)
-                : Conversions.ofUnsigned((Scalar) target, (Long) value, semantics);
+                : Conversions.parsed((Scalar) target, Long.toUnsignedString((Long) value));
       }
       case FLOAT, DOUBLE -> Conversions.ofFloating(target, semantics);
       case BOOL -> {

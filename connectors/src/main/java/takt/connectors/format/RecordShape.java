@@ -73,6 +73,11 @@ final class RecordShape implements ValueType {
                 .mapToObj(i -> outline(components[i], fields[i]))
                 .toList(),
             semantics);
+    for (int i = 0; i < fields.length && semantics.atLeastV5() && !semantics.isStrict(); i++) {
+      if (components[i].getName().startsWith("_")) {
+        names.preferUnderscored(i);
+      }
+    }
     jsonKeys = new SerializedString[fields.length + 1];
     Arrays.setAll(jsonKeys, i -> new SerializedString(i < fields.length ? fields[i].name() : ""));
     constructor = canonicalConstructor(type);
@@ -85,7 +90,7 @@ final class RecordShape implements ValueType {
   private Field describe(RecordComponent component, Set<String> optionals, List<Class<?>> path) {
     Named named = component.getAnnotation(Named.class);
     // Jackson drops one leading underscore.
-    String lead = semantics.atLeastV5() && component.getName().startsWith("_") ? "_" : "";
+    String lead = semantics.isStrict() && component.getName().startsWith("_") ? "_" : "";
     String own = SNAKE_CASE.translate(component.getName());
     String name = named == null ? lead + own : named.value();
     String place = type.getSimpleName() + "." + component.getName();
@@ -98,9 +103,13 @@ final class RecordShape implements ValueType {
       optional |= optionals.contains(name);
       nullable |= NullableMarks.isInClassFile(component);
     }
+    // A lenient number that is refused would read as zero, which is further off than its nearest.
+    Scalar rounding = lenient ? Scalar.of(component.getType(), false) : null;
     return new Field(
         name,
-        ValueType.of(component.getGenericType(), place, semantics, path),
+        rounding != null
+            ? rounding
+            : ValueType.of(component.getGenericType(), place, semantics, path),
         lenient,
         !optional && !lenient && !nullable,
         Array.get(Array.newInstance(component.getType(), 1), 0));

@@ -14,8 +14,13 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A type whose value is one piece of text. Parsing never rounds, wraps or guesses. */
-record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) implements ValueType {
+/**
+ * A type whose value is one piece of text. Parsing never wraps or guesses.
+ *
+ * @param isStrict whether it refuses {@link Rounding}
+ */
+record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants, boolean isStrict)
+    implements ValueType {
   enum Kind {
     BYTE(Byte.SIZE),
     SHORT(Short.SIZE),
@@ -85,16 +90,16 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
           Kind.DECIMAL);
 
   /** Null if the class is not a scalar. */
-  static @Nullable Scalar of(Class<?> type) {
+  static @Nullable Scalar of(Class<?> type, boolean isStrict) {
     if (type.isEnum()) {
       Map<String, Object> constants = new LinkedHashMap<>();
       for (Object constant : type.getEnumConstants()) {
         constants.put(((Enum<?>) constant).name(), constant);
       }
-      return new Scalar(Kind.ENUM, type, constants);
+      return new Scalar(Kind.ENUM, type, constants, isStrict);
     }
     Kind kind = KINDS.get(MethodType.methodType(type).unwrap().returnType());
-    return kind == null ? null : new Scalar(kind, type, Map.of());
+    return kind == null ? null : new Scalar(kind, type, Map.of(), isStrict);
   }
 
   Object parse(char[] text, int start, int end) throws DecodeException {
@@ -173,6 +178,9 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants) impl
     }
     if (Double.isInfinite(value.doubleValue())) {
       throw DecodeException.ofValue(text, start, end, "is too large");
+    }
+    if (isStrict && Rounding.changes(text, start, end, value.doubleValue(), kind == Kind.FLOAT)) {
+      throw Rounding.complaint(digits, value);
     }
     return value;
   }

@@ -64,7 +64,9 @@ final class TimeUnits {
 
   static @Nullable String unitOf(Schema number, Semantics semantics) {
     String type = logicalType(number, semantics);
-    return type == null ? null : type.replaceFirst("^local-", "");
+    return type == null || (number.getLogicalType() == null && !semantics.isStrict())
+        ? null
+        : type.replaceFirst("^local-", "");
   }
 
   static @Nullable String logicalType(Schema number, Semantics semantics) {

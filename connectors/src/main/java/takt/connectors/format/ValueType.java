@@ -36,7 +36,7 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, Valu
       if (plain.isRecord()) {
         return new RecordShape(plain, Set.of(), semantics, enclosing);
       }
-      Scalar scalar = Scalar.of(plain);
+      Scalar scalar = Scalar.of(plain, semantics.isStrict());
       if (scalar != null) {
         return scalar;
       }

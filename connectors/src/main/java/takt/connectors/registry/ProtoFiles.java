@@ -1,5 +1,6 @@
 package takt.connectors.registry;
 
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
@@ -42,7 +43,10 @@ public final class ProtoFiles implements Loader {
   private final Map<String, String> texts;
   private final Map<String, FileDescriptor> built = new TreeMap<>();
 
-  private ProtoFiles(Map<String, String> texts) {
+  private final Semantics semantics;
+
+  private ProtoFiles(Map<String, String> texts, Semantics semantics) {
+    this.semantics = semantics;
     this.texts = texts;
   }
 
@@ -65,7 +69,7 @@ public final class ProtoFiles implements Loader {
     if (semantics.atLeastV5()) {
       texts.replaceAll((name, text) -> inDecimal(text));
     }
-    ProtoFiles files = new ProtoFiles(texts);
+    ProtoFiles files = new ProtoFiles(texts, semantics);
     Schema linked =
         new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN)));
     try {
@@ -121,11 +125,10 @@ public final class ProtoFiles implements Loader {
       ProtoFile parsed = linked.protoFile(path);
       List<String> imports = new ArrayList<>(parsed.getImports());
       imports.addAll(parsed.getPublicImports());
-      var proto =
-          FileDescriptorProto.parseFrom(new SchemaEncoder(linked).encode(parsed).toByteArray())
-              .toBuilder()
-              .clearDependency()
-              .clearPublicDependency();
+      var proto = encoded(linked, parsed).toBuilder().clearDependency().clearPublicDependency();
+      if (semantics.atLeastV5()) {
+        addExtensions(linked, parsed, parsed.getTypes(), proto.getMessageTypeBuilderList());
+      }
       List<FileDescriptor> needed = new ArrayList<>();
       for (String each : imports) {
         if (parsed.getPublicImports().contains(each)) {
@@ -138,6 +141,41 @@ public final class ProtoFiles implements Loader {
       built.put(path, file);
     }
     return file;
+  }
+
+  private static FileDescriptorProto encoded(Schema linked, ProtoFile file)
+      throws InvalidProtocolBufferException {
+    return FileDescriptorProto.parseFrom(new SchemaEncoder(linked).encode(file).toByteArray());
+  }
+
+  /** Wire encodes only a file's own extensions, so each message's are encoded as a file's. */
+  private static void addExtensions(
+      Schema linked, ProtoFile file, List<Type> types, List<DescriptorProto.Builder> messages)
+      throws InvalidProtocolBufferException {
+    Map<String, DescriptorProto.Builder> byName = new HashMap<>();
+    messages.forEach(message -> byName.put(message.getName(), message));
+    for (Type type : types) {
+      DescriptorProto.Builder message = byName.get(type.getName());
+      if (message == null) {
+        continue;
+      }
+      if (!type.getNestedExtendList().isEmpty()) {
+        ProtoFile own =
+            file.copy(
+                file.getLocation(),
+                List.of(),
+                List.of(),
+                List.of(),
+                file.getPackageName(),
+                List.of(),
+                List.of(),
+                type.getNestedExtendList(),
+                file.getOptions(),
+                file.getSyntax());
+        message.addAllExtension(encoded(linked, own).getExtensionList());
+      }
+      addExtensions(linked, file, type.getNestedTypes(), message.getNestedTypeBuilderList());
+    }
   }
 
   @Override

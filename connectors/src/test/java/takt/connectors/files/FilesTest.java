@@ -489,4 +489,41 @@ class FilesTest {
       assertThat(records(open(""))).isNotEmpty().noneMatch(each -> each.contains("columns"));
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,250,jam,\n", "1,Smith,Jones,\n", "1,,jam,\n"})
+  void strayDelimitersAreNoHabitHoweverManyRowsHaveOne(String row) throws IOException {
+    write("a.csv", "sale_id,item,note\n" + row.repeat(98) + "2,tea,\n".repeat(2));
+    assertThat(records(open(""))).filteredOn(each -> each.contains("4 values")).hasSize(98);
+  }
+
+  @Test
+  void oneNarrowRowExcusesNoRowThatLooksSplit() throws IOException {
+    write("a.csv", "sale_id,item,note\n" + "1,250,jam,\n1,Smith, Jones,\n".repeat(20) + "2,tea,\n");
+    assertThat(records(open(""))).filteredOn(each -> each.contains("4 values")).hasSize(40);
+  }
+
+  @Test
+  void narrowRowsRejectNoRowThatHasOneReading() throws IOException {
+    for (String text :
+        List.of(
+            "item,sale_id,note\n" + "tea,1,paid,\njam,2,\n".repeat(5),
+            "sale_id,item,note\n" + "1,tea,paid,\n".repeat(8) + "2,jam,\n")) {
+      write("a.csv", text);
+      assertThat(records(open(""))).isNotEmpty().noneMatch(each -> each.contains("columns"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", ",\n"})
+  void rowsBetweenTwoStrayQuotesDoNotVanishBehindOneReject(String end) throws IOException {
+    String rows = ("9,tea," + "x".repeat(1000) + end).repeat(1200);
+    write(
+        "a.csv", "sale_id,item,note\n" + rows + "1,tea,\"cut off\n" + rows + "2,screen,27\"" + end);
+    Source source = open("");
+
+    assertThatThrownBy(() -> records(source))
+        .isInstanceOf(InputLostException.class)
+        .hasMessageContainingAll("a.csv", "at byte " + (18 + rows.length()), "stray");
+  }
 }

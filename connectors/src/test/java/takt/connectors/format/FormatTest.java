@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Lenient;
 import takt.api.Named;
 import takt.api.connector.Decoder;
@@ -330,5 +331,72 @@ class FormatTest {
         .isEqualTo(new Noted("\uFEFFa", "b"));
     assertThat(Format.JSON.decoder(Noted.class, job).decode(json, 0, json.length))
         .isEqualTo(new Noted("b", ""));
+  }
+
+  private static <T> T tolerantly(Format format, Class<T> type, String text) throws IOException {
+    var job = new SourceContext("j", 1, 100, type, Set.of(), Semantics.V5_TOLERANT);
+    byte[] bytes = text.getBytes(UTF_8);
+    return format.decoder(type, job).decode(bytes, 0, bytes.length);
+  }
+
+  record Narrow(float n) {}
+
+  record Broad(double n) {}
+
+  @Test
+  void aJarOfAnEarlierReleaseGoesOnReadingWhatItRead() throws IOException {
+    assertThat(tolerantly(Format.CSV, Noted.class, "\uFEFFa,b,")).isEqualTo(new Noted("a", "b"));
+    assertThat(tolerantly(Format.JSON, Narrow.class, "{\"n\":250000.01}").n())
+        .isEqualTo((float) 250000.01);
+    for (String keys :
+        List.of(
+            "\"id\":\"a\"",
+            "\"_id\":\"a\"",
+            "\"id\":\"b\",\"_id\":\"a\"",
+            "\"_id\":\"a\",\"id\":{}")) {
+      assertThat(tolerantly(Format.JSON, Noted.class, "{" + keys + ",\"note\":\"\"}")._id())
+          .isEqualTo("a");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"250000.01", "-1234567.89", "16777217", "1.6777217E7", "12345.6781"})
+  void anAmountInTextIsNotRoundedToAFloat(String number) {
+    assertThatThrownBy(() -> decode(Format.CSV, Narrow.class, number))
+        .hasMessageContaining("would round " + number);
+    assertThatThrownBy(() -> decode(Format.JSON, Narrow.class, "{\"n\":" + number + "}"))
+        .hasMessageContaining("would round " + number);
+  }
+
+  @Test
+  void norToADouble() {
+    assertThatThrownBy(() -> decode(Format.JSON, Broad.class, "{\"n\":9007199254740993}"))
+        .hasMessageContaining("a double would round");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0.1",
+        "99999.99",
+        "250000.02",
+        "250000.0156",
+        "1073741824",
+        "19.9900",
+        "0.7234567891234567",
+        "3.4028235e38"
+      })
+  void aFloatReadsWhatItHoldsOrWasPrintedFromAndAnyLongFraction(String number) throws IOException {
+    Narrow nearest = new Narrow(Float.parseFloat(number));
+    assertThat(decode(Format.CSV, Narrow.class, number)).isEqualTo(nearest);
+    assertThat(decode(Format.JSON, Narrow.class, "{\"n\":" + number + "}")).isEqualTo(nearest);
+  }
+
+  @Test
+  void aLoneRowMayEndInADelimiterIfItHasNoOtherReading() throws IOException {
+    record Shop(long id, String name) {}
+    assertThat(decode(Format.CSV, Shop.class, "1,shop,")).isEqualTo(new Shop(1, "shop"));
+    assertThatThrownBy(() -> decode(Format.CSV, Shop.class, "1,250,"))
+        .hasMessageContaining("3 values");
   }
 }

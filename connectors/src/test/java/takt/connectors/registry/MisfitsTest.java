@@ -24,7 +24,6 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
-import takt.knownbugs.KnownBug;
 
 /** A value that disagrees with its schema is a reject, and is never read as another value. */
 class MisfitsTest {
@@ -304,7 +303,6 @@ class MisfitsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A18", failsWith = "[the nested extension]")
   void anExtensionInsideAMessageIsRead() throws IOException {
     record Fee(long n, @Nullable Long fee) {}
     String schema =
@@ -391,5 +389,33 @@ class MisfitsTest {
     assertThat(avro(MICROS, One.class, "02").n()).isOne();
     String octal = "syntax = \"proto3\"; message M { int64 n = 010; }";
     assertThat(decode(Format.PROTOBUF, octal, One.class, "004008500a").n()).isEqualTo(10);
+  }
+
+  @Test
+  void nestedExtensionsMayShareANameAndUseTheirScopesTypes() throws IOException {
+    record Holder(long n, One fee) {}
+    String schema =
+        """
+        syntax = "proto2"; package shop;
+        import "google/protobuf/descriptor.proto";
+        message M { optional int64 n = 1; extensions 2 to 9; }
+        message A {
+          extend M { optional A ext = 3; }
+          extend google.protobuf.FieldOptions { optional string hint = 50000; }
+        }
+        message B {
+          extend M { optional B ext = 4; }
+          message Fee { optional int64 n = 1; extend M { optional Fee fee = 2; } }
+        }""";
+    assertThat(decode(Format.PROTOBUF, schema, Holder.class, "00080112020807"))
+        .isEqualTo(new Holder(1, new One(7)));
+  }
+
+  @Test
+  void aJarOfAnEarlierReleaseGoesOnReadingWhatItRead() throws IOException {
+    semantics = Semantics.V5_TOLERANT;
+    avro(MICROS.replace("Micro", ""), One.class, "02");
+    assertThat(avro(MICROS, One.class, "02").n()).isOne();
+    assertThat(avro("\"long\"", Real.class, ODD).n()).isEqualTo(0x1p53);
   }
 }

@@ -25,6 +25,7 @@ import takt.client.Json;
 import takt.client.Room;
 import takt.connectors.files.CsvText;
 import takt.connectors.format.CsvSplitter.Cell;
+import takt.connectors.format.CsvWidth;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Delimiters;
 import takt.connectors.format.FieldNames;
@@ -137,14 +138,14 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
             .filter(i -> columns[i] != FieldNames.NONE)
             .findFirst()
             .orElseThrow();
-    int mostCells = text.mostCells(header);
+    CsvWidth width = text.width(header, fields, columns);
     long sizeBytes = 0;
     while (records.size() < limit) {
       List<Cell> row = text.next();
       if (row.isEmpty()) {
         break;
       }
-      requireWhole(row, header, mostCells, text);
+      requireWhole(row, header, width, text);
       List<@Nullable String> values = values(row, columns);
       // An object with only the other columns' keys would be rejected as one of another kind.
       Set<Integer> kept = resembled;
@@ -196,10 +197,10 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
   }
 
   private static void requireWhole(
-      List<Cell> row, List<String> header, int mostCells, CsvText text) {
+      List<Cell> row, List<String> header, CsvWidth width, CsvText text) {
     if (row.size() < FieldNames.namedWidth(header)
-        || row.size() > mostCells
-        || row.stream().skip(header.size()).anyMatch(cell -> !cell.trimmed().isEmpty())) {
+        || row.stream().skip(header.size()).anyMatch(cell -> !cell.trimmed().isEmpty())
+        || !width.admits(row)) {
       throw refusal(
           "line %d has %d values for %d columns".formatted(text.line(), row.size(), header.size()));
     }
