@@ -56,6 +56,16 @@ public sealed interface Skip {
     }
   }
 
+  /** A record of a join, by its content, in all its pairs from now on. */
+  record Joined(long hash) implements Skip {
+    private static final Pattern FORM = Pattern.compile("joined/([0-9a-f]{16})");
+
+    @Override
+    public String text() {
+      return "joined/%016x".formatted(hash);
+    }
+  }
+
   /** As an operator gives it. */
   String text();
 
@@ -77,6 +87,10 @@ public sealed interface Skip {
     Matcher loaded = Loaded.FORM.matcher(text);
     if (loaded.matches()) {
       return new Loaded(Long.parseUnsignedLong(loaded.group(1), 16));
+    }
+    Matcher joined = Joined.FORM.matcher(text);
+    if (joined.matches()) {
+      return new Joined(Long.parseUnsignedLong(joined.group(1), 16));
     }
     throw new IllegalArgumentException(
         "'%.80s' names no record; give PARTITION:OFFSET, or the name that waiting_for shows"

@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,7 @@ import takt.api.Job;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
+import takt.knownbugs.KnownBug;
 import takt.runtime.ErrorBudget;
 import takt.runtime.GateBudget;
 import takt.runtime.LocalRun;
@@ -214,6 +217,40 @@ class PoisonedPairsTest {
     assertThat(run.runBatch().take("pairs", Pair.class))
         .as("the pairs of sound records")
         .containsExactly(new Pair(1000, 1003));
+  }
+
+  /** Holds a batch for a kept payment, and skips it by the widest name that is shown. */
+  private static JobDriver<Event> afterOneSkip(Job job) {
+    JobDriver<Event> run = JobDriver.start(job, Event.class).send(Jobs.at(1000, 1002)).runBatch();
+    var held =
+        catchThrowableOfType(JobDriver.HeldException.class, run.send(Jobs.at(1003))::runBatch);
+    Matcher ofFirst = Pattern.compile("joined/\\w+").matcher(String.valueOf(held.getMessage()));
+    run.skip(ofFirst.find() ? ofFirst.group() : held.record());
+    return run.runBatch().send(Jobs.at(1005));
+  }
+
+  @Test
+  void oneSkipPassesAllPairsOfAKeptRecord() {
+    JobDriver<Event> run =
+        afterOneSkip(join((one, other) -> priced(pair(one, other)), pairs -> pairs));
+
+    assertThat(run.runBatch().take("pairs", Pair.class))
+        .containsExactly(new Pair(1000, 1003), new Pair(1000, 1005));
+    assertThat(run.takeRejects()).hasSize(2);
+  }
+
+  @Test
+  @KnownBug(id = "N203", failsWith = "[the next partner's batch]")
+  void soItDoesIfALaterStageThrows() {
+    JobDriver<Event> run =
+        afterOneSkip(
+            join(
+                PoisonedPairsTest::pair,
+                pairs -> after("text key", pairs).map(Pair.class, PoisonedPairsTest::priced)));
+
+    assertThat(catchThrowableOfType(JobDriver.HeldException.class, run::runBatch))
+        .as("the next partner's batch")
+        .isNull();
   }
 
   private static Pair priced(Pair pair) {

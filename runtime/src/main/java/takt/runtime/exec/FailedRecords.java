@@ -90,7 +90,7 @@ final class FailedRecords {
     if (failure instanceof Judged judged) {
       UserCode.<RuntimeException>rethrow(judged.verdict);
     }
-    return judge(failure, retries, undecodable, record, false, skip) == Outcome.TRY_AGAIN;
+    return judge(failure, retries, undecodable, record, false, skip, () -> "") == Outcome.TRY_AGAIN;
   }
 
   /**
@@ -98,6 +98,7 @@ final class FailedRecords {
    *
    * @param excused whether its cause has counted before, so that it changes no balance if it throws
    * @param skip what gets past it if it holds the batch
+   * @param advice comes before the record then, since a long message is cut
    */
   Outcome judge(
       Throwable failure,
@@ -105,7 +106,8 @@ final class FailedRecords {
       boolean undecodable,
       String record,
       boolean excused,
-      Supplier<Skip> skip) {
+      Supplier<Skip> skip,
+      Supplier<String> advice) {
     if (UserCode.limitMet(failure) != null) {
       throw UserCode.failed(describe(record), failure);
     }
@@ -126,7 +128,7 @@ final class FailedRecords {
       return Outcome.TRY_AGAIN;
     }
     if (verdict == Verdict.UNKNOWN || verdict == Verdict.OUTAGE) {
-      String message = describe(record) + " threw " + UserCode.describe(failure);
+      String message = describe(advice.get() + record) + " threw " + UserCode.describe(failure);
       throw new UncheckedIOException(
           new BatchHeldException(
               message, failure, frame.batch(), skip.get().text(), verdict == Verdict.OUTAGE));

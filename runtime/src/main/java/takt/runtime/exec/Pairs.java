@@ -8,6 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import takt.runtime.Skip;
 import takt.runtime.codec.Hashes;
 
 /**
@@ -107,6 +108,10 @@ public final class Pairs {
         String pair = asJson(join.firstAsJson.apply(first), join.secondAsJson.apply(second));
         stage.skips.check(stage.skips.ofPair(join.name, pair));
       }
+      if (stage.skips.hasJoined()) {
+        stage.skips.check(skipOf(1, join.firstAsJson.apply(first)));
+        stage.skips.check(skipOf(2, join.secondAsJson.apply(second)));
+      }
       next.accept(UserCode.result(join.result.apply(first, second)));
       return true;
     } catch (Throwable failure) {
@@ -132,11 +137,24 @@ public final class Pairs {
             false,
             pair,
             known.length > 0,
-            () -> stage.skips.ofPair(join.name, pair));
+            () -> stage.skips.ofPair(join.name, pair),
+            () -> advice(firstJson, secondJson));
     if (outcome != FailedRecords.Outcome.TRY_AGAIN) {
       Arrays.stream(outcome == FailedRecords.Outcome.STRUCK ? both : known).forEach(match::suspect);
     }
     return outcome != FailedRecords.Outcome.TRY_AGAIN;
+  }
+
+  private Skip skipOf(int side, String json) {
+    return new Skip.Joined(hash(side, join.name + json));
+  }
+
+  /** Under earlier semantics, some nodes may not know such a skip. */
+  private String advice(String firstJson, String secondJson) {
+    return stage.semantics().atLeastV5()
+        ? "(to reject all pairs of its first record, skip %s; of its second, %s) "
+            .formatted(skipOf(1, firstJson).text(), skipOf(2, secondJson).text())
+        : "";
   }
 
   private static String asJson(String first, String second) {

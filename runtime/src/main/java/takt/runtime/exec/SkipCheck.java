@@ -44,6 +44,7 @@ public final class SkipCheck {
   private long[] offsetBits = {};
   private boolean hasFirings;
   private boolean hasLoaded;
+  private boolean hasJoined;
 
   SkipCheck(Frame frame, Plan plan, int depth, Steps steps) {
     semantics = plan.semantics();
@@ -78,6 +79,7 @@ public final class SkipCheck {
           offsetBits[wordOf(input.offset())] |= 1L << input.offset();
         }
         hasLoaded |= skip instanceof Skip.Loaded;
+        hasJoined |= skip instanceof Skip.Joined;
       }
     }
     hasFirings =
@@ -107,6 +109,10 @@ public final class SkipCheck {
   /** Whether this batch has a skip that may be a pair's. */
   boolean mayHavePairs() {
     return hasFirings;
+  }
+
+  boolean hasJoined() {
+    return hasJoined;
   }
 
   void check(Skip name) {

@@ -1,0 +1,14 @@
+# N203: a kept record held a job again with each partner
+
+**Found by** the reading of [its first fix](N203-poison-kept-by-a-join.md). **State:** open; fixed for a throw in the join's own stage.
+
+**Cause.** A skip named one pair in one batch, since nothing tells which of its records is bad.
+
+**Fix.** The operator can tell. The message names both records by a hash of the join, the side and the content, and a skip of one (`Skip.Joined`) rejects all its pairs from then on.
+To remove the record from the state would need its key, and its later pairs would be missing without a reject.
+
+**Cost.** Such a skip never ends, and from then on each of the job's pairs pays for the JSON of both records. That was not timed.
+
+**Left.** A stage after a further shuffle does not know a pair's records. [Sending their hashes along](N252-skip-of-a-sound-partner.md) would make every join pay that cost.
+
+**Tests.** `PoisonedPairsTest.oneSkipPassesAllPairsOfAKeptRecord`. `soItDoesIfALaterStageThrows` is expected to fail.
