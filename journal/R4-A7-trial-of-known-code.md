@@ -20,5 +20,8 @@ That covers a rollback, a job's own upgrade, and `takt upgrade` with the jar tha
 
 ## Open
 
-**T1.** *New* code is still tried on the leader, from empty state and with the newest parameters. So its side effects act on results that the job never has, new code that relies on a table is refused, and code that hangs restarts the leader once.
-The trial must move to a worker and load real state, as `Rerun` does. `TrueCallsTest.inTheTrialOfNewCode` is expected to fail.
+**T1.** *New* code is still tried on the leader, from empty state and with the newest parameters. So its side effects act on results that the job never has, and code that hangs restarts the leader once.
+A job that reads a table could get no new code at all, so its records now stop after the first stage (`newCodeThatReliesOnATableIsNotTriedWithoutIt`). The cost is that its broken later stages fail the job, and no longer the upgrade.
+
+Real state would not end the rest. The old code has run those batches, so whatever new code computes from them is a result that the job never has. Only dropping the trial would, and the manual promises that it refuses code which cannot run.
+`TrueCallsTest.inTheTrialOfNewCode` is expected to fail.

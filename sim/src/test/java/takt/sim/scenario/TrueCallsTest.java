@@ -1,5 +1,6 @@
 package takt.sim.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -141,6 +142,37 @@ class TrueCallsTest {
     upgrade(Map.of("other", "yes"));
 
     assertThat(job.untrueCalls()).as("calls of the trial").isEmpty();
+  }
+
+  /** Its table gets its only row in the first batches. */
+  private record Relying() implements Mute {
+    @Override
+    public Job job() {
+      return (pipeline, options) -> {
+        var keys = pipeline.source(Key.class);
+        var table =
+            keys.map(Long.class, (key, at) -> at.offset())
+                .filter(offset -> offset == 0)
+                .broadcast("table", Long.class, offset -> offset);
+        keys.lookUp(table, Long.class, (key, rows) -> requireNonNull(rows.get(0L)))
+            .map(Boolean.class, row -> false)
+            .filter(kept -> kept)
+            .output("nothing");
+      };
+    }
+  }
+
+  @Test
+  void newCodeThatReliesOnATableIsNotTriedWithoutIt() {
+    Run run =
+        Runs.paced(trial, new Relying(), Traffic.steady(6, 200, 50), Runs.ONE_ATTEMPT).until(120);
+    String name = run.owner().job().name();
+
+    assertThat(
+            Runs.refusalOf(
+                trial, admin -> admin.upgrade(name, name, new byte[0], Map.of("other", "yes"))))
+        .isNull();
+    assertThat(run.finish().ledger().record().spec().code().revision()).isOne();
   }
 
   private void upgrade(Map<String, String> options) {

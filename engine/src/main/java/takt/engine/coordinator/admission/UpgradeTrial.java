@@ -180,11 +180,19 @@ final class UpgradeTrial {
               parameters,
               Step.UNDATED,
               Step.Purpose.TRIAL);
-      carry =
-          program.advance(step, run(program, lane, step, samples.subList(at, end)), false).carry();
-      lane.committed(batch++);
+      byte[] partial = run(program, lane, step, samples.subList(at, end));
+      if (!readsATable(program)) {
+        carry = program.advance(step, partial, false).carry();
+        lane.committed(batch);
+      }
+      batch++;
       at = end;
     } while (at < samples.size() && loop.nanos() - startedNanos < WarmUpTuning.TRIAL_LIMIT_NANOS);
+  }
+
+  /** Then only the first stage runs, since an empty table would fail code that relies on it. */
+  private static boolean readsATable(Program program) {
+    return !program.replaysInPart();
   }
 
   /** Returns the batch's partial. */
@@ -213,7 +221,8 @@ final class UpgradeTrial {
     List<Parcel> made = new ArrayList<>();
     try {
       List<Parcel> parcels = List.of();
-      for (int stage = 0; stage < program.stages(step.carry()).size(); stage++) {
+      int stages = readsATable(program) ? 1 : program.stages(step.carry()).size();
+      for (int stage = 0; stage < stages; stage++) {
         StageResult result =
             stage == 0 ? lane.runFirst(step, feed) : lane.run(step, stage, parcels);
         result.rows().release();
