@@ -1,18 +1,22 @@
 package takt.testkit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.testkit.Jobs.SECOND;
 import static takt.testkit.Jobs.at;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import takt.api.Job;
 import takt.api.Parameter;
 import takt.api.StateSpec;
 import takt.api.Windows;
+import takt.knownbugs.KnownBug;
 import takt.testkit.Jobs.Count;
 import takt.testkit.Jobs.Event;
 
@@ -158,5 +162,21 @@ class JobDriverTest {
     job.sendTo(1, first).send(at(0, 5_000)).advance(SECOND);
     job.sendTo(1, new Event(2, 2_000)).endInput();
     return job.take("out", Jobs.Count.class).stream().map(Jobs.Count::key).toList();
+  }
+
+  @Test
+  @KnownBug(id = "K5", failsWith = "[the held batch]")
+  void anOutageThatLooksLikeABadValueRejectsNothing() {
+    Map<Long, Long> ratesInAnOutage = Map.of();
+    JobDriver<Event> job =
+        Jobs.start(
+            events ->
+                events
+                    .map(Long.class, event -> requireNonNull(ratesInAnOutage.get(event.key())))
+                    .output("out"));
+
+    assertThat(catchThrowable(job.send(at(0))::runBatch))
+        .as("the held batch")
+        .isInstanceOf(JobDriver.HeldException.class);
   }
 }

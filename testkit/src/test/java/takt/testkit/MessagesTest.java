@@ -19,6 +19,7 @@ import takt.api.MessageKey;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
+import takt.knownbugs.KnownBug;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
@@ -374,5 +375,18 @@ class MessagesTest {
     try (LocalRun run = new LocalRun(program, input.source(), 100, 16, 2)) {
       return run.run(input, false);
     }
+  }
+
+  @Test
+  @KnownBug(id = "N751", failsWith = "[the deleted merchant is known]")
+  void aTombstoneDeletesARowThatCameWithoutAKey() {
+    var driver = JobDriver.start(NAMES, Sale.class);
+    driver
+        .send("merchants", new Merchant(7, "a"), tombstone(MessageKey.of(7)))
+        .send(new Sale(7))
+        .runBatch();
+    assertThat(driver.take("known", Boolean.class))
+        .as("the deleted merchant is known")
+        .containsExactly(false);
   }
 }
