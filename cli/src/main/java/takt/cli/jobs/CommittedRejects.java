@@ -45,6 +45,7 @@ final class CommittedRejects implements AutoCloseable {
     try {
       if (reader == null) {
         reader = client.read(job, Reading.from(batch));
+        reader.giveUpAfter(PATIENCE);
         reader.narrowTo(Output.REJECTS);
       }
       if (reader.next() == null) {
