@@ -29,4 +29,6 @@ context's schema. A record holds only the id, so no reader can tell which schema
 
 **Tests.** `SchemaLogTest`, where `aRunningJobNoticesThatAnIdWasGivenOutAgain` is expected to fail, and `MisfitsTest`.
 
-The independent test of this fix found two more cases. An extension inside a message read as null, since Wire's encoder writes only those at a file's top. Each message's are now encoded as a file's, and put back in their message, where equal names do not clash (`MisfitsTest`). A job that is submitted between a registry's wipe and the id's reuse keeps the old schema too.
+The independent test of this fix found two more cases. An extension inside a message read as null, since Wire's encoder writes only those at a file's top. Each message's are now encoded as a file's, and put back in their message, where equal names do not clash (`MisfitsTest`). A job that is submitted between a registry's wipe and the id's reuse kept the old schema too. With `start=latest`, a lost id now begins a new series.
+
+A periodic check was weighed again, and not built. Producers cache their ids, so after a wipe they go on writing the old schema under an id that the registry has given to another. The job is then right, and the check would stop it. Its records and the registry's answers are the same in both cases.

@@ -123,7 +123,7 @@ public final class FramedDecoders {
     Known its = known.get(id);
     int edition = rulings.edition();
     if (its == null || its.edition != edition || !its.ruling.settles(partition, offset)) {
-      Ruling ruling = rulings.rule(registry, id, partition, offset);
+      Ruling ruling = rulings.rule(registry, id, partition, offset, this::bringsAUnit);
       Registry.Schema schema = ruling.schema();
       its =
           new Known(
@@ -186,6 +186,11 @@ public final class FramedDecoders {
     } catch (RuntimeException cannotBeParsed) {
       return Map.of();
     }
+  }
+
+  private boolean bringsAUnit(Registry.Schema schema) {
+    return shape.semantics().isStrict()
+        && !pinnedUnits.keySet().containsAll(unitsOf(schema).keySet());
   }
 
   /** A time has the unit that it had at submit, or else in the first schema that gave it one. */

@@ -87,12 +87,24 @@ public final class Registry {
 
   /** A subject's schemas, oldest first, with those that were deleted and can still be read. */
   public List<Schema> history(String subject) throws IOException {
+    return versionsOf(subject).stream().map(Version::schema).toList();
+  }
+
+  /** The ids that a subject had before this one, oldest first. None if it never had this one. */
+  public List<Integer> idsBefore(int id, String subject) throws IOException {
+    List<Integer> ids = versionsOf(subject).stream().map(Version::id).toList();
+    return ids.subList(0, Math.max(0, ids.indexOf(id)));
+  }
+
+  private record Version(int id, Schema schema) {}
+
+  private List<Version> versionsOf(String subject) throws IOException {
     int latest = call(versions(subject) + "/latest", null).body.path("version").asInt();
-    List<Schema> schemas = new ArrayList<>();
+    List<Version> schemas = new ArrayList<>();
     for (int version = 1; ; version++) {
       Answer answer = call(versions(subject) + "/" + version + "?deleted=true", null);
       Optional<Schema> schema = schemaIn(answer);
-      schema.ifPresent(schemas::add);
+      schema.ifPresent(its -> schemas.add(new Version(answer.body.path("id").asInt(), its)));
       // The server that named the latest may lag, and later ones may have been deleted.
       if (version > latest && answer.body.path("version").asInt() != version) {
         return schemas;

@@ -3,6 +3,7 @@ package takt.connectors.registry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,16 @@ public interface SchemaRulings {
 
   /** Gives a ruling that settles this record. It may block. Thread-safe. */
   Ruling rule(Registry registry, int id, int partition, long offset) throws IOException;
+
+  /**
+   * The same, but a schema whose place in {@link #inOrder} matters gets it behind its subject's
+   * earlier versions, whichever comes first in the input.
+   */
+  default Ruling rule(
+      Registry registry, int id, int partition, long offset, Predicate<Registry.Schema> needsOrder)
+      throws IOException {
+    return rule(registry, id, partition, offset);
+  }
 
   /**
    * The log's schemas, in an order that every worker and every run agrees on. It only grows at its

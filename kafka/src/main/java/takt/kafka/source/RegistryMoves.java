@@ -64,7 +64,8 @@ final class RegistryMoves {
         SchemaLog log = new SchemaLog(topic)) {
       String series = first;
       for (int number = 2; log.storedAs(series) != null; number++) {
-        OptionalInt id = reusedId(registry, given.subject(), log.schemasOf(series));
+        OptionalInt id =
+            reusedId(registry, given.subject(), log.schemasOf(series), readsOnlyNewRecords);
         if (id.isEmpty()) {
           break;
         } else if (!readsOnlyNewRecords) {
@@ -84,13 +85,17 @@ final class RegistryMoves {
     }
   }
 
+  /**
+   * @param orFree whether an id that the registry has lost counts, since it may be given out next
+   */
   private static OptionalInt reusedId(
-      Registry registry, String subject, List<SchemaLog.Entry> stored) throws IOException {
+      Registry registry, String subject, List<SchemaLog.Entry> stored, boolean orFree)
+      throws IOException {
     for (SchemaLog.Entry entry : stored) {
       if (registry
           .byId(entry.id(), subject)
-          .filter(now -> !now.equals(entry.schema()))
-          .isPresent()) {
+          .map(now -> !now.equals(entry.schema()))
+          .orElse(orFree)) {
         return OptionalInt.of(entry.id());
       }
     }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +107,13 @@ final class SchemaLog implements SchemaRulings, Closeable {
   }
 
   @Override
-  public synchronized Ruling rule(Registry registry, int id, int partition, long offset)
+  public Ruling rule(Registry registry, int id, int partition, long offset) throws IOException {
+    return rule(registry, id, partition, offset, schema -> false);
+  }
+
+  @Override
+  public synchronized Ruling rule(
+      Registry registry, int id, int partition, long offset, Predicate<Registry.Schema> needsOrder)
       throws IOException {
     Key key = new Key(address, id);
     try {
@@ -114,7 +121,11 @@ final class SchemaLog implements SchemaRulings, Closeable {
         catchUp(cuts);
       }
       while (!rulings.getOrDefault(key, OPEN).settles(partition, offset)) {
-        store(ask(registry, id, partition, offset));
+        Entry answer = ask(registry, id, partition, offset);
+        if (stores && answer.schema != null && needsOrder.test(answer.schema)) {
+          storeVersionsBefore(id, registry);
+        }
+        store(answer);
       }
       if (cuts != null && stores && watch == null) {
         watch =
@@ -185,6 +196,16 @@ final class SchemaLog implements SchemaRulings, Closeable {
       schema = registry.byId(id, input.pinned.subject());
     }
     return new Entry(address, id, schema.orElse(null), schema.isEmpty() ? unknownBefore : Map.of());
+  }
+
+  /** So the order is the same again after the topic has been deleted. */
+  private void storeVersionsBefore(int id, Registry registry) throws IOException {
+    String subject = input.pinned.subject();
+    for (int earlier : registry.idsBefore(id, subject)) {
+      if (rulings.getOrDefault(new Key(address, earlier), OPEN).schema() == null) {
+        store(new Entry(address, earlier, registry.byId(earlier, subject).orElse(null), Map.of()));
+      }
+    }
   }
 
   private void store(Entry entry) throws IOException {

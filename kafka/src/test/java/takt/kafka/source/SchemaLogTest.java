@@ -13,10 +13,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.Source;
+import takt.api.connector.SourceContext;
 import takt.connectors.Pins;
 import takt.connectors.format.DecodeException;
 import takt.connectors.registry.Registry;
@@ -37,13 +40,18 @@ class SchemaLogTest {
   private volatile int status = 404;
   private volatile String schema = SCHEMA;
 
+  private final Map<String, String> byPath = new ConcurrentHashMap<>();
+
   private HttpServer startRegistry() throws IOException {
     var registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     registry.createContext(
         "/",
         exchange -> {
-          byte[] body = (status == 200 ? schema : "{\"error_code\":40403}").getBytes(UTF_8);
-          exchange.sendResponseHeaders(status, body.length);
+          String own = byPath.get(exchange.getRequestURI().getPath());
+          byte[] body =
+              (own != null ? own : status == 200 ? schema : "{\"error_code\":40403}")
+                  .getBytes(UTF_8);
+          exchange.sendResponseHeaders(own != null ? 200 : status, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
         });
@@ -229,5 +237,58 @@ class SchemaLogTest {
 
   private static ReaderRun.Word decode(Source source, long offset) throws IOException {
     return source.decoder(0, ReaderRun.Word.class).decodeAt(offset, RECORD, 0, RECORD.length);
+  }
+
+  @Test
+  void aJobThatIsSubmittedBeforeAnIdIsReusedTakesItsNewSchema() throws Exception {
+    var registry = startRegistry();
+    String topic = newTopic(1);
+    String options = "format=avro&registry=http://localhost:" + registry.getAddress().getPort();
+    status = 200;
+    try (ReaderRun old = new ReaderRun(topic, options)) {
+      assertThat(decode(old.source, 0).text()).isEqualTo("a");
+      status = 404;
+      try (ReaderRun next = new ReaderRun(topic, options + "&start=latest")) {
+        byPath.put("/schemas/ids/7", SCHEMA.replace("text", "note"));
+        assertThatThrownBy(() -> decode(next.source, 1))
+            .hasMessageContaining("no column named text");
+      }
+    } finally {
+      registry.stop(0);
+    }
+  }
+
+  record Timed(long text) {}
+
+  /** That is how a topic of schemas fills again after it was deleted. */
+  @Test
+  void aUnitDoesNotDependOnWhichRecordComesFirst() throws Exception {
+    var registry = startRegistry();
+    String topic = newTopic(1);
+    try (ReaderRun run =
+            new ReaderRun(
+                topic, "format=avro&registry=http://localhost:" + registry.getAddress().getPort());
+        Source source =
+            new KafkaSourceProvider()
+                .open(
+                    run.pinned,
+                    new SourceContext("timed", 1, run.job.intervalMs(), Timed.class, Set.of()))) {
+      for (int id = 1; id <= 2; id++) {
+        String type =
+            "{'type':'long','logicalType':'timestamp-%s'}".formatted(id == 1 ? "millis" : "micros");
+        String answer =
+            "{\"id\":%d,\"version\":%d,".formatted(id, id)
+                + SCHEMA.substring(1).replace("\\\"string\\\"", type.replace("'", "\\\""));
+        byPath.put("/schemas/ids/" + id, answer);
+        byPath.put("/subjects/" + topic + "-value/versions/" + id, answer);
+      }
+      var decoder = source.decoder(0, Timed.class);
+
+      assertThatThrownBy(() -> decoder.decodeAt(0, new byte[] {0, 0, 0, 0, 2, 2}, 0, 6))
+          .hasMessageContaining("reads that number as timestamp-millis");
+      assertThat(decoder.decodeAt(1, new byte[] {0, 0, 0, 0, 1, 2}, 0, 6).text()).isOne();
+    } finally {
+      registry.stop(0);
+    }
   }
 }
