@@ -141,6 +141,7 @@ public final class Bucket implements ArchiveStore {
     var unused = ask(() -> put(name, bytes, PutObjectRequest.builder()));
   }
 
+  /** A try whose answer is late or lost has the next one refused. */
   @Override
   public Optional<String> replace(String name, String version, byte[] bytes) throws IOException {
     PutObjectRequest.Builder condition =
@@ -149,10 +150,13 @@ public final class Bucket implements ArchiveStore {
             : PutObjectRequest.builder().ifMatch(version);
     for (int tries = 1; ; tries++) {
       try {
-        return ask(() -> put(name, bytes, condition), PRECONDITION_FAILED, NOT_FOUND);
+        return ask(() -> put(name, bytes, condition));
       } catch (IOException e) {
-        if (tries == TRIES_IN_A_RACE
-            || !(e.getCause() instanceof S3Exception answer && answer.statusCode() == CONFLICT)) {
+        if (isAnswer(e.getCause(), PRECONDITION_FAILED, NOT_FOUND)) {
+          boolean wasRepeated =
+              tries > 1 || (e.getCause() instanceof SdkException last && last.numAttempts() > 1);
+          return wasRepeated ? versionIfItHas(name, bytes) : Optional.empty();
+        } else if (tries == TRIES_IN_A_RACE || !isAnswer(e.getCause(), CONFLICT)) {
           throw e;
         }
       }
@@ -197,13 +201,17 @@ public final class Bucket implements ArchiveStore {
     try {
       return Optional.of(request.get());
     } catch (SdkException | UncheckedIOException e) {
-      if (e instanceof S3Exception answer
-          && !(e instanceof NoSuchBucketException)
-          && IntStream.of(refusals).anyMatch(status -> status == answer.statusCode())) {
+      if (isAnswer(e, refusals)) {
         return Optional.empty();
       }
       throw failure(address, e);
     }
+  }
+
+  private static boolean isAnswer(@Nullable Throwable failure, int... statuses) {
+    return failure instanceof S3Exception answer
+        && !(failure instanceof NoSuchBucketException)
+        && IntStream.of(statuses).anyMatch(status -> status == answer.statusCode());
   }
 
   private static IOException failure(S3Address address, RuntimeException cause) {

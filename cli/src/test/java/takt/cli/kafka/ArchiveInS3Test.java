@@ -95,6 +95,20 @@ class ArchiveInS3Test {
   }
 
   @Test
+  void aWriteWhoseAnswerIsLostIsNotTakenForAnothers() throws IOException {
+    ArchiveStore store = store(proxy.port(), "unanswered");
+    String version = ArchiveStore.ABSENT;
+    for (byte content : new byte[] {1, 2}) {
+      proxy.faults.add(LOSE_ANSWER);
+      version = store.replace("a", version, new byte[] {content}).orElseThrow();
+      assertThat(store.versionOf("a")).isEqualTo(version);
+    }
+    proxy.faults.add(LOSE_ANSWER);
+    assertThat(store.replace("a", ArchiveStore.ABSENT, new byte[] {3})).isEmpty();
+    assertThat(store.replace("a", ArchiveStore.ABSENT, new byte[] {2})).as("sent once").isEmpty();
+  }
+
+  @Test
   void anUploadThatIsAlwaysCutFailsAndLeavesNoObject() throws IOException {
     ArchiveStore store = store(proxy.port(), "cut");
     proxy.faults.addAll(Collections.nCopies(20, CUT_REQUEST));

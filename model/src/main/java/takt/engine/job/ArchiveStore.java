@@ -23,10 +23,16 @@ public interface ArchiveStore extends ExportStore {
   /** Writes an object if it has this version, and then gives its new one. */
   Optional<String> replace(String name, String version, byte[] bytes) throws IOException;
 
+  /** The version of an object, if it has just these bytes. */
+  default Optional<String> versionIfItHas(String name, byte[] bytes) throws IOException {
+    Versioned found = readVersioned(name);
+    return Optional.of(found.version())
+        .filter(version -> !version.equals(ABSENT) && Arrays.equals(found.bytes(), bytes));
+  }
+
   @Override
   default boolean create(String name, byte[] bytes) throws IOException {
-    // A try whose answer was lost has the next one refused.
-    return replace(name, ABSENT, bytes).isPresent()
-        || Arrays.equals(readVersioned(name).bytes(), bytes);
+    // An earlier call that threw may have taken effect.
+    return replace(name, ABSENT, bytes).isPresent() || versionIfItHas(name, bytes).isPresent();
   }
 }
