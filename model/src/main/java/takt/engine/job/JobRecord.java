@@ -37,6 +37,8 @@ import takt.store.BlockRef;
  * @param endedIn the attempt in which it last stopped, finished, failed or was cancelled. Its
  *     {@code fence} is then raised once more, to one under which nothing runs.
  * @param stopsAfterUpgrade whether it is at work only to bring an upgrade into its archive
+ * @param expiresOnRequest whether its retention was set since it last ran, and so applies even if
+ *     it would otherwise keep its output
  */
 public record JobRecord(
     JobSpec spec,
@@ -55,7 +57,8 @@ public record JobRecord(
     @Since(3) int restarts,
     @Since(3) @Nullable BlockRef archive,
     @Since(3) @Nullable Fence endedIn,
-    @Since(5) @Added(5) boolean stopsAfterUpgrade) {
+    @Since(5) @Added(5) boolean stopsAfterUpgrade,
+    @Since(5) @Added(5) boolean expiresOnRequest) {
   public static final StoredFormat<JobRecord> FORMAT =
       new StoredFormat<>("job record", 4, 5, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
@@ -118,7 +121,7 @@ public record JobRecord(
   public static JobRecord of(JobSpec spec, Traits traits, Fence fence, JobState state) {
     return new JobRecord(
         spec, traits, fence, state, "", null, NO_ORIGIN, 0, List.of(), List.of(), null, List.of(),
-        List.of(), 0, null, null, false);
+        List.of(), 0, null, null, false, false);
   }
 
   public int sizeBytes() {
@@ -251,12 +254,17 @@ public record JobRecord(
           draft.state = next;
           draft.failure = Excerpt.of(why);
           draft.stopsAfterUpgrade = false;
+          draft.expiresOnRequest &= !next.isActive();
         });
   }
 
   /** The record of a job that takes its pending upgrade, and then stops. */
   public JobRecord stoppingAfterUpgrade() {
     return withState(JobState.STOPPING, "").edit(draft -> draft.stopsAfterUpgrade = true);
+  }
+
+  public JobRecord expiringOnRequest() {
+    return edit(draft -> draft.expiresOnRequest = !state.isActive());
   }
 
   /** All revisions that the record holds, oldest first. */
@@ -373,6 +381,7 @@ public record JobRecord(
     @Nullable BlockRef archive = JobRecord.this.archive;
     @Nullable Fence endedIn = JobRecord.this.endedIn;
     boolean stopsAfterUpgrade = JobRecord.this.stopsAfterUpgrade;
+    boolean expiresOnRequest = JobRecord.this.expiresOnRequest;
 
     JobRecord finish() {
       return new JobRecord(
@@ -392,7 +401,8 @@ public record JobRecord(
           restarts,
           archive,
           endedIn,
-          stopsAfterUpgrade);
+          stopsAfterUpgrade,
+          expiresOnRequest);
     }
   }
 }

@@ -18,8 +18,15 @@ import takt.engine.meta.MetastorePaths;
  * @param aheadMs a stamp after this is of a clock that has since been set back. Its batch expires
  *     with the next that does.
  * @param published the last batch that the sink has
+ * @param isFinished whether the job will never run again. Its last batch then stands for a
+ *     checkpoint.
  */
-public record Retention(JobMode mode, long beforeMs, long aheadMs, long published) {
+public record Retention(
+    JobMode mode, long beforeMs, long aheadMs, long published, boolean isFinished) {
+  public Retention(JobMode mode, long beforeMs, long aheadMs, long published) {
+    this(mode, beforeMs, aheadMs, published, false);
+  }
+
   /**
    * What a log keeps from now on. It may be applied to a later head than it was made of.
    *
@@ -111,6 +118,7 @@ public record Retention(JobMode mode, long beforeMs, long aheadMs, long publishe
   }
 
   private boolean isSpare(Head head, long batch) {
-    return batch <= published && batch < head.checkpoint().batch();
+    return batch <= published
+        && batch < (isFinished ? head.committed() : head.checkpoint().batch());
   }
 }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
-import takt.knownbugs.KnownBug;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
@@ -124,12 +123,26 @@ class DiskRoomTest {
   }
 
   @Test
-  @KnownBug(id = "R4-B3", failsWith = "[the first kept batch without a checkpoint]")
   void aShorterRetentionFreesAJobThatFinishedBeforeItsFirstCheckpoint() {
     assertThat(firstKeptOfAFinishedJobAfterRetain(1_000)).isPositive();
     assertThat(firstKeptOfAFinishedJobAfterRetain(600_000))
         .as("the first kept batch without a checkpoint")
         .isPositive();
+  }
+
+  @Test
+  void aFinishedJobsNewRetentionOutlivesTheLeaderAndAppliesLaterToo() {
+    Run run =
+        Runs.paced(trial, new Fraud(50), Traffic.steady(2, 200, 1), Settings.DEFAULT).finish();
+    ask(admin -> admin.retain("job0", 60_000));
+    run.sim().runFor(3_000);
+    assertThat(run.ledger().head().firstKept()).isZero();
+    trial.cluster().coordinators().forEach(node -> node.machine().kill());
+    trial.cluster().coordinators().forEach(SimNode::start);
+
+    run.sim().runFor(120_000);
+    assertThat(run.ledger().head().firstKept()).isGreaterThan(190);
+    trial.readAll(run.owner());
   }
 
   private long firstKeptOfAFinishedJobAfterRetain(long checkpointMs) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
 import takt.engine.log.Head;
 import takt.engine.log.LayerChecks;
 import takt.engine.log.LogReader;
@@ -47,7 +48,7 @@ final class InactiveJobExpiry {
     scope.every(Intervals.UPKEEP_MS, this::review);
   }
 
-  /** Applies the retention once, even to a job that would otherwise keep its output. */
+  /** Stands in for {@link JobRecord#expiresOnRequest}, which is stored only from level 5. */
   void ask() {
     asked = true;
     seen = null;
@@ -59,9 +60,10 @@ final class InactiveJobExpiry {
    * job's output.
    */
   private boolean applies(JobRecord record) {
+    boolean isWanted = asked || record.expiresOnRequest();
     return switch (record.state()) {
-      case STOPPED, FAILED, CANCELLED -> asked || !record.ranLastAsV1();
-      case FINISHED -> asked;
+      case STOPPED, FAILED, CANCELLED -> isWanted || !record.ranLastAsV1();
+      case FINISHED -> isWanted;
       default -> false;
     };
   }
@@ -108,7 +110,11 @@ final class InactiveJobExpiry {
     ClusterClock clock = term.context().clock();
     Retention retention =
         new Retention(
-            record.mode(), clock.expiredBefore(retainMs), clock.latestStampMs(), published);
+            record.mode(),
+            clock.expiredBefore(retainMs),
+            clock.latestStampMs(),
+            published,
+            record.state() == JobState.FINISHED);
     long tailStart = head.tail().length > 0 ? head.tail()[0] : head.committed() + 1;
     LogReader.ofLineage(look, term.context().blocks(), record.id())
         .readAll(
@@ -121,7 +127,6 @@ final class InactiveJobExpiry {
               boolean isDone = less.hasUpkeepOf(head);
               Consumer<Boolean> done =
                   stored -> {
-                    asked &= !isDone || checks.isBusy();
                     if (!isDone || (applies(record) && retention.mayFreeMore(less))) {
                       dueAtMs =
                           scope.millis()

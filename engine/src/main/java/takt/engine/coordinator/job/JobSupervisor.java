@@ -229,7 +229,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     var unused = done.thenRun(expiry::ask);
     change(
         token,
-        now -> now.withSpec(now.spec().with(now.spec().settings().withRetain(retainMs))),
+        now ->
+            (term.roster().hasLevel(5) ? now.expiringOnRequest() : now)
+                .withSpec(now.spec().with(now.spec().settings().withRetain(retainMs))),
         done);
   }
 

@@ -1,0 +1,17 @@
+# `retain` freed nothing of a finished job (B3)
+
+**Found by** the independent test of a user's tasks, at c9991584.
+
+**How it showed.** `retain 3s` was confirmed, and all 159,989 rows stayed. That happened if the job had taken no checkpoint, if the leader died after confirming, or if the rows grew old only later.
+
+**Causes.** Only batches before the last checkpoint could go, and a job that finishes takes none. And the wish was a field in the leader's memory, which one look cleared.
+
+**Fix.** A finished job's last batch stands for its checkpoint. The wish is `expiresOnRequest` in the job record, which holds until the job runs again. Below level 5 it cannot be stored, so there it still ends with the leader.
+
+| option | why not |
+| --- | --- |
+| Take a checkpoint at the finish. | It writes all state for a job that never needs it. |
+| Free the last batch too. | It is an iterative job's result, and a log with no batch is a new case for every reader. `delete` removes it. |
+| Do the same for failed and cancelled jobs. | They can be resumed or exported from their checkpoint. What they keep beyond it is at most one gap between checkpoints. |
+
+**Tests.** In `DiskRoomTest`, `aShorterRetentionFreesAJobThatFinishedBeforeItsFirstCheckpoint` and `aFinishedJobsNewRetentionOutlivesTheLeaderAndAppliesLaterToo`.
