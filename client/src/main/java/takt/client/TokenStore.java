@@ -2,8 +2,10 @@ package takt.client;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ObjLongConsumer;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import takt.base.Metastore;
 import takt.base.World;
 import takt.engine.job.Submission;
@@ -19,6 +21,13 @@ import takt.platform.Secret;
  */
 public final class TokenStore {
   private static final long POLL_MS = 1_000;
+
+  /**
+   * The list at one moment.
+   *
+   * @param asOfNanos a {@link System#nanoTime} before which no change was missed
+   */
+  public record Listing(Tokens tokens, int version, long asOfNanos) {}
 
   private final World world;
   private final MetastoreReads catalog;
@@ -54,7 +63,7 @@ public final class TokenStore {
                 () ->
                     new NotFoundException(
                         "the cluster has no token '" + name + "'; see 'takt token list'"));
-    change(tokens -> tokens.without(entry));
+    change((tokens, version) -> tokens.without(entry));
   }
 
   public Tokens list() {
@@ -62,10 +71,10 @@ public final class TokenStore {
   }
 
   /**
-   * Tells a listener the list after each change and every second, until the client closes. With it
-   * comes a {@link System#nanoTime} before which no change was missed. It must not block.
+   * Tells a listener the list after each change and every second, until the client closes. It must
+   * not block.
    */
-  public void follow(ObjLongConsumer<Tokens> listener) {
+  public void follow(Consumer<Listing> listener) {
     Scope scope = new Scope(world);
     Runnable read =
         () -> {
@@ -76,9 +85,11 @@ public final class TokenStore {
                   MetastorePaths.TOKENS,
                   answer -> {
                     if (answer instanceof Metastore.Found found) {
-                      listener.accept(Tokens.FORMAT.decode(found.data()), askedNanos);
+                      listener.accept(
+                          new Listing(
+                              Tokens.FORMAT.decode(found.data()), found.version(), askedNanos));
                     } else if (answer instanceof Metastore.Missing) {
-                      listener.accept(Tokens.NONE, askedNanos);
+                      listener.accept(new Listing(Tokens.NONE, -1, askedNanos));
                     }
                   });
         };
@@ -91,18 +102,29 @@ public final class TokenStore {
   }
 
   private String create(String name, String sendsTo) {
-    String text = Tokens.PREFIX + Secret.generate().token();
-    Tokens.Entry entry = new Tokens.Entry(name, sendsTo, digest(secret, text));
-    change(tokens -> tokens.with(entry));
-    return text;
+    String random = Secret.generate().token();
+    AtomicReference<String> text = new AtomicReference<>("");
+    Supplier<Tokens.Entry> entry =
+        () -> new Tokens.Entry(name, sendsTo, digest(secret, String.valueOf(text.get())));
+    change(
+        (tokens, version) -> {
+          if (!tokens.all().contains(entry.get())) {
+            text.set(TokenText.of(secret, random, version));
+          }
+          return tokens.with(entry.get());
+        });
+    return String.valueOf(text.get());
   }
 
-  /** Writes until the list shows the change, which must do nothing to a list that does. */
-  private void change(UnaryOperator<Tokens> change) {
+  /**
+   * Writes until the list shows the change, which must do nothing to a list that does. It is told
+   * the version that its list will have.
+   */
+  private void change(BiFunction<Tokens, Integer, Tokens> change) {
     while (true) {
       Optional<Metastore.Found> found = catalog.latest(MetastorePaths.TOKENS);
       Tokens before = found.map(entry -> Tokens.FORMAT.decode(entry.data())).orElse(Tokens.NONE);
-      Tokens after = change.apply(before);
+      Tokens after = change.apply(before, found.map(Metastore.Found::version).orElse(-1) + 1);
       Metastore.Change put =
           MetastoreCalls.put(
               MetastorePaths.TOKENS, found.orElse(null), Tokens.FORMAT.encode(after));

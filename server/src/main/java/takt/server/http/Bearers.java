@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.client.TaktClient;
 import takt.client.TokenStore;
+import takt.client.TokenText;
 import takt.engine.meta.Tokens;
 import takt.platform.Secret;
 
@@ -27,7 +28,8 @@ public final class Bearers {
     /** For a 403. */
     FORBIDDEN("this token may not do that; 'takt token list' says what it may"),
     /** For an answer that says that the request was not begun. */
-    UNSURE("the token cannot be checked, since the metastore does not answer; try again");
+    UNSURE(
+        "the token cannot be checked, since the metastore does not answer, or was put back to before the token was made; try again");
 
     private final String why;
 
@@ -40,7 +42,7 @@ public final class Bearers {
     }
   }
 
-  private record Known(Map<String, Tokens.Entry> byDigest, long asOfNanos) {}
+  private record Known(Map<String, Tokens.Entry> byDigest, int version, long asOfNanos) {}
 
   private final Secret secret;
   private final LongSupplier nanos;
@@ -58,11 +60,13 @@ public final class Bearers {
     return bearers;
   }
 
-  void use(Tokens tokens, long asOfNanos) {
+  void use(TokenStore.Listing list) {
     known =
         new Known(
-            tokens.all().stream().collect(Collectors.toMap(Tokens.Entry::digest, entry -> entry)),
-            asOfNanos);
+            list.tokens().all().stream()
+                .collect(Collectors.toMap(Tokens.Entry::digest, entry -> entry)),
+            list.version(),
+            list.asOfNanos());
   }
 
   /** The path is as it was sent, without its query. */
@@ -82,7 +86,7 @@ public final class Bearers {
     if (nanos.getAsLong() - now.asOfNanos() > LIST_LASTS.toNanos() && !isScrape) {
       return Verdict.UNSURE;
     } else if (token == null) {
-      return Verdict.UNKNOWN;
+      return TokenText.isNewer(secret, offered, now.version()) ? Verdict.UNSURE : Verdict.UNKNOWN;
     }
     return may(token, method, rawPath) ? Verdict.ALLOWED : Verdict.FORBIDDEN;
   }

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.client.TokenStore;
+import takt.client.TokenText;
 import takt.engine.meta.Tokens;
-import takt.knownbugs.KnownBug;
 import takt.platform.Secret;
 
 class BearersTest {
@@ -39,14 +39,14 @@ class BearersTest {
     "'', GET, /metrics, UNKNOWN"
   })
   void aTokenHasOnlyItsOwnPower(String text, String method, String path, Bearers.Verdict verdict) {
-    bearers.use(tokens, 0);
+    bearers.use(new TokenStore.Listing(tokens, 1, 0));
     assertThat(bearers.check(text, method, path)).isEqualTo(verdict);
   }
 
   @Test
   void aNodeThatMayHaveMissedARevocationServesTokensOnlyItsMetrics() {
     assertThat(bearers.check("takt_sender", "POST", "/v1/decide/pay")).isEqualTo(UNSURE);
-    bearers.use(tokens, 0);
+    bearers.use(new TokenStore.Listing(tokens, 1, 0));
     nanos = Bearers.LIST_LASTS.toNanos();
     assertThat(bearers.check("takt_sender", "POST", "/v1/decide/pay")).isEqualTo(ALLOWED);
     nanos++;
@@ -58,22 +58,28 @@ class BearersTest {
 
   @Test
   void neitherAStoredDigestNorAFormerSecretsTokenCounts() {
-    bearers.use(tokens, 0);
+    bearers.use(new TokenStore.Listing(tokens, 1, 0));
     assertThat(bearers.check(tokens.all().get(0).digest(), "GET", "/")).isEqualTo(UNKNOWN);
     Bearers renewed = new Bearers(Secret.generate(), () -> 0);
-    renewed.use(tokens, 0);
+    renewed.use(new TokenStore.Listing(tokens, 1, 0));
     assertThat(renewed.check("takt_reader", "GET", "/")).isEqualTo(UNKNOWN);
   }
 
   @Test
-  @KnownBug(id = "R4-B4", failsWith = "[a token that may be newer than the list]")
   void aNodeThatMayHaveMissedANewTokenDoesNotRefuseItForGood() {
-    bearers.use(tokens, 0);
+    String random = Secret.generate().token();
+    bearers.use(new TokenStore.Listing(tokens, 1, 0));
     nanos = Bearers.LIST_LASTS.toNanos();
 
     assertThat(bearers.check("takt_sender", "POST", "/v1/decide/pay")).isEqualTo(ALLOWED);
-    assertThat(bearers.check("takt_new", "POST", "/v1/decide/pay"))
+    assertThat(bearers.check(TokenText.of(secret, random, 2), "POST", "/v1/decide/pay"))
         .as("a token that may be newer than the list")
         .isEqualTo(UNSURE);
+    assertThat(bearers.check(TokenText.of(secret, random, 1), "POST", "/v1/decide/pay"))
+        .as("a revoked one")
+        .isEqualTo(UNKNOWN);
+    assertThat(bearers.check(TokenText.of(Secret.generate(), random, 2), "POST", "/v1/decide/pay"))
+        .as("another cluster's")
+        .isEqualTo(UNKNOWN);
   }
 }
