@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.base.World;
+import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Manifest;
 import takt.engine.meta.MetastoreCalls;
@@ -266,9 +267,21 @@ public final class Decisions implements AutoCloseable {
       fail(
           records,
           new DecideException(
-              410,
-              "the record was stored and scored long ago, and job '%s' does not have the output of that time"
-                  .formatted(job.spec().name())));
+              410, whyGone(job.spec().name(), job.spec().firstBatch(), job.spec().sink())));
     }
+  }
+
+  /** Says that a job lacks a record's rows, and where they are. */
+  static String whyGone(String job, long firstBatch, Endpoint sink) {
+    String when =
+        firstBatch > 0
+            ? "before job '%s' went on from an export or archive at batch %d, or in a batch that it has removed since"
+                .formatted(job, firstBatch)
+            : "in a batch that job '%s' no longer keeps".formatted(job);
+    String where =
+        !sink.equals(Endpoint.STORE)
+            ? "its rows were published to the job's sink"
+            : "'takt replay --from' an earlier export makes its rows again";
+    return "the record was stored and scored " + when + "; " + where;
   }
 }
