@@ -137,7 +137,7 @@ final class ClusterSurvey {
     }
     return quorum
         ? "the metastore does not answer, so the epoch and the jobs are unknown; check that most of its members run and reach each other"
-        : "the metastore has no majority, so the epoch and the jobs are unknown and nothing is committed; bring back "
+        : "no majority of the metastore answers, so the epoch and the jobs are unknown. Unless only this machine is slow or cut off, nothing is committed; bring back "
             + String.join(" or ", silent);
   }
 

@@ -1,11 +1,13 @@
 package takt.platform.metastore;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,22 +24,34 @@ import takt.platform.metastore.Inquiry.Report;
 /** Asks the metastore's members whether they are alive, and which one leads. */
 public final class MemberProbe {
   private static final long LIMIT_MS = 1_500;
+  private static final long SECOND_LIMIT_MS = 2_500;
   private static final long WATCH_MS = 2_000;
 
   private MemberProbe() {}
 
-  /** Blocks for under two seconds. A user's own ZooKeeper has no members that Takt can ask. */
+  /** Blocks for a few seconds at most. A user's own ZooKeeper has no members that Takt can ask. */
   public static List<MemberStatus> askAll(Access access) {
     if (access.settings().ownZooKeeper()) {
       return List.of();
     }
     List<HostAndPort> members = access.settings().members();
     try (RealWorld world = open(access)) {
-      Map<Integer, Report> reports = inquiry(world, members).ask(all(members), LIMIT_MS);
+      Inquiry inquiry = inquiry(world, members);
+      Map<Integer, Report> reports =
+          gather(members.size(), limitMs -> inquiry.ask(all(members), limitMs));
       return IntStream.range(0, members.size())
           .mapToObj(i -> status(MemberStatus.id(i), members.get(i).toString(), reports.get(i)))
           .toList();
     }
+  }
+
+  /** If most are silent, the asker may be the slow one, as a new process on busy cores is. */
+  static <T> Map<Integer, T> gather(int members, LongFunction<Map<Integer, T>> askWithin) {
+    Map<Integer, T> answers = new HashMap<>(askWithin.apply(LIMIT_MS));
+    if (2 * answers.size() <= members) {
+      answers.putAll(askWithin.apply(SECOND_LIMIT_MS));
+    }
+    return answers;
   }
 
   /** Tells every few seconds, from a thread of its own, of the disks of the members that answer. */
