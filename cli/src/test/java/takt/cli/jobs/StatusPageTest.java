@@ -209,6 +209,46 @@ class StatusPageTest {
   }
 
   @Test
+  void aSelectionInTheTableOfJobsHidesNoChangeOfState() throws IOException {
+    takt("submit", "--name", "marked", "fraud", "--source", new SampleTraffic(15, 600).paced())
+        .ok();
+    open(client().status().http() + "/?job=marked");
+    assertThat(browser.awaitText("marked\trunning")).contains("logs have earlier ones");
+    browser.evaluate("getSelection().selectAllChildren(document.getElementById('jobs'))");
+
+    takt("cancel", "--name", "marked").ok();
+
+    assertThat(browser.awaitText("marked\tcancelled")).doesNotContain("marked\trunning");
+  }
+
+  @Test
+  void aJobThatDiscardsItsRejectsGetsNoAdviceToReadThem() throws IOException {
+    Path input = Files.createDirectory(folder.resolve("discarded"));
+    Files.writeString(
+        input.resolve("a.csv"),
+        "txn_id,time_ms,card,merchant,amount_cents,mcc,country,channel\n1,2,3,4,5,6,7,0\nx,2,3,4,5,6,7,0\n");
+    takt(
+            "submit",
+            "--name=discarding",
+            "fraud",
+            "--source=files:" + input,
+            "--sink=discard",
+            "--wait")
+        .ok();
+    open(client().status().http() + "/?job=discarding");
+
+    assertThat(browser.awaitText("discards its rejects")).doesNotContain("takt read");
+  }
+
+  @Test
+  void aRevokedTokenIsCalledOne() throws IOException {
+    browser.open(client().status().http().replace("://", "://anyone:takt_revoked@"));
+
+    assertThat(browser.awaitText("That token is revoked"))
+        .doesNotContain("not the cluster's secret");
+  }
+
+  @Test
   void aRefitShowsTheRejectsOfItsLoad() throws IOException {
     Path input = Files.createDirectory(folder.resolve("history"));
     Files.writeString(

@@ -150,6 +150,33 @@ class DecideTest {
   }
 
   @Test
+  void theMetricsCountTheRecordsThatWaitAndThePageSeesTheBrokers() {
+    submit("waiting");
+    cluster.client.stop("waiting");
+    BenchCluster.await("the stop", () -> cluster.client.job("waiting").state() == JobState.STOPPED);
+    assertThat(cluster.ingestOnce("waiting", "a", order(1, 1)).statusCode()).isEqualTo(200);
+
+    BenchCluster.await(
+        "the backlog",
+        () -> cluster.get("/metrics").contains("takt_job_backlog_records{name=\"waiting\"} 1\n"));
+    BenchCluster.await(
+        "a broker",
+        () -> cluster.get("/page/nodes").matches("(?s).*\"kafka\"[^}]*\"alive\":true.*"));
+  }
+
+  @Test
+  void aBodyWithSpacesAroundItIsTheSameRequestByEitherWayIn() {
+    submit("spaced");
+    String body = " " + order(1, 1).strip() + " \n";
+    assertThat(cluster.ingestOnce("spaced", "a", body).statusCode()).isEqualTo(200);
+    assertThat(numbers(decide(0, "spaced", "a", body))).containsExactly(1L);
+
+    assertThat(numbers(decide(0, "spaced", "b", body))).containsExactly(2L);
+    assertThat(cluster.ingestOnce("spaced", "b", body).statusCode()).isEqualTo(200);
+    assertThat(numbers(decide(0, "spaced", "c", body))).containsExactly(3L);
+  }
+
+  @Test
   void aCallGoesToTheSourceThatItNamesOfTheJobThatHasTheNameNow() {
     assertRefused(404, () -> decide(0, "renamed", "a", order(1, 1)));
     submit("renamed");

@@ -86,6 +86,16 @@ final class KafkaCluster implements AutoCloseable {
     return post(url + "/v1/ingest/" + job, body, headers);
   }
 
+  /** The leader's answer. */
+  String get(String path) {
+    String url = client.catalog().leader().orElseThrow().coordinator().http();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url + path))
+            .header("Authorization", "Bearer " + local.access().secret().token())
+            .build();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body();
+  }
+
   HttpResponse<String> post(String url, String body, List<String> headers) {
     try {
       return http.send(

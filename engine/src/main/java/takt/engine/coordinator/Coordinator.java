@@ -65,7 +65,7 @@ public final class Coordinator {
             blocks,
             new FileLoader(loader, world, messenger, blocks),
             new HeartbeatTable(scope),
-            new EventLog(clock),
+            new EventLog(clock::millis),
             new WaitReasons(world.loop(), clock),
             new TreeMap<>(),
             new TreeMap<>());

@@ -111,15 +111,22 @@ final class KeyedAppends implements Closeable {
     try {
       return await(submit(request, partition, false));
     } catch (KeyReusedException reused) {
-      List<byte[]> former =
-          request
-              .formerContents()
-              .get()
-              .filter(content -> KeyedCall.digestOf(content) == reused.digest)
-              .findFirst()
-              .orElseThrow(() -> reused);
-      return await(submit(request.asFormer(former), partition, false));
+      KeyedRequest former = request.asClaimed(reused.digest).orElseThrow(() -> reused);
+      return await(submit(former, partition, false));
     }
+  }
+
+  /** For a call, whose former contents are quick to make, and which may go to any partition. */
+  CompletableFuture<AppendedRecords> submit(KeyedRequest request, int partition) {
+    return submit(request, partition, true)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof KeyReusedException reused
+                    ? request
+                        .asClaimed(reused.digest)
+                        .map(former -> submit(former, partition, true))
+                        .orElseGet(() -> CompletableFuture.failedFuture(failure))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Does not wait. The answer comes on a thread that must not be held up. */

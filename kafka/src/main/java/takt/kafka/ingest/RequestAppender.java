@@ -94,7 +94,7 @@ public final class RequestAppender implements Closeable {
     KeyedAppends open = keyed;
     try {
       int unused = maxRecordBytes(0);
-      return whileOpen(() -> (open != null ? open : keyed()).submit(request, partition, true));
+      return whileOpen(() -> (open != null ? open : keyed()).submit(request, partition));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import takt.kafka.ingest.KeyedRequest;
 import takt.server.http.HttpError;
+import takt.server.ingest.Bodies;
 import takt.server.ingest.InputRules;
 
 /**
@@ -37,9 +38,9 @@ final class DecideRequests {
                     refusal(
                         "the call has no %1$s. Give each call its own, such as '%1$s: UUID', and the same one when you send it again"
                             .formatted(InputRules.KEY_HEADER)));
-    String text = textOf(body);
-    requireOneObject(text);
-    return new KeyedRequest(key, List.of(text.trim().getBytes(UTF_8)));
+    requireOneObject(textOf(body));
+    return new KeyedRequest(key, List.of(Bodies.asOneRecord(body)))
+        .orAs(() -> Bodies.asOneLine(body).stream());
   }
 
   private static String textOf(byte[] body) {

@@ -82,7 +82,7 @@ public final class HttpApi implements AutoCloseable {
     new StateRoutes(client).addTo(routes);
     ingest = new Ingest(admin, client, pulse::epoch);
     ingest.addTo(routes);
-    new WatchRoutes(admin, client, pulse, decide::metrics).addTo(routes);
+    new WatchRoutes(admin, client, pulse, decide::metrics, ingest::waitingRecords).addTo(routes);
     SignIn signIn = new SignIn(access.secret(), Bearers.of(client));
     new PageRoutes(client, signIn).addTo(routes);
     // A call comes to a thread only to be refused, unless its token has just become known.

@@ -66,8 +66,11 @@ final class Metrics {
   }
 
   private void workers(List<Overview.Worker> all) {
-    Each<Overview.Worker> each = new Each<>(all, "worker", Overview.Worker::id);
-    each.add("up", "Whether the worker answers.", w -> w.standing().answers() ? 1 : 0);
+    new Each<>(all, "worker", Overview.Worker::id)
+        .add("up", "Whether the worker answers.", w -> w.standing().answers() ? 1 : 0);
+    Each<Overview.Worker> each =
+        new Each<>(
+            all.stream().filter(Overview.Worker::heard).toList(), "worker", Overview.Worker::id);
     each.add("load_ratio", "The share of its lanes' time that jobs take.", Overview.Worker::load);
     each.add(
         "stolen_ratio",
@@ -108,8 +111,10 @@ final class Metrics {
         job -> job.status().checkpointBatch());
     each.add(
         "backlog_seconds",
-        "Input that is due and not committed.",
+        "Batches that are due and not committed.",
         job -> job.backlogBatches() * job.status().batchMs() / 1e3);
+    each.add(
+        "backlog_records", "Records that wait in its Kafka topics.", Overview.Job::backlogRecords);
     each.add("waiting", WAITING, job -> standsStill(job) ? 1 : 0);
     each.add("group_batches", "The size of the group that runs.", Overview.Job::groupSize);
     each.add("records_total", "Input records in committed batches.", job -> job.status().records());

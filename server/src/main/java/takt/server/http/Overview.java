@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
@@ -38,6 +39,7 @@ record Overview(
    *
    * @param load the share of its lanes' time that all jobs take
    * @param stolen the share of the CPU time that its machine wanted which its host kept back
+   * @param heard whether the figures are known. They are all 0 otherwise.
    */
   record Worker(
       String id,
@@ -49,13 +51,15 @@ record Overview(
       long stateBytes,
       long tableBytes,
       Heartbeat.DiskState disk,
-      int missingBlocks) {}
+      int missingBlocks,
+      boolean heard) {}
 
   /**
    * One job.
    *
    * @param backlogBatches those that have closed and are not committed, for a paced job that has
    *     not ended
+   * @param backlogRecords those that wait in its Kafka topics, as with a cap on a batch's size
    */
   record Job(
       JobStatus status,
@@ -63,6 +67,7 @@ record Overview(
       boolean paced,
       boolean iterates,
       long backlogBatches,
+      long backlogRecords,
       String waitingFor,
       String committer,
       int workers,
@@ -84,7 +89,8 @@ record Overview(
    */
   record KeyGroup(int group, String worker, double load, long stateBytes) {}
 
-  static Overview of(ClusterView clusterView, MetastoreReads catalog) {
+  static Overview of(
+      ClusterView clusterView, MetastoreReads catalog, Map<Long, Long> waitingRecords) {
     return new Overview(
         clusterView.epoch(),
         clusterView.nowMs(),
@@ -92,7 +98,9 @@ record Overview(
             .filter(member -> member.standing() != Roster.Standing.GONE)
             .map(member -> worker(member, clusterView))
             .toList(),
-        clusterView.jobs().stream().map(job -> job(job, catalog, clusterView)).toList(),
+        clusterView.jobs().stream()
+            .map(job -> job(job, catalog, clusterView, waitingRecords))
+            .toList(),
         clusterView.events(),
         clusterView.messagesSent(),
         clusterView.messagesReceived());
@@ -118,7 +126,8 @@ record Overview(
         stateBytes,
         tableBytes,
         beat == null ? NO_DISK : beat.disk(),
-        beat == null ? 0 : beat.missingBlocks().size());
+        beat == null ? 0 : beat.missingBlocks().size(),
+        beat != null);
   }
 
   /** That of a worker which is down is out of date. */
@@ -126,7 +135,11 @@ record Overview(
     return member.standing().answers() ? clusterView.heartbeats().get(member.id()) : null;
   }
 
-  private static Job job(ClusterView.Job job, MetastoreReads catalog, ClusterView clusterView) {
+  private static Job job(
+      ClusterView.Job job,
+      MetastoreReads catalog,
+      ClusterView clusterView,
+      Map<Long, Long> waitingRecords) {
     JobRecord record = job.record();
     Head head = catalog.head(record);
     return new Job(
@@ -135,6 +148,7 @@ record Overview(
         record.mode().paced(),
         record.mode().iterates(),
         backlog(record, head, clusterView.nowMs()),
+        waitingRecords.getOrDefault(record.id(), 0L),
         job.waitingFor(),
         job.committer(),
         job.workers(),

@@ -9,15 +9,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import takt.client.ClusterStatus;
 import takt.client.TaktClient;
 import takt.engine.meta.Coordinators;
+import takt.platform.Daemons;
 
 /** The status page, and what only it asks for. Every coordinator serves them. */
 final class PageRoutes {
   private static final String KAFKA = "kafka://";
-  private static final int CONNECT_MS = 500;
+  private static final int PROBE_MS = 1000;
   private static final int MAX_BROKERS = 32;
   private static final Map<String, String> ASSETS =
       Map.of(
@@ -92,21 +94,32 @@ final class PageRoutes {
         .distinct()
         .sorted()
         .limit(MAX_BROKERS)
-        .forEach(
+        .map(
             broker ->
-                nodes.add(
-                    new ClusterStatus.Node(
-                        broker, "kafka", broker, null, null, accepts(broker), false, null)));
+                CompletableFuture.supplyAsync(
+                    () ->
+                        new ClusterStatus.Node(
+                            broker, "kafka", broker, null, null, answers(broker), false, null),
+                    task -> Daemons.start("broker-probe", task)))
+        .toList()
+        .forEach(broker -> nodes.add(broker.join()));
     return nodes;
   }
 
-  private static boolean accepts(String broker) {
+  /**
+   * The kernel accepts a connection even for a frozen process, but only one that runs hangs up when
+   * its client has. That takes no login.
+   */
+  static boolean answers(String broker) {
     int colon = broker.lastIndexOf(':');
     try (Socket socket = new Socket()) {
       socket.connect(
           new InetSocketAddress(
               broker.substring(0, colon), Integer.parseInt(broker.substring(colon + 1))),
-          CONNECT_MS);
+          PROBE_MS);
+      socket.setSoTimeout(PROBE_MS);
+      socket.shutdownOutput();
+      int unused = socket.getInputStream().read();
       return true;
     } catch (IOException e) {
       return false;

@@ -104,7 +104,7 @@ public final class Request {
   }
 
   /** Reads past a body, so that a client which is still sending it gets the answer. */
-  public void discardBody(int maxBytes) throws IOException {
+  private void discardBody(int maxBytes) throws IOException {
     byte[] part = new byte[8 << 10];
     int left = maxBytes;
     while (left > 0 && exchange.getRequestBody().readNBytes(part, 0, part.length) > 0) {

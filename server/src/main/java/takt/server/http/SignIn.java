@@ -7,6 +7,7 @@ import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
+import takt.engine.meta.Tokens;
 import takt.platform.Secret;
 
 /** Who may ask, and what a browser is told if it may not. */
@@ -17,9 +18,13 @@ record SignIn(Secret secret, Bearers bearers) {
       <!doctype html>
       <html lang="en"><meta charset="utf-8"><title>Takt</title>
       <h1>%s</h1>
-      <p>Sign in with any user name, and the text of the cluster's file <code>secret</code>, or a token that reads, as the password.</p>
-      <p><a href="/?not=%d">Try again</a></p></html>
+      %s</html>
       """;
+
+  private static final String ADVICE =
+      """
+      <p>Sign in with any user name, and the text of the cluster's file <code>secret</code>, or a token that reads, as the password.</p>
+      <p><a href="/?not=%d">Try again</a></p>""";
 
   /**
    * What the status page sends to all coordinators. In place of the secret it gets a text that can
@@ -75,9 +80,6 @@ record SignIn(Secret secret, Bearers bearers) {
    * a page instead, whose link names that password by a small number, and has it challenged.
    */
   void refuse(BlockingExchange exchange, Bearers.Verdict verdict) throws IOException {
-    if (verdict == Bearers.Verdict.UNSURE) {
-      throw RequestShares.notBegun(exchange, verdict.why());
-    }
     String offered = header(exchange);
     int mark = Math.floorMod(offered.hashCode(), 9973);
     boolean isPage =
@@ -87,6 +89,18 @@ record SignIn(Secret secret, Bearers bearers) {
                 .getOrDefault("Accept", List.of())
                 .toString()
                 .contains("text/html");
+    if (verdict == Bearers.Verdict.UNSURE) {
+      if (!isPage) {
+        throw RequestShares.notBegun(exchange, verdict.why());
+      }
+      exchange.getResponseHeaders().set("Refresh", "2");
+      send(
+          exchange,
+          503,
+          "The token cannot be checked, since the metastore does not answer",
+          "<p>This page tries again by itself. The cluster's secret works meanwhile.</p>");
+      return;
+    }
     boolean isNewMistake =
         isPage
             && !offered.isEmpty()
@@ -99,15 +113,22 @@ record SignIn(Secret secret, Bearers bearers) {
     if (!isPage) {
       throw new HttpError(verdict == Bearers.Verdict.FORBIDDEN ? 403 : 401, verdict.why());
     }
-    byte[] page =
-        PAGE.formatted(
-                offered.isEmpty()
-                    ? "This page needs the cluster's secret"
-                    : "That is not the cluster's secret",
-                mark)
-            .getBytes(UTF_8);
+    String heading =
+        offered.isEmpty()
+            ? "This page needs the cluster's secret"
+            : verdict == Bearers.Verdict.FORBIDDEN
+                ? "That token may not read"
+                : offered(offered, true).startsWith(Tokens.PREFIX)
+                    ? "That token is revoked, or not this cluster's"
+                    : "That is not the cluster's secret";
+    send(exchange, 401, heading, ADVICE.formatted(mark));
+  }
+
+  private static void send(BlockingExchange exchange, int status, String heading, String rest)
+      throws IOException {
+    byte[] page = PAGE.formatted(heading, rest).getBytes(UTF_8);
     exchange.getResponseHeaders().set("Content-Type", "text/html; charset=utf-8");
-    exchange.sendResponseHeaders(401, page.length);
+    exchange.sendResponseHeaders(status, page.length);
     exchange.getResponseBody().write(page);
   }
 

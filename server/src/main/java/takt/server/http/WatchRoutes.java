@@ -1,12 +1,17 @@
 package takt.server.http;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import takt.client.Batch;
@@ -23,15 +28,25 @@ import takt.engine.coordinator.NotLeaderException;
 /** The requests that watch a cluster: health checks, metrics and the status page. */
 final class WatchRoutes {
   private static final int DELAY_BATCHES = 100;
-  private static final long DELAYS_LIMIT_MS = 2000;
+
+  /** For all jobs together, since the other metrics matter most just when logs are out of reach. */
+  private static final long DELAYS_LIMIT_MS = 3000;
+
+  private static final long LEAST_SHARE_MS = 500;
 
   private final Admin admin;
   private final TaktClient client;
   private final MetastorePulse pulse;
   private final Supplier<String> gatewayMetrics;
+  private final Supplier<Map<Long, Long>> waitingRecords;
 
   WatchRoutes(
-      Admin admin, TaktClient client, MetastorePulse pulse, Supplier<String> gatewayMetrics) {
+      Admin admin,
+      TaktClient client,
+      MetastorePulse pulse,
+      Supplier<String> gatewayMetrics,
+      Supplier<Map<Long, Long>> waitingRecords) {
+    this.waitingRecords = waitingRecords;
     this.gatewayMetrics = gatewayMetrics;
     this.pulse = pulse;
     this.admin = admin;
@@ -51,7 +66,7 @@ final class WatchRoutes {
     if (view.epoch() < epoch) {
       throw new NotLeaderException();
     }
-    return Overview.of(view, client.catalog());
+    return Overview.of(view, client.catalog(), waitingRecords.get());
   }
 
   /**
@@ -84,24 +99,36 @@ final class WatchRoutes {
     if (clusterView.epoch() < epoch.getAsLong()) {
       return Metrics.ofStandby();
     }
-    Overview overview = Overview.of(clusterView, client.catalog());
+    Overview overview = Overview.of(clusterView, client.catalog(), waitingRecords.get());
     Map<String, long[]> delaysMs = new TreeMap<>();
-    for (Overview.Job job : overview.jobs()) {
-      if (job.status().state().isActive()) {
-        delaysMs.put(job.status().name(), latestDelaysMs(job.status(), room));
-      }
-    }
+    inTime(
+        overview.jobs().stream()
+            .map(Overview.Job::status)
+            .filter(job -> job.state().isActive())
+            .toList(),
+        () -> System.nanoTime() / 1_000_000,
+        (job, limitMs) -> delaysMs.put(job.name(), latestDelaysMs(job, room, limitMs)));
     return Metrics.ofLeader(overview, delaysMs);
   }
 
-  private long[] latestDelaysMs(JobStatus job, Room room) {
+  /** Gives each a share of the time that is left. Chance decides which get none. */
+  static <T> void inTime(List<T> all, LongSupplier clockMs, ObjLongConsumer<T> task) {
+    List<T> open = new ArrayList<>(all);
+    Collections.shuffle(open);
+    long endMs = clockMs.getAsLong() + DELAYS_LIMIT_MS;
+    for (int left = open.size(); left > 0 && clockMs.getAsLong() < endMs; left--) {
+      task.accept(
+          open.get(left - 1), Math.max(LEAST_SHARE_MS, (endMs - clockMs.getAsLong()) / left));
+    }
+  }
+
+  private long[] latestDelaysMs(JobStatus job, Room room, long limitMs) {
     long from = Math.max(job.firstKeptBatch(), job.committedBatch() + 1 - DELAY_BATCHES);
     LongStream.Builder delays = LongStream.builder();
     Reading reading = Reading.from(from).through(job.committedBatch()).withoutRows();
     try (Room.Part own = room.part();
         JobReader reader = client.read(client.catalog().jobOrThrow(job.name()), reading, own)) {
-      // The other metrics matter most just when the log is out of reach.
-      CompletableFuture.delayedExecutor(DELAYS_LIMIT_MS, TimeUnit.MILLISECONDS, Runnable::run)
+      CompletableFuture.delayedExecutor(limitMs, TimeUnit.MILLISECONDS, Runnable::run)
           .execute(reader::close);
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
         if (!batch.isEmpty()) {

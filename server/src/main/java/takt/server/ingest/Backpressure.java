@@ -114,6 +114,12 @@ final class Backpressure implements AutoCloseable {
     return view;
   }
 
+  Map<Long, Long> waitingRecords() {
+    Map<Long, Long> byJob = new HashMap<>();
+    backlogs.forEach((key, backlog) -> byJob.merge(key.job(), backlog.lastKnown(), Long::sum));
+    return byJob;
+  }
+
   /** Hears that a request has been stored. */
   void served(SourceBacklog backlog) {
     stranding.clear(backlog);

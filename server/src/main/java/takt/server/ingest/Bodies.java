@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import takt.client.Json;
 import takt.client.Room;
 import takt.connectors.format.FieldNames;
@@ -19,7 +21,7 @@ import takt.server.http.HttpError;
  * hold. It does not judge their values: the job sends a bad record to {@code rejects}, as it would
  * had it come through Kafka.
  */
-final class Bodies {
+public final class Bodies {
   static final int MAX_RECORDS = 50_000;
 
   /** JSON repeats the columns' names in every record, so it can be far larger than its CSV. */
@@ -36,6 +38,8 @@ final class Bodies {
 
   /** A parser keeps an object's keys, to find one that stands twice. */
   private static final long BYTES_A_PARSED_BYTE = 16;
+
+  private static final String BYTE_ORDER_MARK = "\357\273\277";
 
   private Bodies() {}
 
@@ -68,15 +72,29 @@ final class Bodies {
     return records;
   }
 
+  /** The record that a call for a decision makes of a body, which has no spaces around it. */
+  public static byte[] asOneRecord(byte[] body) {
+    return textOf(body).trim().getBytes(ISO_8859_1);
+  }
+
+  /** The records that ingest makes of a body, if that is just one. */
+  public static Optional<List<byte[]>> asOneLine(byte[] body) {
+    return Optional.of(linesOf(body).limit(2).map(line -> line.getBytes(ISO_8859_1)).toList())
+        .filter(lines -> lines.size() == 1);
+  }
+
+  private static Stream<String> linesOf(byte[] body) {
+    return textOf(body).lines().filter(line -> !line.isBlank());
+  }
+
   /** Latin-1 keeps every byte as it is, so the job can show a line that is not UTF-8. */
+  private static String textOf(byte[] body) {
+    String text = new String(body, ISO_8859_1);
+    return text.startsWith(BYTE_ORDER_MARK) ? text.substring(BYTE_ORDER_MARK.length()) : text;
+  }
+
   private static List<byte[]> jsonLines(byte[] body, List<InputField> fields, Room room) {
-    List<String> lines =
-        new String(body, ISO_8859_1)
-            .replaceFirst("\\A\\xEF\\xBB\\xBF", "")
-            .lines()
-            .filter(line -> !line.isBlank())
-            .limit(MAX_RECORDS + 1)
-            .toList();
+    List<String> lines = linesOf(body).limit(MAX_RECORDS + 1).toList();
     if (!lines.isEmpty()) {
       refuseOtherForms(lines.get(0).strip(), body, fields, room);
     }

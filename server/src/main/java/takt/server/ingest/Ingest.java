@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -40,6 +42,7 @@ public final class Ingest implements AutoCloseable {
 
   private final Backpressure backpressure;
   private final Semaphore requests = new Semaphore(MAX_REQUESTS);
+  private final Map<String, Integer> requestsByJob = new ConcurrentHashMap<>();
   private final AtomicInteger turn = new AtomicInteger();
 
   /**
@@ -55,37 +58,51 @@ public final class Ingest implements AutoCloseable {
     routes.add("POST", "/v1/ingest/{name}", this::handle, "key", "source");
   }
 
+  /** How many records wait in the Kafka topics of each job, by its id, as last measured. */
+  public Map<Long, Long> waitingRecords() {
+    return backpressure.waitingRecords();
+  }
+
   @Override
   public void close() {
     backpressure.close();
   }
 
+  /** A request counts for its job before its body is read, and a refusal waits for no body. */
   private void handle(Request request) throws IOException {
-    if (!requests.tryAcquire()) {
-      request.discardBody(MAX_BODY_BYTES);
-      throw notNow("more than " + MAX_REQUESTS + " requests are under way");
-    }
+    String job = request.path("name");
     try {
-      byte[] body = request.body(MAX_BODY_BYTES);
-      InputRules.requireUncompressed(request::header);
-      Optional<String> key = InputRules.keyOf(request::header);
-      SourceBacklog backlog = backlogOf(request.path("name"), request.query("source").orElse(""));
-      if (key.isEmpty() && !backlog.topicIngest.takesKeyless()) {
-        throw keyless();
+      if (requestsByJob.merge(job, 1, Integer::sum) > MAX_REQUESTS_A_JOB) {
+        throw notNow("more than " + MAX_REQUESTS_A_JOB + " requests for the job are under way");
+      } else if (!requests.tryAcquire()) {
+        throw notNow("more than " + MAX_REQUESTS + " requests are under way");
       }
       try {
-        if (backlog.requests.incrementAndGet() > MAX_REQUESTS_A_JOB) {
-          throw notNow("more than " + MAX_REQUESTS_A_JOB + " requests for the job are under way");
-        }
-        AppendedRecords stored = append(request, backlog, key, body);
-        backpressure.served(backlog);
-        requireRead(backlog.topicIngest, stored, key.isPresent());
-        request.reply(200, stored);
+        serve(request, job);
       } finally {
-        backlog.requests.decrementAndGet();
+        requests.release();
       }
     } finally {
-      requests.release();
+      requestsByJob.computeIfPresent(job, (name, count) -> count == 1 ? null : count - 1);
+    }
+  }
+
+  private void serve(Request request, String job) throws IOException {
+    byte[] body = request.body(MAX_BODY_BYTES);
+    InputRules.requireUncompressed(request::header);
+    Optional<String> key = InputRules.keyOf(request::header);
+    SourceBacklog backlog = backlogOf(job, request.query("source").orElse(""));
+    if (key.isEmpty() && !backlog.topicIngest.takesKeyless()) {
+      throw keyless();
+    }
+    backlog.requests.incrementAndGet();
+    try {
+      AppendedRecords stored = append(request, backlog, key, body);
+      backpressure.served(backlog);
+      requireRead(backlog.topicIngest, stored, key.isPresent());
+      request.reply(200, stored);
+    } finally {
+      backlog.requests.decrementAndGet();
     }
   }
 
@@ -146,7 +163,12 @@ public final class Ingest implements AutoCloseable {
           csv
               ? keyedCsv(
                   key.get(), records.size(), () -> records, body, backlog.layout, request.room())
-              : new KeyedRequest(key.get(), records),
+              : new KeyedRequest(key.get(), records)
+                  .orAs(
+                      () ->
+                          Bodies.asOneLine(body)
+                              .map(line -> List.of(Bodies.asOneRecord(body)))
+                              .stream()),
           partition);
     } catch (IOException e) {
       throw InputRules.errorOf(e, key.isPresent());

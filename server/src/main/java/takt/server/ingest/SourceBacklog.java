@@ -143,6 +143,11 @@ final class SourceBacklog {
     return base + admitted.get();
   }
 
+  /** Like {@link #records}, but it measures nothing, and gives 0 if it does not know. */
+  long lastKnown() {
+    return measured && !hasEnded() ? Math.max(0, base + admitted.get()) : 0;
+  }
+
   void admit(int records) {
     admitted.addAndGet(records);
   }

@@ -24,6 +24,7 @@ export interface Job {
   paced: boolean;
   iterates: boolean;
   backlog_batches: number;
+  backlog_records: number;
   waiting_for: string;
   group_size: number;
   checkpoint_started_at_ms: number;
@@ -44,12 +45,14 @@ export interface JobStatus {
   attempt: string;
   batch_ms: number;
   committed_batch: number;
+  first_batch: number;
   first_kept_batch: number;
   records: number;
   rejects: number;
   late_for_windows: number;
   output_bytes: number;
   submitted_at_ms: number;
+  archive?: { trouble: string };
 }
 
 export interface Member {

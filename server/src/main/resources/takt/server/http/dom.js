@@ -16,12 +16,22 @@ for (const end of ['pointerup', 'pointercancel', 'blur']) {
   });
 }
 
-/** @param {HTMLElement} area */
-function isInUse(area) {
+/** The parts whose rows move as new ones come. They tell of the past, so they stay true while they are held. */
+const HISTORIES = ['late', 'rejects', 'events'];
+
+/** @param {Node} node */
+function isSelected(node) {
   const selection = getSelection();
-  const selected = selection !== null && !selection.isCollapsed && selection.containsNode(area, true);
-  return selected || area.contains(pressed) || area.querySelector('details[open]') !== null;
+  return selection !== null && !selection.isCollapsed && selection.containsNode(node, true);
 }
+
+/** @param {HTMLElement} area */
+const isInUse = (area) =>
+  area.contains(pressed) ||
+  (HISTORIES.includes(area.id) && (isSelected(area) || area.querySelector('details[open]') !== null));
+
+/** @param {Node} text */
+const wordsOf = (text) => text.nodeValue?.replace(/[\d,.]+/g, '');
 
 /** @type {(old: Node, wanted: Node[]) => void} */
 function patchChildren(old, wanted) {
@@ -43,7 +53,12 @@ function patchChildren(old, wanted) {
 /** @type {(old: Node, fresh: Node) => void} */
 function patch(old, fresh) {
   if (!(old instanceof Element && fresh instanceof Element)) {
-    old.nodeValue = fresh.nodeValue;
+    // A selected figure stands still, and is marked. Words always change.
+    if (isSelected(old) && wordsOf(old) === wordsOf(fresh)) {
+      old.parentElement?.classList.add('held');
+    } else {
+      old.nodeValue = fresh.nodeValue;
+    }
     return;
   }
   for (const name of old.getAttributeNames().filter((each) => !fresh.hasAttribute(each))) {

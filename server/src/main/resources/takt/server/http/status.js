@@ -163,8 +163,8 @@ function drawGraph(job) {
 /** @type {(name: string, value: string) => Element} */
 const tile = (name, value) => element('div', {}, element('b', {}, value), element('span', {}, name));
 
-/** @type {(job: Job, batches: Batch[], nowMs: number) => void} */
-function drawTiles(job, batches, nowMs) {
+/** @type {(job: Job, batches: Batch[], overview: Overview) => void} */
+function drawTiles(job, batches, { now_ms: nowMs, workers }) {
   const delays = batches
     .filter((batch) => !isEmpty(batch))
     .map(delayMs)
@@ -176,12 +176,15 @@ function drawTiles(job, batches, nowMs) {
   const records = recent.slice(1).reduce((sum, batch) => sum + batch.records, 0);
   const running = job.status.state === 'running';
   const quietMs = nowMs - (recent.at(-1)?.committed_at_ms ?? 0);
-  const moving = running && recentMs > 0 && quietMs < STALLED_MS + 2 * job.status.batch_ms;
+  const hasWorkers = workers.some((worker) => worker.standing !== 'down');
+  const waiting = job.backlog_records > 0 ? `${compact(job.backlog_records)} records, ` : '';
+  const backlog = waiting + span(job.backlog_batches * job.status.batch_ms);
+  const moving = running && hasWorkers && recentMs > 0 && quietMs < STALLED_MS + 2 * job.status.batch_ms;
   const tiles = [
     ['records a second', moving ? compact((1000 * records) / recentMs) : '–'],
     ['close to commit, p50', quantile(0.5)],
     ['close to commit, p99', quantile(0.99)],
-    ['backlog', job.paced && job.status.state !== 'cancelled' ? span(job.backlog_batches * job.status.batch_ms) : '–'],
+    ['backlog', job.paced && job.status.state !== 'cancelled' ? backlog : '–'],
     ['batches in a group', running ? whole(job.group_size) : '–'],
     [
       'since the last checkpoint',
@@ -199,8 +202,9 @@ function drawJob(job, overview) {
   const events = overview.events.filter((event) => event.job === name || event.job === '');
   const width = Math.max(600, part('timeline').clientWidth);
   show('job-name', name);
-  show('job-trouble', failure || job.waiting_for);
-  drawTiles(job, seen.batches, overview.now_ms);
+  const ofArchive = job.status.archive?.trouble ? ` Its archive is behind: ${job.status.archive.trouble}` : '';
+  show('job-trouble', failure || job.waiting_for, ofArchive);
+  drawTiles(job, seen.batches, overview);
   show(
     'counters',
     ...Object.entries(job.status.counters).map(([counter, sum]) => tile(counter.replace('.', ': '), whole(sum))),
@@ -241,7 +245,7 @@ function drawJob(job, overview) {
         (rejects === 0 ? 'None.' : seen.searches ? 'Searching…' : 'None in the batches that are kept.'),
     ),
     rejects > seen.rejects.length
-      ? note(`A sample: ${seen.rejects.length} of ${whole(rejects)}. 'takt read --output rejects' prints all.`)
+      ? note(`A sample: ${seen.rejects.length} of ${whole(rejects)}. ${whereRejectsAre(job)}`)
       : '',
   );
   show(
@@ -259,6 +263,14 @@ function drawJob(job, overview) {
     ),
   );
 }
+
+/** @param {Job} job */
+const whereRejectsAre = ({ status }) =>
+  status.sink === 'discard'
+    ? 'The job discards its rejects.'
+    : status.first_kept_batch > status.first_batch
+      ? `Those before batch ${whole(status.first_kept_batch)} have expired. 'takt read --output rejects' prints any others.`
+      : "'takt read --output rejects' prints all.";
 
 /**
  * What became of workers while a batch waited. One that is lost is in no step of the batch.
@@ -285,6 +297,7 @@ function drawEvents(events) {
       events.filter((event) => !['group', 'checkpoint'].includes(event.kind)).reverse(),
       'None.',
     ),
+    note("These are the latest that this leader has seen. The coordinators' logs have earlier ones."),
   );
 }
 
@@ -361,7 +374,7 @@ async function pollNodes() {
     .then((response) => response.json())
     .catch(() => []);
   /** @param {Member} node */
-  const state = (node) => (!node.alive ? 'down' : node.leader ? 'leads' : 'up');
+  const state = (node) => (!node.alive ? 'no answer' : node.leader ? 'leads' : 'up');
   show(
     'nodes',
     table(

@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -164,10 +166,56 @@ class GuardsTest {
   }
 
   @Test
+  void oneJobsSlowSendersLeaveAnotherItsPlaces() throws Exception {
+    URI uri = URI.create(api.url());
+    String head =
+        "POST /v1/ingest/slow HTTP/1.1\r\nContent-Length: 9\r\nAuthorization: %s\r\n\r\n{"
+            .formatted(bearer());
+    Semaphore refused = new Semaphore(0);
+    List<Socket> senders = new ArrayList<>();
+    try {
+      for (int i = 0; i < 140; i++) {
+        Socket sender =
+            access
+                .tls()
+                .orElseThrow()
+                .jdkContext()
+                .getSocketFactory()
+                .createSocket(uri.getHost(), uri.getPort());
+        senders.add(sender);
+        sender.getOutputStream().write(head.getBytes(UTF_8));
+        Scanner answer = new Scanner(sender.getInputStream(), UTF_8);
+        new Thread(() -> refused.release(answer.findWithinHorizon(" 429", 12) == null ? 0 : 1))
+            .start();
+      }
+      refused.acquire(140 - 32);
+
+      assertThat(ingestAt(api).body()).contains("the metastore does not answer");
+    } finally {
+      for (Socket sender : senders) {
+        sender.close();
+      }
+    }
+  }
+
+  @Test
+  void aBrowserWhoseTokenCannotBeCheckedGetsAPageThatTriesAgain() throws Exception {
+    HttpRequest page =
+        HttpRequest.newBuilder(URI.create(api.url() + "/"))
+            .headers("Authorization", "Bearer takt_any", "Accept", "text/html")
+            .build();
+    HttpResponse<String> answer = http.send(page, HttpResponse.BodyHandlers.ofString());
+
+    assertThat(answer.statusCode()).isEqualTo(503);
+    assertThat(answer.headers().firstValue("Refresh")).isPresent();
+    assertThat(answer.body()).startsWith("<!doctype html>").contains("metastore");
+  }
+
+  @Test
   void norDoesItCallItselfTheLeaderInItsMetrics() throws Exception {
     Admin deposed = answering(CompletableFuture.completedFuture(VIEW_OF_EPOCH_1));
     try (HttpApi leader = HttpApi.bind(access, "leader", "127.0.0.1", "127.0.0.1", 0)) {
-      new WatchRoutes(deposed, leader.client(), new MetastorePulse(() -> 2), () -> "")
+      new WatchRoutes(deposed, leader.client(), new MetastorePulse(() -> 2), () -> "", Map::of)
           .addTo(leader.routes());
       leader.start(deposed);
       HttpRequest scrape =
