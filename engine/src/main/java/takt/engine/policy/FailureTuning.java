@@ -97,6 +97,12 @@ public final class FailureTuning {
   /** A disk whose write has waited this long is hung, if most others are well. */
   public static final long DISK_STALL_MS = 2500;
 
+  /** For this long, a disk that has stalled does not count as well. */
+  public static final long DISK_DOUBT_MS = 30_000;
+
+  /** A past stall excuses no other disk whose own is over this many times as long. */
+  public static final int DISK_STALL_TIMES = 5;
+
   /**
    * A disk whose writes wait less is well. The gap between the two keeps a worker from coming and
    * going.

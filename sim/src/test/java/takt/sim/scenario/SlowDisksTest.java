@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.Settings;
 import takt.engine.protocol.Machine;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.simworld.Simulation;
 
@@ -26,7 +25,6 @@ class SlowDisksTest {
   }
 
   @Test
-  @KnownBug(id = "N691", failsWith = "[workers that are left out]")
   void noWorkerIsLeftOut() {
     overloadSeveral();
     assertThat(log.stream().filter(line -> line.contains("is lost")))

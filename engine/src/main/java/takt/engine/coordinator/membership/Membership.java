@@ -44,6 +44,7 @@ public final class Membership {
   private final HeartbeatTable heartbeatTable;
   private final Runnable onChange;
   private final FailureDetector failureDetector;
+  private final DiskStalls diskStalls = new DiskStalls();
   private final Retirements retirements;
   private final ClusterLevel level;
   private final List<Member> wanted;
@@ -173,6 +174,7 @@ public final class Membership {
       return -1;
     }
     failureDetector.heard(seat, heartbeat);
+    diskStalls.heard(self.id(), heartbeat.disk().stalledMs(), scope.millis());
     if (known.incarnation() != self.incarnation()) {
       failureDetector.close(seat);
       set(seat, self.with(whenWell(seat)), "has started");
@@ -185,7 +187,7 @@ public final class Membership {
       set(seat, self.with(whenWell(seat)), "is back");
     } else if (known.standing() == Standing.UP
         && heartbeat.disk().stalledMs() > FailureTuning.DISK_STALL_MS
-        && isAloneInStalling()) {
+        && isAloneInStalling(heartbeat.disk().stalledMs())) {
       failureDetector.quarantine(seat, FailureTuning.QUARANTINE_MS, "its disk takes no writes");
     } else if (known.standing() == Standing.LEAVING && retirements.hasHandedOver(seat, heartbeat)) {
       set(seat, known.with(Standing.GONE), "has left");
@@ -355,12 +357,16 @@ public final class Membership {
    * Whether at most a third of the disks stall. If more do they share a cause, and doing without
    * one would not help.
    */
-  private boolean isAloneInStalling() {
+  private boolean isAloneInStalling(long stalledMs) {
     List<Member> up = wanted.stream().filter(member -> member.standing() == Standing.UP).toList();
     long stalling =
         up.stream()
             .map(heartbeatTable::of)
-            .filter(h -> h != null && h.disk().stalledMs() >= FailureTuning.DISK_WELL_MS)
+            .filter(
+                h ->
+                    h != null
+                        && (h.disk().stalledMs() >= FailureTuning.DISK_WELL_MS
+                            || diskStalls.hadTheLike(h.self().id(), stalledMs, scope.millis())))
             .count();
     return 3 * stalling <= up.size();
   }
