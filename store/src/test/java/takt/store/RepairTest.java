@@ -24,6 +24,32 @@ class RepairTest {
   private final StoreNode victim = cluster.worker(2);
 
   @Test
+  void jobsThatStayBehindSlowARepairOnlyForAWhile() {
+    for (int i = 0; i < 240; i++) {
+      cluster.put(victim, Kind.CHECKPOINT, cluster.shelfOf(victim), 500_000);
+    }
+    cluster.awaitCopied(5000);
+    cluster.sim.runFor(10_000);
+    victim.machine.kill();
+    victim.machine.disk().wipe();
+    cluster.restart(victim);
+
+    stayBehindFor(4);
+    assertThat(victim.machine.disk().usedBytes()).isLessThan(15_000_000);
+    stayBehindFor(32);
+    assertThat(victim.machine.disk().usedBytes()).isGreaterThan(119_000_000);
+  }
+
+  private void stayBehindFor(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      for (int i = 0; i < 5; i++) {
+        cluster.worker(i).server.giveWay();
+      }
+      cluster.sim.runFor(1000);
+    }
+  }
+
+  @Test
   void anEmptyDiskIsRefilledAtOnceAtABoundedPaceAndOnlyOnce() {
     for (int i = 0; i < 80; i++) {
       cluster.put(victim, Kind.CHECKPOINT, cluster.shelfOf(victim), 500_000);

@@ -11,7 +11,14 @@ public final class RepairPace {
 
   private static final long GIVE_WAY_MS = 2000;
 
+  /**
+   * Jobs that are behind for longer than this may be so for good. Repair then has its full pace
+   * again, or neither a lost disk's copies nor a retirement would be done in any useful time.
+   */
+  private static final long MOST_SLOW_MS = 30_000;
+
   private final EventLoop loop;
+  private long behindSinceMs;
   private long giveWayUntilMs = Long.MIN_VALUE;
 
   public RepairPace(EventLoop loop) {
@@ -19,6 +26,9 @@ public final class RepairPace {
   }
 
   public void giveWay() {
+    if (!givesWay()) {
+      behindSinceMs = loop.millis();
+    }
     giveWayUntilMs = loop.millis() + GIVE_WAY_MS;
   }
 
@@ -28,6 +38,7 @@ public final class RepairPace {
 
   /** The time that these bytes are due to take. */
   public long msFor(long sizeBytes) {
-    return sizeBytes / (givesWay() ? GIVING_WAY_BYTES_PER_MS : BYTES_PER_MS);
+    boolean isSlow = givesWay() && loop.millis() - behindSinceMs < MOST_SLOW_MS;
+    return sizeBytes / (isSlow ? GIVING_WAY_BYTES_PER_MS : BYTES_PER_MS);
   }
 }
