@@ -3,6 +3,7 @@ package takt.cli.jobs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,9 +56,11 @@ public final class RollbackCommand extends JobCommand {
   }
 
   /** An accepted replay also leaves a gap, but of code that is kept. */
-  private static boolean hasReplacedAWaitingUpgrade(JobRecord job) {
+  private static boolean hasLostAWaitingUpgrade(JobRecord job) {
     Code latest = job.latestCode();
-    return latest.revision() > job.spec().code().revision() + 1 && !latest.acceptsReplay();
+    return job.displaced() == null
+        && latest.revision() > job.spec().code().revision() + 1
+        && !latest.acceptsReplay();
   }
 
   static Code choose(JobRecord job, @Nullable Integer to) {
@@ -65,15 +68,16 @@ public final class RollbackCommand extends JobCommand {
     if (job.upgrade() != null) {
       earlier.add(job.spec().code());
     }
+    Optional.ofNullable(job.displaced()).ifPresent(earlier::add);
     int current = firstRevisionOf(job.latestCode(), earlier);
     return earlier.stream()
         .filter(code -> to == null ? code.revision() < current : to == code.revision())
-        .filter(code -> to != null || !hasReplacedAWaitingUpgrade(job))
+        .filter(code -> to != null || !hasLostAWaitingUpgrade(job))
         .reduce((older, newer) -> newer)
         .orElseThrow(
             () ->
                 new TaktException(
-                    "job '%s' cannot go back to that; its earlier revisions are %s. Name one with --to, or give 'takt upgrade' the code; one that was replaced before it ran is not kept"
+                    "job '%s' cannot go back to that; its earlier revisions are %s. Name one with --to, or give 'takt upgrade' the code"
                         .formatted(
                             job.spec().name(), earlier.stream().map(Code::revision).toList())));
   }

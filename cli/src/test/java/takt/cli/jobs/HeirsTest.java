@@ -112,6 +112,22 @@ class HeirsTest {
   }
 
   @Test
+  void aCancelledJobGoesBackToAnUpgradeThatNeverRan() {
+    submit("twice");
+    Shared.awaitBatches(job, 1);
+    on("cancel").ok();
+    upgrade("all", "first");
+    upgrade("all", "second");
+
+    on("rollback").ok();
+
+    assertThat(options()).contains("--option=tag=first");
+    on("resume").ok();
+    Shared.awaitBatches(job, 2);
+    on("cancel").ok();
+  }
+
+  @Test
   void randomCommandsLeadToTheSameHeirs() throws IOException {
     SplittableRandom random = new SplittableRandom(Long.getLong("heirs.seed", 3));
     submit("random" + random.nextInt(1000));

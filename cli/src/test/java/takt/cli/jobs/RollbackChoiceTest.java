@@ -16,7 +16,6 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
-import takt.knownbugs.KnownBug;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 
@@ -77,13 +76,13 @@ class RollbackChoiceTest {
   }
 
   @Test
-  @KnownBug(id = "N246", failsWith = "cannot go back")
   void itGoesBackToARevisionThatWasReplacedBeforeItRan() {
     Code ran = code(0, BAD, Semantics.LATEST);
     JobRecord job =
         after(ran)
             .withCode(ran, code(1, GOOD, Semantics.LATEST))
-            .withCode(ran, code(2, 3, Semantics.LATEST));
+            .withCode(ran, code(2, 3, Semantics.LATEST))
+            .displacing(code(1, GOOD, Semantics.LATEST));
 
     assertThat(RollbackCommand.choose(job, null).revision()).isOne();
   }

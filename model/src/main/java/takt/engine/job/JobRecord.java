@@ -37,6 +37,7 @@ import takt.store.BlockRef;
  * @param endedIn the attempt in which it last stopped, finished, failed or was cancelled. Its
  *     {@code fence} is then raised once more, to one under which nothing runs.
  * @param stopsAfterUpgrade whether it is at work only to bring an upgrade into its archive
+ * @param displaced the upgrade that the waiting one has replaced before it ran, for a rollback
  * @param expiresOnRequest whether its retention was set since it last ran, and so applies even if
  *     it would otherwise keep its output
  */
@@ -58,7 +59,8 @@ public record JobRecord(
     @Since(3) @Nullable BlockRef archive,
     @Since(3) @Nullable Fence endedIn,
     @Since(5) @Added(5) boolean stopsAfterUpgrade,
-    @Since(5) @Added(5) boolean expiresOnRequest) {
+    @Since(5) @Added(5) boolean expiresOnRequest,
+    @Since(5) @Added(5) @Nullable Code displaced) {
   public static final StoredFormat<JobRecord> FORMAT =
       new StoredFormat<>("job record", 4, 5, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
@@ -121,7 +123,7 @@ public record JobRecord(
   public static JobRecord of(JobSpec spec, Traits traits, Fence fence, JobState state) {
     return new JobRecord(
         spec, traits, fence, state, "", null, NO_ORIGIN, 0, List.of(), List.of(), null, List.of(),
-        List.of(), 0, null, null, false, false);
+        List.of(), 0, null, null, false, false, null);
   }
 
   public int sizeBytes() {
@@ -263,6 +265,10 @@ public record JobRecord(
     return withState(JobState.STOPPING, "").edit(draft -> draft.stopsAfterUpgrade = true);
   }
 
+  public JobRecord displacing(@Nullable Code waiting) {
+    return edit(draft -> draft.displaced = waiting == null ? null : waiting.replaced());
+  }
+
   public JobRecord expiringOnRequest() {
     return edit(draft -> draft.expiresOnRequest = !state.isActive());
   }
@@ -287,6 +293,7 @@ public record JobRecord(
     return edit(draft -> {
           draft.spec = spec.with(current);
           draft.upgrade = next;
+          draft.displaced = null;
           draft.earlierCode = earlier;
         })
         .withoutSurplusCode(lastArchivedRevision());
@@ -382,6 +389,7 @@ public record JobRecord(
     @Nullable Fence endedIn = JobRecord.this.endedIn;
     boolean stopsAfterUpgrade = JobRecord.this.stopsAfterUpgrade;
     boolean expiresOnRequest = JobRecord.this.expiresOnRequest;
+    @Nullable Code displaced = JobRecord.this.displaced;
 
     JobRecord finish() {
       return new JobRecord(
@@ -402,7 +410,8 @@ public record JobRecord(
           archive,
           endedIn,
           stopsAfterUpgrade,
-          expiresOnRequest);
+          expiresOnRequest,
+          displaced);
     }
   }
 }

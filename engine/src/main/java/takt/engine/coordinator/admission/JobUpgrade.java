@@ -248,6 +248,9 @@ public final class JobUpgrade {
     // Unless it is settled, the old code still has batches to replay and a checkpoint to take.
     boolean settled = now.state() == JobState.STOPPED || now.originMs() == JobRecord.NO_ORIGIN;
     next = settled ? next.withCode(code, null) : next.withCode(now.spec().code(), code);
+    if (!settled && term.roster().hasLevel(5) && hasRoom(next.displacing(now.upgrade()))) {
+      next = next.displacing(now.upgrade());
+    }
     requireRoom(next);
     if (settled) {
       return next;

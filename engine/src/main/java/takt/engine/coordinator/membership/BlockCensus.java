@@ -124,7 +124,8 @@ final class BlockCensus {
 
   private static Stream<BlockRef> namedBlocks(JobRecord job) {
     return Stream.concat(
-        job.listedCode().stream().flatMap(code -> code.jarBlocks().stream()),
+        Stream.concat(job.listedCode().stream(), Stream.ofNullable(job.displaced()))
+            .flatMap(code -> code.jarBlocks().stream()),
         Stream.concat(
             job.parameters().stream().flatMap(StoredFile::blocksOf),
             Stream.ofNullable(job.archive())));
