@@ -112,7 +112,7 @@ class HeirsTest {
   }
 
   @Test
-  void aCancelledJobGoesBackToAnUpgradeThatNeverRan() {
+  void aCancelledJobGoesBackToAnUpgradeThatNeverRan() throws IOException {
     submit("twice");
     Shared.awaitBatches(job, 1);
     on("cancel").ok();

@@ -152,6 +152,9 @@ class DecideTest {
   @Test
   void theMetricsCountTheRecordsThatWaitAndThePageSeesTheBrokers() {
     submit("waiting");
+    BenchCluster.await(
+        "a broker",
+        () -> cluster.get("/page/nodes").matches("(?s).*\"kafka\"[^}]*\"alive\":true.*"));
     cluster.client.stop("waiting");
     BenchCluster.await("the stop", () -> cluster.client.job("waiting").state() == JobState.STOPPED);
     assertThat(cluster.ingestOnce("waiting", "a", order(1, 1)).statusCode()).isEqualTo(200);
@@ -159,9 +162,6 @@ class DecideTest {
     BenchCluster.await(
         "the backlog",
         () -> cluster.get("/metrics").contains("takt_job_backlog_records{name=\"waiting\"} 1\n"));
-    BenchCluster.await(
-        "a broker",
-        () -> cluster.get("/page/nodes").matches("(?s).*\"kafka\"[^}]*\"alive\":true.*"));
   }
 
   @Test
