@@ -54,7 +54,10 @@ public final class TokenCommand {
   }
 
   /** {@code takt token revoke}. */
-  @Command(name = "revoke", description = "Ends a token. No node takes it 10 s later.")
+  @Command(
+      name = "revoke",
+      description =
+          "Ends a token within 10 s. Only /metrics of a node without the metastore takes it longer.")
   public static final class Revoke extends ClientCommand {
     @Parameters(paramLabel = "TOKEN", description = "Its name.")
     String name;
