@@ -169,3 +169,7 @@ class ThirdRelease(FirstRelease):
         self.ok("submit", "--name", "heir", "--from", str(self.scratch / "export"), "--source", SOURCE,
                 "--sink", self.new.address("heirloom"))
         self.require_sink("heirloom", self.expected("stopped"), self.finish("heir"))
+
+
+class FourthRelease(ThirdRelease):
+    commit = "c9991584"
