@@ -119,12 +119,15 @@ public final class BlockLoop implements Operator.Task {
   }
 
   private @Nullable List<?> tryBlock(Arrivals arrivals, int from, int to) {
+    stage.blockRecords = to - from;
     try {
       return apply(arrivals, from, to);
     } catch (JobFailedException e) {
       throw e;
     } catch (Throwable thrownAgainByItsRecord) {
       return null;
+    } finally {
+      stage.blockRecords = 0;
     }
   }
 

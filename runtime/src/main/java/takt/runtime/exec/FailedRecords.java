@@ -169,10 +169,8 @@ final class FailedRecords {
 
   private String describe(String record) {
     String origin = stage.recordOrigin() + ",";
-    if (stage.skips.isLoadedResult()) {
-      origin = "a loaded result,";
-    } else if (frame.partition() < 0) {
-      origin = "%s and the key %.200s,".formatted(stage.recordOrigin(), stage.skips.key());
+    if (frame.partition() < 0) {
+      origin = stage.firingOrigin() + ",";
     } else if (inputs.size() > 1) {
       String source = inputs.get(PartitionSet.sourceOf(frame.partition(), inputs.size())).name();
       origin +=

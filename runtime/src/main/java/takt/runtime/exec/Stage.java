@@ -92,6 +92,10 @@ public final class Stage {
   private long serialBefore;
 
   @Nullable MessageKey topicKey;
+
+  /** How many records the current call has at once, if it is given a block. */
+  int blockRecords;
+
   long records;
   long inputDigest;
   private long firings;
@@ -329,8 +333,29 @@ public final class Stage {
     if (operator.isEmpty() || serial - serialBefore <= (operator.equals(SOURCE) ? records : 0)) {
       return null;
     }
-    String origin = recordOrigin();
-    return new Activity(serial, "stage %d (%s), on %s".formatted(depth, operator, origin));
+    try {
+      return new Activity(serial, "stage %d (%s), on %s".formatted(depth, operator, subject()));
+    } catch (RuntimeException hasMovedOn) {
+      return null;
+    }
+  }
+
+  /** Names nothing that an operator could skip in vain. */
+  private String subject() {
+    if (blockRecords > 1) {
+      return "a block of %d records (an upgrade to blocks of 1 shows which is at fault)"
+          .formatted(blockRecords);
+    } else if (frame.partition() >= 0) {
+      return recordOrigin();
+    }
+    return "%s (%s for `takt skip`)".formatted(firingOrigin(), skips.current().text());
+  }
+
+  /** For a record that does not come from the input. */
+  String firingOrigin() {
+    return skips.isLoadedResult()
+        ? "a loaded result"
+        : "%s and the key %.200s".formatted(recordOrigin(), skips.key());
   }
 
   /** The gate through which the current record or firing came, if the stage counts at gates. */

@@ -159,6 +159,7 @@ final class TrailEvidence {
   private static String describe(Trail.Place place, List<String> workers) {
     Set<String> names = new TreeSet<>(workers);
     return ("The job has ended the process of a worker %d times (%s), each time in stage %d, on %s."
+            + " In mapBlocks, that is only the first of its block."
             + " Look for a signal, an abort or a lack of native memory in its code, upgrade it, and resume it")
         .formatted(
             workers.size(),

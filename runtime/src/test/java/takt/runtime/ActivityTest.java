@@ -1,0 +1,67 @@
+package takt.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import takt.api.Aggregator;
+import takt.api.Job;
+import takt.api.Windows;
+
+/** What a lane says of a call that is under way, as the status would if that never returned. */
+class ActivityTest {
+  private final List<String> told = new ArrayList<>();
+  private Lane lane;
+
+  private <T> T telling(T result) {
+    told.add(lane.activity().what());
+    return result;
+  }
+
+  private void run(Job job, Map<String, String> parameters) throws IOException {
+    told.clear();
+    Program program = Programs.compile(job, Map.of());
+    try (Lane own = program.newLane(1, new Lines(1), ByteBufAllocator.DEFAULT)) {
+      lane = own;
+      own.assign(BitSet.valueOf(new long[] {1}), new Routing(new int[1], 1), false);
+      Lines.runOn(own, new Step(0, 100, program.firstCarry(), parameters), List.of("a", "b"));
+    }
+  }
+
+  private Job blocksOf(int records) {
+    return Lines.job(
+        lines -> lines.mapBlocks(records, Lines.Line.class, (block, context) -> telling(block)));
+  }
+
+  @Test
+  void noRecordIsBlamedForItsBlock() throws IOException {
+    run(blocksOf(2), Map.of());
+    assertThat(told).singleElement().asString().contains("block of 2").doesNotContain("offset");
+
+    run(blocksOf(1), Map.of());
+    assertThat(told).last().asString().contains("partition 0, offset 1");
+  }
+
+  @Test
+  void aWindowHasItsKeyAndTheNameThatSkipsIt() throws IOException {
+    Job job =
+        Lines.job(
+            lines ->
+                lines
+                    .keyBy(String.class, Lines.Line::text)
+                    .windowOnClock("w", Windows.tumbling(Duration.ofMillis(100)))
+                    .aggregate(Aggregator.count(), Long.class, (key, window, n) -> telling(n)));
+    run(job, Map.of());
+    String ofA = told.stream().filter(what -> what.contains("key \"a\"")).findAny().orElseThrow();
+
+    Skip skip = Skip.parse(ofA.replaceAll(".* (0/\\w+).*", "$1"));
+    run(job, Map.of(skip.parameter(), Skip.PARAMETER_VALUE));
+    assertThat(told).singleElement().asString().contains("key \"b\"");
+  }
+}
