@@ -434,7 +434,7 @@ public final class AdminRequests implements Admin {
                       .ifPresentOrElse(
                           result -> repeat.answer(job, result, done),
                           () -> request.begin(leader.term(), job, done));
-          job.onceStopIsKnown(() -> runOrRefuse(begin, done));
+          job.beginAlone(token, () -> job.onceStopIsKnown(() -> runOrRefuse(begin, done)), done);
         });
   }
 

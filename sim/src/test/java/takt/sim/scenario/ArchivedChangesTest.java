@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.sim.scenario.ArchivedRun.NAME;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.sim.input.SimCuts;
+import takt.sim.workload.Fraud;
 
 /** A change counts only once it is in the archive, and waits for nothing that waits for it. */
 class ArchivedChangesTest {
@@ -64,6 +69,32 @@ class ArchivedChangesTest {
     run.sink.holdBackListing(false); // Only the new code's publishers are left to go on.
     run.await("the archive", this::archiveHasTheUpgrade);
     assertFinishesExactly();
+  }
+
+  @Test
+  void aRepeatIsNotRefusedWhileItsFirstTryTakesEffect() {
+    ChangeToken token = ChangeToken.of("weights");
+    var value = new Fraud(500).someParameter(new SplittableRandom(1)).orElseThrow();
+    List<CompletableFuture<Long>> tries = new ArrayList<>();
+    while (!token.isIn(job())) {
+      trial
+          .cluster()
+          .ask(
+              admin -> {
+                var one = admin.once(token).setParameter(NAME, value.getKey(), value.getValue());
+                tries.add(one);
+                return one;
+              },
+              (batch, failure) -> {});
+      run.runFor(1);
+    }
+    run.bucket.setAway(true);
+    run.runFor(20_000);
+    run.bucket.setAway(false);
+    run.await("all answers", () -> tries.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(tries).hasSizeGreaterThan(1);
+    assertThat(tries.stream().map(CompletableFuture::join).distinct()).hasSize(1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package takt.engine.coordinator.job;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -173,6 +174,27 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   /** Refuses a request if the job is deleted before it is answered, at whatever step it is. */
   public void track(CompletableFuture<?> request) {
     requests.add(request);
+  }
+
+  /**
+   * Begins a request once no other try of it is under way, or refuses it as that one is refused. So
+   * no try is refused while another may yet take effect.
+   */
+  public void beginAlone(ChangeToken token, Runnable begin, CompletableFuture<?> done) {
+    BiConsumer<@Nullable Object, @Nullable Throwable> follow =
+        (answer, refusal) -> {
+          if (refusal == null) {
+            scope.execute(begin);
+          } else {
+            done.completeExceptionally(refusal);
+          }
+        };
+    Optional<CompletableFuture<?>> earlier = requests.earlierTry(token, done);
+    if (earlier.isPresent()) {
+      var unused = earlier.get().whenComplete(follow);
+    } else {
+      begin.run();
+    }
   }
 
   /** Stores a value that has been checked. */

@@ -1,14 +1,19 @@
 package takt.engine.coordinator.job;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import takt.engine.job.ChangeToken;
 
 /** The requests about one job that have no answer yet, at whatever step they are. */
 final class OpenRequests {
   private final Set<CompletableFuture<?>> open = new LinkedHashSet<>();
+  private final Map<ChangeToken, CompletableFuture<?>> firstTries = new HashMap<>();
   private @Nullable RuntimeException refusal;
 
   void add(CompletableFuture<?> request) {
@@ -17,6 +22,14 @@ final class OpenRequests {
     if (refusal != null) {
       request.completeExceptionally(refusal);
     }
+  }
+
+  /** The try with this token that is under way. If there is none, this request becomes it. */
+  Optional<CompletableFuture<?>> earlierTry(ChangeToken token, CompletableFuture<?> request) {
+    firstTries.values().removeIf(CompletableFuture::isDone);
+    return token.equals(ChangeToken.NONE)
+        ? Optional.empty()
+        : Optional.ofNullable(firstTries.putIfAbsent(token, request));
   }
 
   boolean isEmpty() {
