@@ -31,6 +31,7 @@ class ActivityTest {
       lane = own;
       own.assign(BitSet.valueOf(new long[] {1}), new Routing(new int[1], 1), false);
       Lines.runOn(own, new Step(0, 100, program.firstCarry(), parameters), List.of("a", "b"));
+      Lines.runOn(own, new Step(1, 100, program.firstCarry(), parameters), List.of());
     }
   }
 
@@ -60,7 +61,7 @@ class ActivityTest {
     run(job, Map.of());
     String ofA = told.stream().filter(what -> what.contains("key \"a\"")).findAny().orElseThrow();
 
-    Skip skip = Skip.parse(ofA.replaceAll(".* (0/\\w+).*", "$1"));
+    Skip skip = Skip.parse(ofA.replaceAll(".*[(](1/\\w+).*", "$1"));
     run(job, Map.of(skip.parameter(), Skip.PARAMETER_VALUE));
     assertThat(told).singleElement().asString().contains("key \"b\"");
   }
