@@ -6,6 +6,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import takt.knownbugs.KnownBug;
 
 class FingerprintTest {
   /** Archives hold it, so it must never change. */
@@ -28,5 +29,13 @@ class FingerprintTest {
   })
   void itHasNoTraceOfALogin(String name, String value) {
     assertThat(Fingerprint.of(7, Map.of("fee", "5", name, value))).isEqualTo(OF_FEE);
+  }
+
+  @Test
+  @KnownBug(id = "N972", failsWith = "[an option that is only named like a login]")
+  void itDependsOnAValueThatIsNoLogin() {
+    assertThat(Fingerprint.of(7, Map.of("fee", "5", "group_key", "1")))
+        .as("an option that is only named like a login")
+        .isNotEqualTo(Fingerprint.of(7, Map.of("fee", "5", "group_key", "2")));
   }
 }

@@ -44,6 +44,7 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.kafka.SharedBroker;
 import takt.kafka.source.KafkaSourceProvider;
+import takt.knownbugs.KnownBug;
 
 /** Each appender stands for one coordinator. A request of 100 records has more than six pieces. */
 class AppenderTest {
@@ -226,6 +227,24 @@ class AppenderTest {
       assertThat(running.append(later, 0)).isEqualTo(restarted.append(later, 0));
     }
     assertThat(SharedBroker.values(topic)).containsExactly("a, record 0", "b, record 0");
+  }
+
+  @Test
+  @KnownBug(id = "N840", failsWith = "[the log after a repeat]")
+  void aRepeatIsNotStoredAgainOnceTheKeysAndTheirTraceAreDeleted() throws Exception {
+    KeyedRequest request = new KeyedRequest("a", records("a", 1));
+    String keys = ClaimTopic.nameFor(topicId);
+    try (RequestAppender first = appender()) {
+      first.append(request, 0);
+    }
+    String trace = "takt-keys-" + topicId + "-" + TOPICS.describe(keys).orElseThrow().topicId();
+    SharedBroker.deleteTopic(keys);
+    SharedBroker.deleteTopic(trace);
+    try (RequestAppender restarted = appender()) {
+      restarted.append(request, 0);
+    }
+
+    assertThat(SharedBroker.values(topic)).as("the log after a repeat").hasSize(1);
   }
 
   @AfterEach

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
+import takt.knownbugs.KnownBug;
 import takt.sim.input.SimCuts;
 import takt.sim.workload.Fraud;
 
@@ -122,6 +123,21 @@ class ArchivedChangesTest {
     set.run();
     run.await("the answer", () -> confirmed[0]);
     assertThat(run.bucket.description().parameters()).isEqualTo(job().parameters());
+  }
+
+  @Test
+  @KnownBug(id = "U8", failsWith = "[the commits without the store]")
+  void aJobGoesOnIfItsStoreFailsInTheMiddleOfAChange() {
+    trial
+        .cluster()
+        .ask(
+            admin -> admin.setParameter(NAME, "weights", "[1,2,3,4,5,6,7,8,9]"), (from, why) -> {});
+    run.await("the value", () -> !job().parameters().isEmpty());
+    run.bucket.setAway(true);
+    long before = committed();
+    run.runFor(20_000);
+
+    assertThat(committed()).as("the commits without the store").isGreaterThan(before + 50);
   }
 
   @Test
