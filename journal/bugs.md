@@ -434,15 +434,15 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | H14 | a slow heir never took over | [slow heir never wins](R4-H14-slow-heir-never-wins.md) |  | fixed |
 | B1 | SIGTERM and rollouts hand nothing over | [sigterm beside an absent sink](R4-B1-sigterm-beside-an-absent-sink.md) |  | fixed |
 | B2 | `reconnect` ignored options | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
-| B3 | `retain` of a finished job |  | `DiskRoomTest` | open |
-| B4 | slow senders, and new tokens |  | `BearersTest` | open |
-| B5 | metrics in an outage |  | none | open |
+| B3 | `retain` of a finished job | [retain of a finished job](R4-B3-retain-of-a-finished-job.md) |  | fixed |
+| B4 | slow senders, and new tokens | [slow senders and new tokens](R4-B4-slow-senders-and-new-tokens.md) |  | fixed |
+| B5 | metrics in an outage | [metrics in an outage](R4-B5-metrics-in-an-outage.md) |  | fixed |
 | B6 | one partition stops the others |  | none | open |
 | B7 | a parameter cannot grow |  | `JobDriverTest` | open |
 | B8 | a reason changes with the JDK |  | none | open |
 | B9 | a sink's slow start, and a slow stop |  | none | open |
-| B10 | an heir's 410 |  | none | open |
-| B11 | the status page |  | none | open |
+| B10 | an heir's 410 | [an heirs 410](R4-B10-an-heirs-410.md) |  | fixed |
+| B11 | the status page | [the status page](R4-B11-the-status-page.md) |  | fixed |
 | B12 | short objects were not rewritten | [short objects](R4-B12-short-objects.md) |  | fixed |
 | B13 | a missing ACL is blamed on workers |  | none | open |
 | B14 | a forgotten option gets its default | [forgotten option](R4-B14-forgotten-option.md) |  | fixed |
@@ -545,7 +545,7 @@ These rows replace the state that the tables above give. U names what only its j
 | U8 | A job with an archive stands still for as long as the store is away, if that happens at its start or within a change. | open |
 | U9 | If a job was held at a bad record when its cluster was lost, its heir refuses the skip, until `accept=other_answers`. | open |
 | N203 | One bad record that a join has kept, and whose exception holds the batch, stops the job again with each partner. | open |
-| N901 | `retire` had not returned after 300 s on overloaded workers, in both full runs. | open |
+| N901 | `retire` had not returned after 300 s on overloaded workers, in both full runs. | [fixed](R4-N901-repair-gave-way-for-good.md) |
 | N271 | Once any block is lost everywhere, no worker that is down can be retired without `--force`, which checks nothing. | open |
 | N1 | With one of two hosts down, jobs stop after 45 minutes with 24 partitions, and 6 with 300. | open |
 | E18 | A restarted metastore member waits while another of three is down, so nothing commits. | open |
@@ -560,7 +560,7 @@ These rows replace the state that the tables above give. U names what only its j
 | U11 | Lost output is not made again if a second copy of the state does not fit in 70% of the heaps. | open |
 | C13 | With producers' timestamps, a lone job with a fast clock makes later jobs wait until that time, up to 27 hours. | open |
 | C9 | A call of a user's `LogSink` that never returns holds that sink up for good, and the status does not say why. | open |
-| N246 | `rollback` is refused after two upgrades of a job that does not run. | open |
+| N246 | `rollback` is refused after two upgrades of a job that does not run. | [fixed](R4-N246-rollback-after-two-upgrades.md) |
 | U12 | Whoever has the secret runs any code on every node. | open |
 | N310 | A decoder's password that is not marked `secret.`, and has a name such as `pin`, leaves a digest in exports, against which guesses can be tried. | open |
 | U13 | With your own ZooKeeper, the ACL's password is sent in clear unless you set TLS, and the cluster's secret can never be changed. | open |
@@ -575,11 +575,11 @@ These rows replace the state that the tables above give. U names what only its j
 | U19 | Takt's own remedies deepen a backlog: moves and an eviction cost 10 of 17 s on 462 workers. | open |
 | N767 | A twin's repair makes the running twin late again on shared cores. | open |
 | G7 | Answers take up to 1.4 s after a node returns, and up to 0.7 s now and then with twins and no fault. | open |
-| N903 | On SIGTERM, while the leader changes under load, a worker exits with 0 before it has handed over, and key groups are rebuilt (P62). | open |
+| N903 | On SIGTERM, while the leader changes under load, a worker exits with 0 before it has handed over, and key groups are rebuilt (P62). | open; its likely cause is fixed with B1 |
 | N645 | A sink takes 45 s or more to begin while a broker is cut off. | open |
 | N248, N780 | A new Kafka job is late for 2 s, or much longer if it is not rehearsed. | N780 is fixed with A1, and N248 open |
 | W16, C19 | A frozen broker holds a job with producers' timestamps for 35 s, and again for each new worker. | open |
-| N691 | A slow disk under state gets workers left out and key groups moved, which costs more (38 s in one run). | open |
+| N691 | A slow disk under state gets workers left out and key groups moved, which costs more (38 s in one run). | open; [fixed in part](R4-N691-the-first-disk-to-stall.md) |
 | N443 | A planned change makes batches late on crowded cores. | open |
 | S3, N575 | Millions of windows that close at once delay a batch by 0.5 s. | open |
 | U20 | 64 workers on 32 cores with `--spread all` are 47 s behind. | open |
@@ -588,8 +588,8 @@ These rows replace the state that the tables above give. U names what only its j
 | U23 | An iterative job's recovery or upgrade replays its iterations, and each fault begins that anew: 4 to 9.5 minutes were seen, with every stop refused. | open |
 | C4 | With a huge batch, `stop` took 43 and 49 s where its script allows 30. | open |
 | E10 | Kafka consumers can see a batch in part, even within one partition. | open |
-| N902 | A starved `takt status` says that a working metastore has no majority. | open |
-| U24 | The same key and body get 422 from `/v1/decide` after ingest, if the body has spaces around it. | open |
+| N902 | A starved `takt status` says that a working metastore has no majority. | [fixed](R4-N902-a-starved-status.md) |
+| U24 | The same key and body get 422 from `/v1/decide` after ingest, if the body has spaces around it. | [fixed](R4-U24-spaces-around-a-body.md) |
 | U25 | The unpaced rate is a tenth below the last release's, and 13 to 15% in paired runs. | open |
 | U26 | Up to 270,000 records were late on eight large workers, though brokers stamped them. | suspected; not tried again |
 | U27 | A broker's freeze of 6 s moved 5,059 rows and changed a decision, after W16's fix. | suspected; not tried again |
