@@ -67,5 +67,6 @@
       <artifactId>takt-fuzzer</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -30,8 +30,13 @@ final class Listing extends SimpleFileVisitor<Path> {
   /** What writers, editors and downloads leave beside the data. */
   private static final Pattern LEFTOVER =
       Pattern.compile(
-          "(?is)([._]|~\\$).*|#.*#|.*(~|\\.(tmp|temp|part|partial|crdownload|inprogress|bak|swp|lock"
-              + "|_COPYING_))|thumbs\\.db|desktop\\.ini");
+          "(?is)(\\.|~\\$).*|#.*#|.*(~|\\.(tmp|temp|part|partial|crdownload|inprogress|bak|swp|lock"
+              + "|_COPYING_))|thumbs\\.db|desktop\\.ini"
+              + "|_+(success|failure|te?mp|temporary|logs|manifest|(common_|spark_)?metadata|delta_log"
+              + "|started|committed|macosx)([._-].*)?");
+
+  /** In a path or a glob, a name that starts with an underscore. Hadoop's tools hide those. */
+  private static final Pattern UNDERSCORED = Pattern.compile("(^|/)_");
 
   private static final Pattern NOTE =
       Pattern.compile(
@@ -52,6 +57,8 @@ final class Listing extends SimpleFileVisitor<Path> {
   private final boolean descends;
   private final boolean anyExtension;
   private final boolean asksByName;
+  private final boolean asksForUnderscores;
+  private final SortedSet<String> perhapsHidden = new TreeSet<>();
   private final SortedSet<String> names = new TreeSet<>();
   private final SortedSet<String> unknown = new TreeSet<>();
   private final SortedSet<String> nested = new TreeSet<>();
@@ -60,6 +67,8 @@ final class Listing extends SimpleFileVisitor<Path> {
     this.folder = folder;
     this.anyExtension = anyExtension;
     this.asksByName = anyExtension && include != null && !include.matches("(.*/)?[*.]*");
+    this.asksForUnderscores =
+        include != null && UNDERSCORED.matcher(include.replaceAll("[{,]", "/")).find();
     this.descends = include == null || include.contains("/") || include.contains("**");
     try {
       this.include = include == null ? null : matcher(folder, include, 0, 0);
@@ -135,11 +144,16 @@ final class Listing extends SimpleFileVisitor<Path> {
     }
     Path relative = folder.relativize(entry);
     boolean known = anyExtension || FileLayout.usualFor(relative.toString()) != null;
-    if (known || attributes.size() > 0) {
+    if (!asksForUnderscores && UNDERSCORED.matcher(relative.toString()).find()) {
+      if (known && attributes.size() > 0) {
+        perhapsHidden.add(relative.toString());
+      }
+    } else if (known || attributes.size() > 0) {
       boolean unasked = include == null && relative.getNameCount() > 1;
       (unasked ? nested : known ? names : unknown).add(relative.toString());
     }
-    return names.size() > MAX_FILES || unknown.size() + nested.size() > MAX_FILES
+    return names.size() > MAX_FILES
+            || unknown.size() + nested.size() + perhapsHidden.size() > MAX_FILES
         ? FileVisitResult.TERMINATE
         : FileVisitResult.CONTINUE;
   }
@@ -165,9 +179,15 @@ final class Listing extends SimpleFileVisitor<Path> {
           "%s has files in subfolders: %s. Add ?include=** to read them, or ?include=* to leave them out"
               .formatted(folder, shown(nested)));
     }
+    if (!perhapsHidden.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("%s has %s, which an underscore may be meant to hide. Name it in the pattern to read"
+                  + " them, as in ?include={_*,*}.csv, or leave them out, as in ?include=[!_]*.csv")
+              .formatted(folder, shown(perhapsHidden)));
+    }
     if (names.isEmpty()) {
       throw new IllegalArgumentException(
-          "there is no input file in %s%s; names that start with . or _ do not count"
+          "there is no input file in %s%s; hidden and temporary files do not count"
               .formatted(folder, include == null ? "" : " that the option include matches"));
     }
     Map<Path, String> byTarget = new HashMap<>();

@@ -37,6 +37,7 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.SourceReading;
 import takt.fuzzer.Fuzzer;
+import takt.knownbugs.KnownBug;
 
 class FilesTest {
   record Sale(long saleId, String item, byte label) {}
@@ -525,5 +526,28 @@ class FilesTest {
     assertThatThrownBy(() -> records(source))
         .isInstanceOf(InputLostException.class)
         .hasMessageContainingAll("a.csv", "at byte " + (18 + rows.length()), "stray");
+  }
+
+  @Test
+  void aFileThatAnUnderscoreMayHideIsRefusedUntilThePatternDecides() throws IOException {
+    Files.createDirectories(folder.resolve("_day=2"));
+    for (String name : List.of("a.csv", "_9fA.csv", "_day=2/b.csv", "_SUCCESS", "_manifest.json")) {
+      write(name, "sale_id,item\n1,a\n");
+    }
+
+    assertThatThrownBy(() -> open("")).hasMessageContainingAll("_9fA.csv", "_day=2/b.csv");
+    assertThatThrownBy(() -> open("?include=*.csv")).hasMessageContaining("_9fA.csv");
+    assertThat(records(open("?include=[!_]*.csv"))).hasSize(1);
+    assertThat(records(open("?include={_*,*}.csv"))).hasSize(2);
+    assertThat(records(open("?include={_**,**}"))).hasSize(3);
+  }
+
+  @Test
+  @KnownBug(id = "R4-A12", failsWith = "[the rows with a stray delimiter]")
+  void aStrayDelimiterInEveryRowIsNoticed() throws IOException {
+    write("a.csv", "sale_id,item,note\n" + "1,Smith,Jones,\n".repeat(2));
+    assertThat(records(open("")))
+        .as("the rows with a stray delimiter")
+        .allMatch(each -> each.contains("4 values"));
   }
 }

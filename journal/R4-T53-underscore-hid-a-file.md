@@ -1,0 +1,14 @@
+# T53: a file whose name began with an underscore was left out
+
+**Found by** the independent test of the record of requests. **State:** fixed.
+
+**How it showed.** `include=*.csv` passed over `_9fA.csv`, and the job finished with 20 of 30 records.
+
+**Cause.** `Listing` took every such name for a leftover, as Hadoop does.
+
+**Fix.** Only the known markers are leftovers. Any other such file that Takt could read refuses the submit, until `include` names the underscore or leaves the file out.
+To read them all would add rows for users who hide an old file that way.
+
+**Cost.** Those users must now give a pattern.
+
+**Test.** `FilesTest.aFileThatAnUnderscoreMayHideIsRefusedUntilThePatternDecides`.
