@@ -1,6 +1,6 @@
 # A12: CSV values were shifted, split or marked
 
-**Found by** the independent test of decoders. **State:** fixed, from `Semantics.V5` on.
+**Found by** the independent test of decoders. **State:** fixed as far as is possible, from `Semantics.V5` on.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -14,7 +14,7 @@ To go by the narrowest let one short row reject 4,999 others. To go by nine in t
 So each row is now asked first whether it has a second reading: whether its values also fit the columns' types with a delimiter inside one of them. Most have none, and are read, also alone on Kafka or over HTTP.
 A row with two readings is read only if all sound first rows are as wide. One narrower row among nine or more is excused, except for rows that look split.
 
-No reader can do without that last guess. Eight rows `1,tea,paid,` and a torn `2,jam,` have the form of eight rows `1,Smith,Jones,` and a sound `2,Bob,`. A file in which every row has a stray delimiter likewise has the form of a sound one.
+No reader can do without that last guess. Eight rows `1,tea,paid,` and a torn `2,jam,` have the form of eight rows `1,Smith,Jones,` and a sound `2,Bob,`. A file in which every row has a stray delimiter likewise has the form of a sound one, so `aStrayDelimiterInEveryRowIsNoticed` is expected to fail.
 
 A row without any value, such as `,` or `"",`, is a blank line, over HTTP too: spreadsheets write those below their data. The manual now says so.
 

@@ -1,6 +1,6 @@
 # A13: a change of unit passed, and numbers were rounded
 
-**Found by** the independent test of decoders. **State:** fixed.
+**Found by** the independent test of decoders. **State:** open; fixed in part.
 
 **How it showed.** After Debezium moved a column to microseconds, times were 1,000 times too large. The double 250000.01 became the float 250000.02.
 
@@ -17,4 +17,4 @@ The first fix compared with `Float.toString`, whose digits differ between Java 1
 
 **A unit that came after the submit** was that of the first stored schema. When the topic of schemas was deleted, it filled again in another order, and a job committed microseconds as milliseconds.
 A schema that brings such a unit is now stored behind its subject's earlier versions, so the registry's order decides each time (`SchemaLogTest`). To keep the unit in a worker's memory would not outlast a restart.
-The cost: a version that nobody wrote with now counts too. A subject that is not named after its topic has no known history, and so keeps the order of its records.
+The cost: a version that nobody wrote with now counts too. A subject that is not named after its topic has no known history, and so keeps the order of its records: `norIfTheSubjectHasAnotherName` is expected to fail.

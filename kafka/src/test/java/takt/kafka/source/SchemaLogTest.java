@@ -263,6 +263,16 @@ class SchemaLogTest {
   /** That is how a topic of schemas fills again after it was deleted. */
   @Test
   void aUnitDoesNotDependOnWhichRecordComesFirst() throws Exception {
+    assertTheFirstVersionsUnitHolds("-value");
+  }
+
+  @Test
+  @KnownBug(id = "R4-A13", failsWith = "Expecting code to raise a throwable")
+  void norIfTheSubjectHasAnotherName() throws Exception {
+    assertTheFirstVersionsUnitHolds("-Payment");
+  }
+
+  private void assertTheFirstVersionsUnitHolds(String endOfSubject) throws Exception {
     var registry = startRegistry();
     String topic = newTopic(1);
     try (ReaderRun run =
@@ -280,7 +290,7 @@ class SchemaLogTest {
             "{\"id\":%d,\"version\":%d,".formatted(id, id)
                 + SCHEMA.substring(1).replace("\\\"string\\\"", type.replace("'", "\\\""));
         byPath.put("/schemas/ids/" + id, answer);
-        byPath.put("/subjects/" + topic + "-value/versions/" + id, answer);
+        byPath.put("/subjects/" + topic + endOfSubject + "/versions/" + id, answer);
       }
       var decoder = source.decoder(0, Timed.class);
 
