@@ -12,4 +12,4 @@
 
 **Test.** `UnknownCutsTest.aLoginThatMayNotReadTheTracesBeginsNoCuts`.
 
-**Open.** With `cuts=HOST:PORT` the manual asks only for Read on the input, so such a login is not checked, and leaves no trace. The traces would have to be on the cuts' brokers, under a second topic, since a group's offsets go with their topic. That was not tried.
+With `cuts=HOST:PORT` the manual asks only for Read on the input, so such a login leaves no group. Its trace is [a topic beside the cuts](R4-E1-traces-expire.md). A later job that is not told of those brokers cannot find it.

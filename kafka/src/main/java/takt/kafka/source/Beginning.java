@@ -34,10 +34,12 @@ final class Beginning implements Fetches.Subject {
 
   record Time(Instant at) implements Start {}
 
-  private static final int FETCH_BYTES = 16 << 10;
+  static final int FETCH_BYTES = 16 << 10;
 
   /** Most transactions last under a second, and the whole submit has 20. */
   private static final Duration TRANSACTION_PATIENCE = Duration.ofSeconds(5);
+
+  static final Duration SEARCH_PATIENCE = Duration.ofSeconds(3);
 
   private final Topics topics;
   private final TopicDescription topic;
@@ -234,24 +236,38 @@ final class Beginning implements Fetches.Subject {
     if (from < 0) {
       return false;
     }
-    TopicRange range = rangeOf(List.of(), endMs);
-    Cursor cursor = new Cursor(partition, from, gaps, FETCH_BYTES);
-    try (BrokerRequests wire = new BrokerRequests(topics.connection(), topic.name());
-        Fetches fetches = new Fetches(wire, this, System::currentTimeMillis)) {
-      while (cursor.offset() < stable) {
-        List<TopicRecord> records = fetches.awaitRecords(cursor);
-        if (records.stream().anyMatch(one -> one.offset() < stable && range.endsAt(one))) {
-          return true;
-        } else if (records.isEmpty()) {
-          break;
+    try (RecordSearch search = search(Duration.ofDays(1))) {
+      return search.first(partition, from, stable, rangeOf(List.of(), endMs)::endsAt) != null;
+    }
+  }
+
+  /**
+   * Notes the records at which the partitions end. Any that is not found is left to the readers.
+   *
+   * @param firstOffsets empty if they are not known
+   */
+  TopicRange withClosings(TopicRange range, List<Long> firstOffsets) throws IOException {
+    List<Long> offsets = new ArrayList<>();
+    List<Long> timesMs = new ArrayList<>();
+    if (range.endMs() < Long.MAX_VALUE) {
+      try (RecordSearch search = search(SEARCH_PATIENCE)) {
+        var found = search.firstOfEach(range, firstOffsets, range.endMs(), range.submitMs());
+        for (long end : range.endOffsets()) {
+          var closing = found.getOrDefault(offsets.size(), new Topics.Offset(end, -1));
+          offsets.add(closing.offset());
+          timesMs.add(closing.timeMs());
         }
       }
     }
-    return false;
+    return range.closedAt(offsets, timesMs);
+  }
+
+  RecordSearch search(Duration patience) throws IOException {
+    return new RecordSearch(topics, topic.name(), this, gaps, patience);
   }
 
   private TopicRange rangeOf(List<Long> ends, long endMs) {
-    return new TopicRange(ends, endMs, nowMs + CutRules.AHEAD_MS, null, false);
+    return new TopicRange(ends, endMs, nowMs + CutRules.AHEAD_MS, null, false, null, null);
   }
 
   /** Where the partitions end for a reader of committed records: before any open transaction. */

@@ -92,6 +92,7 @@ final class CutRescue {
     long askedAtNanos = System.nanoTime();
     var groups = Groups.all(inputs);
     Map<Integer, Long> lost = LostCuts.readSoFar(groups, input);
+    ReachLog.addTo(lost, cuts, wire.topic());
     Map<Long, Long> aliveAtMs = JobProgress.aliveAtMs(groups, input, home);
     if (!id.equals(foundEmpty)) {
       foundEmpty = id;

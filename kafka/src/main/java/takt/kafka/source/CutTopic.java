@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
@@ -214,6 +215,24 @@ final class CutTopic implements Closeable {
     return found == null
         ? Optional.empty()
         : Optional.of(new TopicRisks(topics, found).asInput(rereadMs));
+  }
+
+  /** The time of the latest seals among the last entries before these offsets, or 0. */
+  long lastSealedMs(List<Long> ends) throws IOException {
+    long start = links.topics().offsets(pin.topic(), 1, OffsetSpec.earliest()).get(0).offset();
+    try (BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic());
+        Fetches fetches = new Fetches(wire, new Incarnation(wire), System::currentTimeMillis)) {
+      // Offers and deeds may follow them.
+      for (long end = ends.get(0), width = 1; end > start; end -= width, width *= 4) {
+        var entries =
+            CutEntry.readAll(fetches.awaitRecords(cursor(0, Math.max(start, end - width))));
+        long sealedMs = entries.stream().mapToLong(CutEntry::latestMs).max().orElse(0);
+        if (sealedMs > 0) {
+          return sealedMs;
+        }
+      }
+      return 0;
+    }
   }
 
   /** 0 if the topic is missing. */

@@ -21,7 +21,7 @@ import takt.kafka.Topics;
 
 /** Makes and tries an input's {@link CutTopic} at a submit, and settles the origin through it. */
 final class CutTopicSetup {
-  private static final String PREFIX = "takt-cuts-";
+  static final String PREFIX = "takt-cuts-";
 
   /** Leaves room for the prefix, the id and a suffix in a topic's name. */
   private static final int MAX_INPUT_NAME = 200;
@@ -74,7 +74,7 @@ final class CutTopicSetup {
                   + " batches. Allow it Create, DescribeConfigs, Read and Write on topics"
                   + " that start with %s, or name other brokers for the cuts with cuts=HOST:PORT."
                   + " With cuts=none instead, no backfill can repeat this job.")
-              .formatted(e.getMessage(), input.name(), name, PREFIX),
+              .formatted(e.getMessage(), input.name(), name, Groups.PREFIX),
           e);
     }
   }
@@ -119,7 +119,7 @@ final class CutTopicSetup {
       throw new IllegalArgumentException(
           ("%s\nA range follows the cuts that other jobs keep in '%s'. Allow it Read on topics that"
                   + " start with %s, or add cuts=none to cut it by its timestamps alone.")
-              .formatted(e.getMessage(), name, PREFIX),
+              .formatted(e.getMessage(), name, Groups.PREFIX),
           e);
     }
   }

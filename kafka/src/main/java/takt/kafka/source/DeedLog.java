@@ -3,15 +3,15 @@ package takt.kafka.source;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import takt.api.connector.HeritableCuts;
+import takt.api.connector.HeritableCuts.Deed;
 import takt.api.connector.Position;
 import takt.kafka.BrokerRequests;
 import takt.kafka.Topics;
 
 /** Log 0 of a topic of cuts, which has the deeds and the seals of the input's partition 0. */
-record DeedLog(CutTopic.Pin pin) implements HeritableCuts {
+record DeedLog(PinnedTopic input, CutTopic.Pin pin) implements HeritableCuts {
   /** See {@link #acceptsOtherAnswers}. */
   static final String RISK = "other_answers";
 
@@ -20,12 +20,23 @@ record DeedLog(CutTopic.Pin pin) implements HeritableCuts {
     try (Topics topics = new Topics(pin.connection());
         BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic())) {
       // A log's first entry must be the one that says which cuts are lost.
-      if (topics.offsets(pin.topic(), 1, OffsetSpec.latest()).get(0).offset() == 0) {
-        throw new IOException(wire + " is empty, since its cuts have yet to be restored");
+      if (!hasBegun(topics)) {
+        try (InputTopic topic = new InputTopic(input);
+            CutTopic cuts = new CutTopic(pin)) {
+          cuts.provideFor(topic, topic.verify());
+        }
+        if (!hasBegun(topics)) {
+          throw new IOException(wire + " is empty, since its cuts have yet to be restored");
+        }
       }
       PlainWrites.append(
           wire, pin.connection(), 0, new SimpleRecord(timeMs, DeedEntry.toBytes(deed)));
     }
+  }
+
+  private boolean hasBegun(Topics topics) throws IOException {
+    return topics.describeAtOnce(pin.topic()).isPresent()
+        && CutRescue.haveBegun(topics, pin.topic(), 1);
   }
 
   @Override

@@ -76,9 +76,11 @@ final class Groups {
   }
 
   static OffsetAndMetadata noted(long offset, long... numbers) {
-    return new OffsetAndMetadata(
-        offset,
-        LongStream.of(numbers).mapToObj(Long::toString).collect(joining(" ", VERSION + " ", "")));
+    return new OffsetAndMetadata(offset, note(numbers));
+  }
+
+  static String note(long... numbers) {
+    return LongStream.of(numbers).mapToObj(Long::toString).collect(joining(" ", VERSION + " ", ""));
   }
 
   /** One of the {@link #numbers}, if there are that many. */
@@ -92,7 +94,11 @@ final class Groups {
    * @throws IOException if a later release did, since its numbers may mean anything
    */
   static long[] numbers(OffsetAndMetadata committed) throws IOException {
-    String[] words = committed.metadata().split(" ");
+    return numbers(committed.metadata());
+  }
+
+  static long[] numbers(String note) throws IOException {
+    String[] words = note.split(" ");
     if (words.length == 0 || !words[0].matches("takt\\d+")) {
       return new long[0];
     }

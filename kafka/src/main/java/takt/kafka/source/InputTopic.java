@@ -155,8 +155,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
       long from = needed.getOrDefault(partition, 0L);
       boolean hasEnded =
           range != null
-              && (partition >= range.endOffsets().size()
-                  || from >= range.endOffsets().get(partition));
+              && (partition >= range.endOffsets().size() || from >= range.endFrom(partition, from));
       if (from < start && !hasEnded) {
         throw new IllegalArgumentException(
             "the job needs offsets %d to %d of partition %d of %s, which have been trimmed; give it a mirror that has them, or submit it anew with a later start"

@@ -35,6 +35,7 @@ final class KafkaSource implements Source {
   private final @Nullable CutTopic cuts;
   private final @Nullable SharedCuts shared;
   private final JobProgress progress;
+  private final @Nullable ReachLog reach;
   private final long openedAtMs = System.currentTimeMillis();
   private final long openedAtNanos = System.nanoTime();
   private volatile @Nullable InputHold hold;
@@ -51,6 +52,7 @@ final class KafkaSource implements Source {
     }
     CutTopic.Pin pin = pinned.sharedCuts();
     progress = new JobProgress(topic, job.jobName(), job.jobId());
+    reach = pin == null ? null : new ReachLog(pin.connection(), pin.topic());
     CutTopic.Pin read = pinned.range() == null ? pin : pinned.cuts();
     cuts = read == null ? null : new CutTopic(read);
     shared =
@@ -205,7 +207,13 @@ final class KafkaSource implements Source {
 
   @Override
   public void committed(List<Position> positions) throws IOException {
-    progress.store(positions);
+    try {
+      progress.store(positions);
+    } finally {
+      if (reach != null) {
+        reach.raiseTo(positions);
+      }
+    }
   }
 
   @Override
@@ -243,6 +251,9 @@ final class KafkaSource implements Source {
     }
     topic.close();
     schemas.close();
+    if (reach != null) {
+      reach.close();
+    }
     if (cuts != null) {
       cuts.close();
     }

@@ -1,5 +1,7 @@
 package takt.kafka.source;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +117,11 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
       List<Long> offsets = exported == null ? beginning.offsets(start, group) : List.of();
       OriginChoice origins = new OriginChoice(topics, topic, gaps, clockMs.getAsLong());
       TopicRange range = endMs.isPresent() ? beginning.rangeUntil(endMs.get()) : null;
+      // Under older semantics, some nodes may not read the latest version.
+      boolean isLatest = job.semantics().atLeastV5();
+      if (range != null && isLatest) {
+        range = beginning.withClosings(range, offsets);
+      }
       CutTopic.Pin cuts = null;
       if (range == null) {
         cuts = CutTopicSetup.pin(address, topics, topic, origins, job.rereadMs()).orElse(null);
@@ -122,6 +129,11 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
         CutTopicSetup.Found found = CutTopicSetup.find(address, topic, origins);
         cuts = found == null ? null : found.pin();
         range = range.following(found == null ? null : found.stored());
+        if (found != null && exported == null) {
+          range =
+              new UncutRecords(beginning, offsets, timestamps, clockMs)
+                  .await(range, () -> requireNonNull(CutTopicSetup.find(address, topic, origins)));
+        }
       } else if (exported.isEmpty() && !address.option("cuts").orElse("").equals("none")) {
         range = range.presumedWithoutCuts();
       }
@@ -135,8 +147,7 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
         facts =
             beginning.inherited(exported, new TopicOrigin(origin.openMs(), backlogEndMs), range);
       }
-      // Under older semantics, some nodes may not read the latest version.
-      boolean isLatest = job.semantics().atLeastV5();
+
       PinnedTopic pinned =
           new PinnedTopic(
               topics.connection(),
@@ -228,7 +239,8 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
 
   @Override
   public Optional<HeritableCuts> cutsOf(String pinned) throws IOException {
-    return Optional.ofNullable(PinnedTopic.read(pinned).sharedCuts()).map(DeedLog::new);
+    PinnedTopic input = PinnedTopic.read(pinned);
+    return Optional.ofNullable(input.sharedCuts()).map(pin -> new DeedLog(input, pin));
   }
 
   @Override

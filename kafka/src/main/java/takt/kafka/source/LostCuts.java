@@ -19,7 +19,7 @@ import takt.kafka.Topics;
 /**
  * Finds input that an earlier job has cut, and whose cuts are not in the topic of cuts. A job that
  * read it could make other batches. Earlier jobs are known by their consumer groups, of which a
- * {@link DeletedJobs trace} outlasts them.
+ * {@link DeletedJobs trace} outlasts them, and by the {@link ReachLog}.
  */
 final class LostCuts {
   /**
@@ -92,6 +92,7 @@ final class LostCuts {
       }
     }
     Topics topics = cuts.links.topics();
+    ReachLog.addTo(read, topics, cuts.pin.topic());
     int logs = input.pinned.isRangeWithoutCuts() ? 0 : cuts.logs();
     if (logs == 0) {
       from.forEach(at -> refuseBefore(read.getOrDefault(at.partition(), 0L), at, BEFORE_TOPIC));

@@ -36,7 +36,7 @@ final class PartitionSealer {
   private static final long RESTATE_MS = 60_000;
 
   /** The seals of so long a time include all of one such period, and so a named offset. */
-  private static final long LOOK_BACK_MS = 2 * RESTATE_MS;
+  static final long LOOK_BACK_MS = 2 * RESTATE_MS;
 
   /** Brokers refuse an entry whose timestamp is an hour ahead. */
   private static final long MAX_UNTIL_MS = 1_800_000;

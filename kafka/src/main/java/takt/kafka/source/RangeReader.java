@@ -31,7 +31,7 @@ final class RangeReader implements SourceReader {
   public Cut read(long batch, Position from, RecordSink into) throws IOException {
     records.prepareFor(into);
     int partition = from.partition();
-    long endOffset = range.endOffsets().get(partition);
+    long endOffset = range.endFrom(partition, from.offset());
     long offset = from.offset();
     long roomBytes = rules.capBytes();
     TopicRecord last = null;
@@ -39,7 +39,8 @@ final class RangeReader implements SourceReader {
       TopicRecord next =
           records.first(last == null ? from : new Position(partition, offset, 0), endOffset);
       if (next == null || range.endsAt(next)) {
-        return new Cut(Marks.after(from, last, offset, 0, false), Cut.ENDED, 0);
+        Position end = Marks.after(from, last, offset, 0, false);
+        return new Cut(next == null ? range.atEnd(end) : end, Cut.ENDED, 0);
       }
       long due = next.timeMs() > range.submitMs() ? batch : rules.batchAt(next.timeMs());
       if (due > batch || roomBytes <= 0) {

@@ -70,15 +70,17 @@ final class SealedRangeReader implements SourceReader {
         return cut;
       }
       TopicRecord beyond = first();
+      long beyondMs = beyond == null ? range.closingTimeMs(at) : beyond.timeMs();
       boolean holds =
-          beyond != null
-              && rules.batchAt(beyond.timeMs()) < rules.batchAt(rules.backlogEndMs())
+          beyondMs >= 0
+              && rules.batchAt(beyondMs) < rules.batchAt(rules.backlogEndMs())
               && batch < rules.batchAt(range.endMs() - 1);
-      return new Cut(cut.end(), holds ? rules.batchAt(range.endMs() - 1) : Cut.ENDED, cut.late());
+      Position end = beyond == null && !holds ? range.atEnd(cut.end()) : cut.end();
+      return new Cut(end, holds ? rules.batchAt(range.endMs() - 1) : Cut.ENDED, cut.late());
     }
 
     private @Nullable TopicRecord first() throws IOException {
-      return records.first(at, range.endOffsets().get(number));
+      return records.first(at, range.endFrom(number, at.offset()));
     }
 
     private @Nullable TopicRecord peek() throws IOException {

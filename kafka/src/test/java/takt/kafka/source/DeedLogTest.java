@@ -1,5 +1,6 @@
 package takt.kafka.source;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.kafka.SharedBroker.newTopic;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.HeritableCuts.Deed;
+import takt.kafka.SharedBroker;
 
 /** A forebear makes no cut that was decided after its heir's deed. */
 @Timeout(120)
@@ -73,6 +75,23 @@ class DeedLogTest {
       try (ReaderRun heir = old.heir("", true).until(30)) {
         assertThat(neededBatch(heir)).isLessThanOrEqualTo(fencedAt);
       }
+    }
+  }
+
+  @Test
+  void aJobAtRestFilesItsDeedThoughTheCutsWereDeletedAndThenGoesOn() throws Exception {
+    String topic = newTopic(1);
+    send(topic, 0, System.currentTimeMillis(), "a");
+    try (ReaderRun run = new ReaderRun(topic, "").until(1).report()) {
+      run.moveToAnotherWorker();
+      SharedBroker.deleteTopic(requireNonNull(PinnedTopic.read(run.pinned).cuts()).topic());
+      Deed deed = new Deed(run.job.jobId(), 1, 0, List.of());
+
+      cutsOf(run).file(deed, System.currentTimeMillis());
+
+      assertThat(cutsOf(run).readFrom(run.originMs).deeds()).containsExactly(deed);
+      send(topic, 0, System.currentTimeMillis(), "b");
+      assertThat(run.recoverUntil(2).values()).containsExactly("a", "b");
     }
   }
 

@@ -1,6 +1,7 @@
 package takt.kafka.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.kafka.SharedBroker.TOPICS;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -26,8 +28,10 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Cut;
+import takt.kafka.BrokerRequests;
 import takt.kafka.SharedBroker;
 import takt.knownbugs.KnownBug;
 
@@ -160,7 +164,6 @@ class SealedRangeTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T28", failsWith = "trimmed")
   void aRangeThatHasEndedNeedsNoLaterRecord() throws Exception {
     String topic = newTopic(1);
     long endMs = System.currentTimeMillis() - 10_000;
@@ -174,6 +177,66 @@ class SealedRangeTest {
       range.reopen();
       range.step();
       assertThat(range.values()).containsExactly("inside");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void norAMarkerAfterItsLastOneAndNeitherDoesItsExport(boolean byTime, boolean withCuts)
+      throws Exception {
+    String topic = newTopic(1);
+    long endMs = System.currentTimeMillis() - 10_000;
+    try (var producer = SharedBroker.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      for (long offMs : List.of(-500L, 500L)) {
+        producer.beginTransaction();
+        producer.send(record(topic, 0, endMs + offMs, "at " + offMs)).get();
+        producer.commitTransaction();
+      }
+    }
+    while (TOPICS.offsets(topic, 1, OffsetSpec.latest()).get(0).offset() < 4) {
+      Thread.sleep(10);
+    }
+    if (withCuts) {
+      new ReaderRun(topic, "").until(2).untilNow().close();
+    }
+    String end = "end=" + (byTime ? Instant.ofEpochMilli(endMs) : "latest");
+    try (ReaderRun range = new ReaderRun(topic, end).untilEnd()) {
+      var all = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(4));
+      SharedBroker.ADMIN.deleteRecords(all).all().get();
+      new KafkaSourceProvider()
+          .requireInput(range.pinned, PinnedTopic.read(range.pinned).topicId(), range.positions());
+      range.backAt(range.positions(), 50).reopen();
+      assertThat(range.untilEnd().records).hasSize(byTime ? 1 : 2);
+    }
+  }
+
+  @Test
+  void aRangeWaitsForATimestampThatIsALittleAhead() throws Exception {
+    String topic = newTopic(1);
+    send(topic, 0, System.currentTimeMillis() - 60_000, "old");
+    send(topic, 0, System.currentTimeMillis() + 2_000, "from a fast clock");
+    try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd();
+        ReaderRun later = new ReaderRun(topic, "").until(2)) {
+      assertThat(range.records).isEqualTo(later.records);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "E3", failsWith = "[the range's batches]")
+  void aRangeAgreesWithASealThatAFrozenWorkerSendsAfterItsSubmit() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow().untilNow()) {
+      live.pause();
+      CutTopic.Pin cuts = requireNonNull(PinnedTopic.read(live.pinned).cuts());
+      var seal = new Seal(0, System.currentTimeMillis() + 500);
+      send(topic, 0, live.originMs, "late");
+      try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd();
+          var wire = new BrokerRequests(cuts.connection(), cuts.topic())) {
+        var entry = new CutEntry(cuts.origin(), 1, 1, Map.of(0, seal), 0, 50);
+        PlainWrites.append(wire, cuts.connection(), 0, entry.toRecord(seal.timeMs()));
+        assertThat(range.records).as("the range's batches").isEqualTo(live.recoverUntil(1).records);
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import static takt.kafka.SharedBroker.send;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -24,12 +25,12 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import takt.api.connector.Position;
 import takt.api.connector.Source;
 import takt.connectors.Pins;
 import takt.kafka.KafkaConnection;
 import takt.kafka.SharedBroker;
 import takt.kafka.Topics;
-import takt.knownbugs.KnownBug;
 
 /** Cuts and traces that a job cannot see do not count as absent. */
 @Timeout(120)
@@ -90,7 +91,6 @@ class UnknownCutsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A19", failsWith = "Expecting code to raise a throwable")
   void aJobThatMayOnlyReadItsInputLeavesATrace() throws Exception {
     String topic = newTopic(1);
     send(topic, 0, System.currentTimeMillis(), "cut");
@@ -108,7 +108,6 @@ class UnknownCutsTest {
 
   /** Brokers drop a group without members after a week. */
   @Test
-  @KnownBug(id = "E1", failsWith = "Expecting code to raise a throwable")
   void aLossShowsAfterTheGroupsHaveExpired() throws Exception {
     String topic = newTopic(1);
     send(topic, 0, System.currentTimeMillis(), "cut");
@@ -124,6 +123,23 @@ class UnknownCutsTest {
     deleteCuts(pinned);
     assertThatThrownBy(() -> new ReaderRun(topic, "").close())
         .hasMessageContaining("those cuts are lost");
+  }
+
+  @Test
+  void theTraceKeepsTheFurthestOffsetsWhileASlowerJobWritesOn() throws Exception {
+    String input = SharedBroker.newName();
+    String cuts = CutTopicSetup.PREFIX + input;
+    try (ReachLog slow = new ReachLog(TOPICS.connection(), cuts);
+        ReachLog ahead = new ReachLog(TOPICS.connection(), cuts)) {
+      for (int offset = 1; offset <= 100; offset++) {
+        slow.raiseTo(List.of(new Position(0, offset, 0), new Position(1, offset, 0)));
+        ahead.raiseTo(List.of(new Position(1, 500, 0)));
+      }
+    }
+    Map<Integer, Long> read = new HashMap<>();
+    ReachLog.addTo(read, TOPICS, cuts);
+    assertThat(read).isEqualTo(Map.of(0, 100L, 1, 500L));
+    assertThat(SharedBroker.values("takt-reached-" + input)).endsWith("takt1 100 500");
   }
 
   private static void deleteCuts(PinnedTopic pinned) throws Exception {
