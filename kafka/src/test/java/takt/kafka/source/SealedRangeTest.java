@@ -151,14 +151,15 @@ class SealedRangeTest {
   }
 
   @Test
-  @KnownBug(id = "E3", failsWith = "[the range's batches]")
-  void aRangeAgreesWithAJobThatCutsItsRecordsLater() throws Exception {
+  void aRangeIsRefusedUntilItAgreesWithAJobThatCutsItsRecordsLater() throws Exception {
     String topic = newTopic(1);
     long nowMs = System.currentTimeMillis();
     send(topic, 0, nowMs - 60_000, "old");
     send(topic, 0, nowMs + 20_000, "in the future");
-    try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd();
-        ReaderRun live = new ReaderRun(topic, "").until(2)) {
+    assertThatThrownBy(() -> new ReaderRun(topic, "end=latest").close())
+        .hasMessageContaining("offset 1 of partition 0 is stamped in the future");
+    try (ReaderRun live = new ReaderRun(topic, "").until(2);
+        ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd()) {
       assertThat(range.records).as("the range's batches").isEqualTo(live.records);
     }
   }
