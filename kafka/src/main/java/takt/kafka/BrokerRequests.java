@@ -48,6 +48,15 @@ import org.jspecify.annotations.Nullable;
  * one thread, except for {@link #wakeup}.
  */
 public final class BrokerRequests implements Closeable {
+  /** For a wire that asks only about the cluster. */
+  static final String NO_TOPIC = "";
+
+  /** After so long a silence, {@link SlowBrokers} looks whether a broker is only slow. */
+  private static final long DOUBTED_MS = 1_500;
+
+  /** So many of a slow broker's timeouts cover two handshakes and a few requests. */
+  private static final int SLOW_TURNS = 4;
+
   /** A broker that is this late with an answer may have lost its partitions to another. */
   private static final long OVERDUE_MS = 250;
 
@@ -70,6 +79,8 @@ public final class BrokerRequests implements Closeable {
   private final String topic;
   private final int timeoutMs;
   private final SlowAnswers slowAnswers;
+  private final SlowRequests slowRequests;
+  private final SlowBrokers slowBrokers;
   private final Metrics metrics = new Metrics();
   private final Metadata metadata;
   private final ApiVersions versions = new ApiVersions();
@@ -89,18 +100,24 @@ public final class BrokerRequests implements Closeable {
   private boolean wantsMetadata;
   private long dialAtMs = Long.MAX_VALUE;
   private int dialled;
+
+  /** Since when metadata has been awaited. */
+  private long askedSinceMs = Long.MAX_VALUE;
+
   private @Nullable KafkaException refusal;
 
   /** Connects to nothing yet. */
   public BrokerRequests(KafkaConnection connection, String topic) throws IOException {
     this.connection = connection;
     this.topic = topic;
+    slowBrokers = new SlowBrokers(connection);
     try {
       ConsumerConfig config = connection.wireConfig();
       LogContext log = new LogContext("[" + topic + "] ");
       List<String> bootstrap = config.getList("bootstrap.servers");
       timeoutMs = config.getInt("request.timeout.ms");
       slowAnswers = new SlowAnswers(timeoutMs);
+      slowRequests = new SlowRequests(timeoutMs);
       metadata = new TopicMetadata(config, log, topic);
       ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrap, metadata);
       client =
@@ -110,7 +127,8 @@ public final class BrokerRequests implements Closeable {
               log,
               metadata,
               versions,
-              id -> connections.put(id, LAST_CONNECTION.incrementAndGet()));
+              id -> connections.put(id, LAST_CONNECTION.incrementAndGet()),
+              slowBrokers::neededMs);
     } catch (KafkaException e) {
       metrics.close();
       throw connection.failure("set up a client", e);
@@ -130,7 +148,13 @@ public final class BrokerRequests implements Closeable {
 
   /** How long a broker may take over a request. */
   public int timeoutMs() {
-    return timeoutMs;
+    return (int) Math.max(timeoutMs, slowBrokers.neededMs());
+  }
+
+  /** Whether a wait that began at this time has lasted too long. Slow brokers get longer. */
+  public boolean hasOutlasted(long startNanos, Duration patience) {
+    return System.nanoTime() - startNanos
+        >= patience.plusMillis(SLOW_TURNS * slowBrokers.neededMs()).toNanos();
   }
 
   /** Whether the brokers have listed the topic, when last asked. */
@@ -174,7 +198,10 @@ public final class BrokerRequests implements Closeable {
 
   /** Asking whether the broker is ready keeps trying the direct way. */
   private Node wayTo(Node broker) {
-    if (overdueAtMs.containsKey(broker) || isReady(broker) || isThrottled(broker)) {
+    if (overdueAtMs.containsKey(broker)
+        || isReady(broker)
+        || isThrottled(broker)
+        || slowBrokers.isSlow(broker)) {
       return broker;
     }
     long nowMs = TIME.milliseconds();
@@ -217,6 +244,7 @@ public final class BrokerRequests implements Closeable {
     return Stream.ofNullable(info)
         .flatMap(its -> Stream.of(its.inSyncReplicas()))
         .filter(copy -> copy.id() != leader.id() && !copy.isEmpty() && !isOutOfReach(copy))
+        .filter(copy -> !slowBrokers.isSlow(leader) || !slowBrokers.isSlow(copy))
         .findFirst()
         .orElse(null);
   }
@@ -268,7 +296,10 @@ public final class BrokerRequests implements Closeable {
     if (ready || isThrottled(broker)) {
       silentSinceMs.remove(broker);
     } else {
-      silentSinceMs.putIfAbsent(broker, TIME.milliseconds());
+      long nowMs = TIME.milliseconds();
+      if (nowMs - silentSinceMs.computeIfAbsent(broker, unused -> nowMs) > DOUBTED_MS) {
+        slowBrokers.doubt(broker);
+      }
     }
     return ready;
   }
@@ -300,15 +331,18 @@ public final class BrokerRequests implements Closeable {
       int waitMs,
       Class<T> answerType,
       Consumer<@Nullable T> answered) {
-    slowAnswers.beginOther(broker, TIME.milliseconds() + waitMs);
+    long dueMs = TIME.milliseconds() + waitMs;
+    slowAnswers.beginOther(broker, dueMs);
+    int limitMs = slowRequests.begin(broker, request.apiKey(), dueMs);
     send(
         broker,
         request,
         waitMs,
-        timeoutMs,
+        limitMs,
         answerType,
         answer -> {
           slowAnswers.endOther(broker);
+          slowRequests.end(broker, answer != null, TIME.milliseconds());
           answered.accept(answer);
         });
   }
@@ -363,14 +397,27 @@ public final class BrokerRequests implements Closeable {
     return slowAnswers.isExcused(broker, TIME.milliseconds());
   }
 
-  /** Whether a broker is at work on a request, and has lately taken as long over a fetch. */
-  public boolean isSlow(Node broker) {
-    return slowAnswers.isExpected(broker, TIME.milliseconds());
+  /**
+   * Whether a broker is slow with everything, or is at work on a request and has lately taken as
+   * long.
+   *
+   * @param broker null for one that the brokers have yet to name
+   */
+  public boolean isSlow(@Nullable Node broker) {
+    if (broker == null) {
+      return metadata.fetch().isBootstrapConfigured() && slowBrokers.neededMs() > 0;
+    }
+    long nowMs = TIME.milliseconds();
+    return slowAnswers.isExpected(broker, nowMs)
+        || slowRequests.isExpected(broker, nowMs)
+        || slowBrokers.isSlow(broker);
   }
 
   /** Whether any broker {@link #isSlow}. */
   public boolean awaitsSlowBroker() {
-    return overdueAtMs.keySet().stream().anyMatch(this::isSlow);
+    return overdueAtMs.keySet().stream().anyMatch(this::isSlow)
+        || silentSinceMs.keySet().stream().anyMatch(slowBrokers::isSlow)
+        || isSlow(null);
   }
 
   private <T extends AbstractResponse> void send(
@@ -388,7 +435,7 @@ public final class BrokerRequests implements Closeable {
             request,
             nowMs,
             true,
-            waitMs + limitMs,
+            waitMs + Math.max(limitMs, timeoutMs()),
             answer -> {
               overdueAtMs.remove(broker);
               if (answer.hasResponse()) {
@@ -437,6 +484,10 @@ public final class BrokerRequests implements Closeable {
    * are dialled meanwhile, one by one. Returns whether metadata is awaited.
    */
   private boolean dialAnotherIfOverdue(Cluster known, long nowMs) {
+    askedSinceMs = metadata.updateRequested() ? Math.min(askedSinceMs, nowMs) : Long.MAX_VALUE;
+    if (nowMs - Math.max(askedSinceMs, metadata.lastSuccessfulUpdate()) > DOUBTED_MS) {
+      slowBrokers.doubtAll();
+    }
     List<Node> brokers = known.nodes();
     if (!metadata.updateRequested() || brokers.isEmpty() || client.hasReadyNodes(nowMs)) {
       dialAtMs = Long.MAX_VALUE;
@@ -476,7 +527,7 @@ public final class BrokerRequests implements Closeable {
       if (Thread.currentThread().isInterrupted()) {
         throw new InterruptedIOException("interrupted while waiting for " + this);
       }
-      if (System.nanoTime() - startNanos > patience.toNanos()) {
+      if (hasOutlasted(startNanos, patience)) {
         throw connection.failure(
             "reach partition %d of topic '%s'".formatted(partition, topic),
             refusal != null ? refusal : new TimeoutException("no leader answers"));
@@ -567,7 +618,8 @@ public final class BrokerRequests implements Closeable {
 
     @Override
     protected MetadataRequest.Builder newMetadataRequestBuilder() {
-      return new MetadataRequest.Builder(List.of(topic), false);
+      return new MetadataRequest.Builder(
+          topic.equals(NO_TOPIC) ? List.of() : List.of(topic), false);
     }
   }
 }

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.DefaultHostResolver;
 import org.apache.kafka.clients.Metadata;
@@ -18,7 +20,7 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,7 @@ public final class Detours {
    * As {@link ClientUtils#createNetworkClient} makes it, which takes no other selector.
    *
    * @param connecting hears the {@link Node#idString} of each connection that is begun
+   * @param neededMs the least time that a handshake and the client's own requests get just now
    */
   static NetworkClient client(
       ConsumerConfig config,
@@ -84,13 +87,14 @@ public final class Detours {
       LogContext log,
       Metadata metadata,
       ApiVersions versions,
-      Consumer<String> connecting) {
+      Consumer<String> connecting,
+      LongSupplier neededMs) {
     List<String> bootstrap = config.getList("bootstrap.servers");
     var start = ClientUtils.bootstrapConfiguration(config, bootstrap);
     return new NetworkClient(
         null,
         metadata,
-        new DetourSelector(config, metrics, log, connecting),
+        new DetourSelector(config, metrics, log, connecting, neededMs),
         config.getString("client.id"),
         1,
         config.getLong("reconnect.backoff.ms"),
@@ -98,8 +102,8 @@ public final class Detours {
         config.getInt("send.buffer.bytes"),
         config.getInt("receive.buffer.bytes"),
         config.getInt("request.timeout.ms"),
-        config.getLong("socket.connection.setup.timeout.ms"),
-        config.getLong("socket.connection.setup.timeout.max.ms"),
+        Integer.MAX_VALUE, // The selector ends handshakes, since these two cannot change.
+        Integer.MAX_VALUE,
         Time.SYSTEM,
         true,
         versions,
@@ -110,7 +114,14 @@ public final class Detours {
         config.getLong("metadata.recovery.rebootstrap.trigger.ms"),
         MetadataRecoveryStrategy.forName(config.getString("metadata.recovery.strategy")),
         start,
-        config.getBoolean("metadata.cluster.check.enable"));
+        config.getBoolean("metadata.cluster.check.enable")) {
+      @Override
+      public ClientRequest newClientRequest(
+          String node, AbstractRequest.Builder<?> request, long nowMs, boolean isAnswered) {
+        int limitMs = (int) Math.max(config.getInt("request.timeout.ms"), neededMs.getAsLong());
+        return newClientRequest(node, request, nowMs, isAnswered, limitMs, null);
+      }
+    };
   }
 
   /** A broker under a second name, so that the client keeps a second connection to it. */
@@ -120,19 +131,17 @@ public final class Detours {
     }
   }
 
-  private static final class DetourSelector extends Selector {
+  private static final class DetourSelector extends HandshakeSelector {
     private final Consumer<String> connecting;
     private boolean isDetour;
 
     DetourSelector(
-        ConsumerConfig config, Metrics metrics, LogContext log, Consumer<String> connecting) {
-      super(
-          config.getLong("connections.max.idle.ms"),
-          metrics,
-          Time.SYSTEM,
-          "wire",
-          ClientUtils.createChannelBuilder(config, Time.SYSTEM, log),
-          log);
+        ConsumerConfig config,
+        Metrics metrics,
+        LogContext log,
+        Consumer<String> connecting,
+        LongSupplier neededMs) {
+      super(config, metrics, log, neededMs);
       this.connecting = connecting;
     }
 

@@ -35,6 +35,8 @@ public record KafkaConnection(String bootstrap, Map<String, String> settings) {
   /** The id of Takt's own clients, which backpressure must not slow. */
   public static final String CLIENT_ID = "takt";
 
+  static final String REQUEST_TIMEOUT = "request.timeout.ms";
+
   private static final Pattern SECRET_NAME = Pattern.compile("password|secret|jaas|\\.key$");
   private static final Pattern SECRET_VALUE =
       Pattern.compile("(password|secret|user\\.info|token)\\s*[=:]|://[^/]*@");
@@ -78,6 +80,22 @@ public record KafkaConnection(String bootstrap, Map<String, String> settings) {
     Thread thread = new Thread(task, name);
     thread.setDaemon(true);
     return thread;
+  }
+
+  /** The same, for clients that give a handshake and a request at least this long. */
+  KafkaConnection waiting(long leastMs) {
+    Map<String, String> patient = new HashMap<>(settings);
+    for (String limit :
+        List.of(
+            REQUEST_TIMEOUT,
+            "socket.connection.setup.timeout.ms",
+            "socket.connection.setup.timeout.max.ms")) {
+      patient.put(limit, String.valueOf(Math.max(leastMs, millis(limit))));
+    }
+    patient.computeIfPresent(
+        "default.api.timeout.ms",
+        (limit, ms) -> String.valueOf(Math.max(2 * leastMs, millis(limit))));
+    return new KafkaConnection(bootstrap, patient);
   }
 
   public Admin admin() throws IOException {
@@ -202,7 +220,7 @@ public record KafkaConnection(String bootstrap, Map<String, String> settings) {
     merged.putAll(defaults);
     merged.put("ssl.engine.factory.class", SharedTls.class);
     // Kafka refuses a limit for a whole call that is shorter than the one for its request.
-    long callMs = millis("request.timeout.ms") * 2 + millis("linger.ms");
+    long callMs = millis(REQUEST_TIMEOUT) * 2 + millis("linger.ms");
     for (String limit : List.of("default.api.timeout.ms", "delivery.timeout.ms")) {
       merged.computeIfPresent(
           limit,
@@ -217,7 +235,7 @@ public record KafkaConnection(String bootstrap, Map<String, String> settings) {
   }
 
   /** Zero unless the user has set a number. Kafka's client refuses anything else by name. */
-  private long millis(String setting) {
+  long millis(String setting) {
     String text = settings.getOrDefault(setting, "").strip();
     return text.matches("\\d{1,10}") ? Long.parseLong(text) : 0;
   }

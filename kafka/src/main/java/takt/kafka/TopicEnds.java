@@ -95,7 +95,7 @@ public final class TopicEnds {
       if (Thread.currentThread().isInterrupted()) {
         throw new InterruptedIOException("interrupted while waiting for " + wire);
       }
-      if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+      if (wire.hasOutlasted(startNanos, PATIENCE)) {
         throw trouble(lacking().findFirst().orElseThrow());
       }
       if (System.nanoTime() - askAtNanos >= 0) {

@@ -53,20 +53,23 @@ public final class Topics implements Closeable {
   private static final int ANY_ANSWER_WITHIN_MS = 2_000;
 
   private final KafkaConnection connection;
-  private final Admin admin;
+  private final AdminClients clients;
   private final int mostTries;
 
   public Topics(KafkaConnection connection) throws IOException {
-    this(connection, connection.admin());
+    this(
+        connection,
+        new AdminClients(connection, connection.admin(), ms -> connection.waiting(ms).admin()),
+        TRIES);
   }
 
   Topics(KafkaConnection connection, Admin admin) {
-    this(connection, admin, TRIES);
+    this(connection, new AdminClients(connection, admin, ms -> admin), TRIES);
   }
 
-  private Topics(KafkaConnection connection, Admin admin, int mostTries) {
+  private Topics(KafkaConnection connection, AdminClients clients, int mostTries) {
     this.connection = connection;
-    this.admin = admin;
+    this.clients = clients;
     this.mostTries = mostTries;
   }
 
@@ -76,12 +79,12 @@ public final class Topics implements Closeable {
 
   /** For a call that has a deadline of its own. Any other goes through {@link #askAnyBroker}. */
   public Admin admin() {
-    return admin;
+    return clients.clientFor("");
   }
 
   /** The same client with one try for each call, for work that is done again soon in any case. */
   public Topics tryingOnce() {
-    return new Topics(connection, admin, 1);
+    return new Topics(connection, clients, 1);
   }
 
   /**
@@ -91,10 +94,18 @@ public final class Topics implements Closeable {
    */
   public <T> T askAnyBroker(String doing, Function<Admin, Future<T>> call) throws IOException {
     for (int tries = 1; ; tries++) {
+      long startNanos = System.nanoTime();
       try {
-        return connection.await(doing, call.apply(admin));
+        T answer = connection.await(doing, call.apply(clients.clientFor(doing)));
+        clients.answered(doing, (System.nanoTime() - startNanos) / 1_000_000);
+        return answer;
       } catch (KafkaFailure e) {
-        if (!e.is(TimeoutException.class) || tries == mostTries || !answersAtAll()) {
+        if (!e.is(TimeoutException.class)) {
+          throw e;
+        }
+        boolean answers = answersAtAll();
+        clients.timedOut(doing, answers);
+        if (tries == mostTries || !answers) {
           throw e;
         }
       }
@@ -104,7 +115,7 @@ public final class Topics implements Closeable {
   private boolean answersAtAll() throws IOException {
     var soon = new DescribeClusterOptions().timeoutMs(ANY_ANSWER_WITHIN_MS);
     try {
-      connection.await("reach a broker", admin.describeCluster(soon).clusterId());
+      connection.await("reach a broker", admin().describeCluster(soon).clusterId());
       return true;
     } catch (KafkaFailure e) {
       return false;
@@ -178,7 +189,7 @@ public final class Topics implements Closeable {
       return valuesOf(
           connection.await(
               "read a broker's settings",
-              admin.describeConfigs(List.of(resource)).all().thenApply(m -> m.get(resource))));
+              admin().describeConfigs(List.of(resource)).all().thenApply(m -> m.get(resource))));
     } catch (KafkaFailure e) {
       if (e.is(AuthorizationException.class)) {
         return Map.of();
@@ -318,7 +329,7 @@ public final class Topics implements Closeable {
 
   @Override
   public void close() {
-    admin.close(Duration.ZERO);
+    clients.close();
   }
 
   private interface Question<T> {

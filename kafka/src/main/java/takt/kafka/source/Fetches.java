@@ -184,8 +184,7 @@ final class Fetches implements AutoCloseable {
   }
 
   private boolean isOfSlowBroker(int partition) {
-    Node broker = servedBy.getOrDefault(partition, wire.leader(partition));
-    return broker != null && wire.isSlow(broker);
+    return wire.isSlow(servedBy.getOrDefault(partition, wire.leader(partition)));
   }
 
   /** Stops counting a partition as awaited, since nothing of it is wanted for now. */
@@ -246,7 +245,7 @@ final class Fetches implements AutoCloseable {
       throw new InterruptedIOException("interrupted while reading " + wire);
     }
     // A quota can silence a broker for as long as it likes, so only time without one counts.
-    if (System.nanoTime() - Math.max(startNanos, throttledUntilNanos) >= PATIENCE.toNanos()
+    if (wire.hasOutlasted(Math.max(startNanos, throttledUntilNanos), PATIENCE)
         && !wire.awaitsSlowBroker()) {
       String reason = waitingFor();
       throw new IOException(

@@ -32,7 +32,8 @@ final class PlainWrites {
   private PlainWrites() {}
 
   /** A request that appends some records to each of some partitions. */
-  static ProduceRequest.Builder request(BrokerRequests wire, Map<Integer, SimpleRecord[]> records) {
+  static ProduceRequest.Builder request(
+      BrokerRequests wire, Map<Integer, SimpleRecord[]> records, int replicatedWithinMs) {
     var topic =
         new ProduceRequestData.TopicProduceData().setName(wire.topic()).setTopicId(wire.topicId());
     records.forEach(
@@ -48,7 +49,7 @@ final class PlainWrites {
                       .setIndex(partition)
                       .setRecords(MemoryRecords.withRecords(compression, its)));
         });
-    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(wire.timeoutMs());
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(replicatedWithinMs);
     request.topicData().add(topic);
     return ProduceRequest.builder(request);
   }
@@ -71,8 +72,7 @@ final class PlainWrites {
     long startNanos = System.nanoTime();
     boolean limitRaised = false;
     while (true) {
-      while (!hasReadyLeader(wire, partition)
-          && System.nanoTime() - startNanos < PATIENCE.toNanos()) {
+      while (!hasReadyLeader(wire, partition) && !wire.hasOutlasted(startNanos, PATIENCE)) {
         wire.passLeadOn(partition);
         wire.poll(RETRY_MS);
       }
@@ -82,7 +82,12 @@ final class PlainWrites {
       ProduceResponse answer =
           wire.ask(
               partition,
-              () -> request(wire, Map.of(partition, records)),
+              () ->
+                  request(
+                      wire,
+                      Map.of(partition, records),
+                      (int)
+                          Math.max(wire.timeoutMs(), (System.nanoTime() - startNanos) / 1_000_000)),
               ProduceResponse.class,
               Duration.ZERO);
       Errors error =
@@ -102,7 +107,8 @@ final class PlainWrites {
       boolean mayPass =
           error == Errors.INVALID_TIMESTAMP
               ? waitedNanos < SETTING_SPREADS.toNanos()
-              : error.exception() instanceof RetriableException && waitedNanos < PATIENCE.toNanos();
+              : error.exception() instanceof RetriableException
+                  && !wire.hasOutlasted(startNanos, PATIENCE);
       if (!mayPass) {
         throw connection.failure("write to topic '" + wire.topic() + "'", error.exception());
       }

@@ -32,6 +32,9 @@ import takt.kafka.BrokerRequests;
  * For one thread.
  */
 final class SealKeeper {
+  /** The wire gives up sooner, unless it has found the brokers slow. */
+  private static final int REPLICATED_WITHIN_MS = 60_000;
+
   /** What is done next with a log. */
   private enum Task {
     /** Comes before the search, so that no seal written during the search is skipped. */
@@ -189,8 +192,7 @@ final class SealKeeper {
   }
 
   private boolean hasSlowLeader(int partition) {
-    Node leader = wire.leader(partition);
-    return leader != null && wire.isSlow(leader);
+    return wire.isSlow(wire.leader(partition));
   }
 
   /** Which logs the readers need depends on how many there are, which the brokers must say. */
@@ -246,7 +248,11 @@ final class SealKeeper {
       request
           .logs()
           .forEach(log -> log.content.sends(requireNonNull(request.entries().get(log.partition))));
-      send(request, PlainWrites.request(wire, records), ProduceResponse.class, this::appends);
+      send(
+          request,
+          PlainWrites.request(wire, records, REPLICATED_WITHIN_MS),
+          ProduceResponse.class,
+          this::appends);
     } else {
       send(request, search(request), ListOffsetsResponse.class, this::finds);
     }

@@ -1,7 +1,6 @@
 package takt.kafka.source;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +18,6 @@ record UncutRecords(
     Beginning beginning, List<Long> firstOffsets, Timestamps timestamps, LongSupplier clockMs) {
   /** A job that has stored no cut for this long is not closing a batch. A whole submit has 20 s. */
   private static final long PATIENCE_MS = 4_000;
-
-  
 
   /** Looks at the topic of cuts anew. */
   interface Look {

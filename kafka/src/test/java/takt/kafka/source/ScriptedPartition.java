@@ -92,13 +92,16 @@ abstract class ScriptedPartition {
   /** How long each fetch takes, on the true clock. */
   volatile long fetchTakesMs = 2;
 
+  /** The same for every request. */
+  volatile long requestTakesMs;
+
   volatile boolean holdsRequest;
   volatile TimestampType stamps = TimestampType.CREATE_TIME;
   volatile Errors othersSay = Errors.NONE;
   volatile Errors leaderSays = Errors.NONE;
 
   private Brokers brokers;
-  private KafkaConnection connection;
+  KafkaConnection connection;
   private String pinned;
   Source source;
   SourceReader reader;
@@ -290,6 +293,7 @@ abstract class ScriptedPartition {
 
     @Override
     void heard(int id) {
+      LockSupport.parkNanos(requestTakesMs * 1_000_000);
       while (hidden.contains(id)) {
         LockSupport.parkNanos(2_000_000);
       }

@@ -1,9 +1,11 @@
 package takt.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import takt.kafka.Topics;
 
 /** The brokers need longer than the request's timeout of 2 s for every fetch. */
 @Timeout(60)
@@ -20,5 +22,20 @@ class SlowBrokerTest extends ScriptedPartition {
     assertThat(reader.isPatient()).isTrue();
     cutUntil(() -> batches.size() == 2, 0);
     assertThat(batches).containsExactly(0L, 2L);
+  }
+
+  @Test
+  @Timeout(180)
+  void aNewReaderAndAnAdminClientGetOnThoughEveryRequestTakesThatLong() throws Exception {
+    requestTakesMs = 2_200;
+    timesMs.add(clock.get());
+    startOver();
+    try (Topics topics = new Topics(connection)) {
+      while (catchThrowable(topics::clusterId) != null) {
+        assertThat(Thread.currentThread().isInterrupted()).isFalse();
+      }
+    }
+    cutUntil(() -> !batches.isEmpty() && reader.isPatient(), 5);
+    assertThat(batches).startsWith(0L);
   }
 }
