@@ -28,6 +28,7 @@ import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
 import takt.api.connector.SourceReader;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** Jobs on one topic make the same batches, or one of them is refused. */
 @Timeout(120)
@@ -398,6 +399,24 @@ class AgreementTest {
     try (ReaderRun backfill = new ReaderRun(untraced, "").until(2)) {
       assertThat(backfill.records).hasSize(2);
       assertThat(gapBatches(backfill)).as("by their timestamps").isZero();
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N811", failsWith = "cuts are lost")
+  void aJobThatIsFarBehindAnotherGoesOnAfterTheCutsAreDeleted() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun behind = new ReaderRun(topic, "").untilNow();
+        ReaderRun ahead = overtake(behind, topic)) {
+      ahead.moveToAnotherWorker(); // It then has as few of the seals as after 150 batches.
+      deleteCuts(topic);
+      FutureTask<ReaderRun> other = new FutureTask<>(() -> ahead.recoverUntil(2).untilNow());
+      new Thread(other).start();
+      try {
+        assertThat(behind.recoverUntil(2).records).hasSize(2);
+      } finally {
+        other.cancel(true);
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -166,11 +167,17 @@ class SealedRangeTest {
 
   @Test
   void aRangeThatHasEndedNeedsNoLaterRecord() throws Exception {
+    assertNeedsNoLaterRecord(UnaryOperator.identity());
+  }
+
+  private static void assertNeedsNoLaterRecord(UnaryOperator<String> stored) throws Exception {
     String topic = newTopic(1);
     long endMs = System.currentTimeMillis() - 10_000;
     send(topic, 0, endMs - 500, "inside");
     send(topic, 0, endMs + 500, "outside");
-    try (ReaderRun range = new ReaderRun(topic, "end=" + Instant.ofEpochMilli(endMs)).untilEnd()) {
+    try (ReaderRun range =
+        new ReaderRun(SharedBroker.address(topic, "end=" + Instant.ofEpochMilli(endMs)), stored)
+            .untilEnd()) {
       SharedBroker.ADMIN
           .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
           .all()
@@ -210,6 +217,12 @@ class SealedRangeTest {
       range.backAt(range.positions(), 50).reopen();
       assertThat(range.untilEnd().records).hasSize(byTime ? 1 : 2);
     }
+  }
+
+  @Test
+  @KnownBug(id = "R4-T28", failsWith = "trimmed")
+  void norDoesARangeOfAnEarlierRelease() throws Exception {
+    assertNeedsNoLaterRecord(pin -> pin.replaceAll(",\"closing_\\w+\":\\[\\d+]", ""));
   }
 
   @Test
