@@ -1,0 +1,50 @@
+package takt.cli.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static takt.cli.kafka.KafkaCluster.takt;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import takt.tools.bench.BenchCluster;
+import takt.knownbugs.KnownBug;
+
+@Timeout(240)
+class SkipInMirrorTest {
+  @Test
+  @KnownBug(id = "R4-T12", failsWith = "[the heir's rejects]")
+  void aSkippedRecordStaysRejected(@TempDir Path dir) throws Exception {
+    try (KafkaCluster cluster = new KafkaCluster(dir.resolve("cluster"))) {
+      String at = "--cluster=" + cluster.local.folder();
+      sendToBoth(cluster, 0);
+      takt("submit", at, "--name=old", "fraud", "--source=" + cluster.address("in"));
+      BenchCluster.await("a record", () -> cluster.client.job("old").records() == 1);
+      takt("skip", at, "--name=old", "0:1");
+      takt("stop", at, "--name=old");
+      Path export = dir.resolve("export");
+      takt("export", at, "--name=old", "--to=" + export);
+      sendToBoth(cluster, 1);
+
+      takt("submit", at, "--name=heir", "--from=" + export, "--source=" + cluster.address("mirror"));
+
+      BenchCluster.await("the next record", () -> cluster.client.job("heir").records() == 2);
+      assertThat(cluster.stored("heir", "rejects")).as("the heir's rejects").hasSize(1);
+    }
+  }
+
+  private static void sendToBoth(KafkaCluster cluster, int id) throws Exception {
+    long nowMs = System.currentTimeMillis();
+    byte[] value = KafkaJobsTest.lines(id, id + 1).strip().getBytes(UTF_8);
+    try (var producer = cluster.topics.connection().producer(Map.of(), Map.of())) {
+      for (String topic : List.of("in", "mirror")) {
+        cluster.topics.createIfMissing(topic, 1, Map.of("message.timestamp.type", "CreateTime"));
+        producer.send(new ProducerRecord<byte[], byte[]>(topic, 0, nowMs, null, value)).get();
+      }
+    }
+  }
+}
