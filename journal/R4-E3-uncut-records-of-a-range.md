@@ -6,7 +6,7 @@
 
 **Cause.** The range took the cuts as they stood at its submit, and went by timestamps beyond them.
 
-**Fix.** `UncutRecords` makes the submit wait, for up to 4 s, until a running job has sealed the range's end and no uncut record is up to 30 s ahead. If one still is, the submit is refused, and names the time from which it will pass. Where brokers stamp, a range believes them as far as a live job does.
+**Fix.** `UncutRecords` makes the submit wait, for up to 4 s, until a running job has sealed the range's end and no uncut record is up to 30 s ahead. If one still is, the submit is refused, and names the time from which it will pass.  Where brokers stamp, [the stamps decide](R4-T52-range-reads-past-its-end.md), and nothing is awaited.
 
 | instead | why not |
 | --- | --- |

@@ -11,8 +11,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import takt.tools.bench.BenchCluster;
 import takt.knownbugs.KnownBug;
+import takt.tools.bench.BenchCluster;
 
 @Timeout(240)
 class SkipInMirrorTest {
@@ -30,7 +30,8 @@ class SkipInMirrorTest {
       takt("export", at, "--name=old", "--to=" + export);
       sendToBoth(cluster, 1);
 
-      takt("submit", at, "--name=heir", "--from=" + export, "--source=" + cluster.address("mirror"));
+      takt(
+          "submit", at, "--name=heir", "--from=" + export, "--source=" + cluster.address("mirror"));
 
       BenchCluster.await("the next record", () -> cluster.client.job("heir").records() == 2);
       assertThat(cluster.stored("heir", "rejects")).as("the heir's rejects").hasSize(1);

@@ -45,6 +45,7 @@ final class Beginning implements Fetches.Subject {
   private final TopicDescription topic;
   private final boolean gaps;
   private final long nowMs;
+  private final long madeNanos = System.nanoTime();
 
   Beginning(Topics topics, TopicDescription topic, boolean gaps, long nowMs) {
     this.topics = topics;
@@ -266,8 +267,10 @@ final class Beginning implements Fetches.Subject {
     return new RecordSearch(topics, topic.name(), this, gaps, patience);
   }
 
+  /** It believes a timestamp as far as a live job does that reads these ends now. */
   private TopicRange rangeOf(List<Long> ends, long endMs) {
-    return new TopicRange(ends, endMs, nowMs + CutRules.AHEAD_MS, null, false, null, null);
+    long readMs = nowMs + (System.nanoTime() - madeNanos) / 1_000_000;
+    return new TopicRange(ends, endMs, readMs + CutRules.MAX_AHEAD_MS, null, false, null, null);
   }
 
   /** Where the partitions end for a reader of committed records: before any open transaction. */

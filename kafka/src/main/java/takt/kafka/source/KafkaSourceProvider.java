@@ -129,9 +129,9 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
         CutTopicSetup.Found found = CutTopicSetup.find(address, topic, origins);
         cuts = found == null ? null : found.pin();
         range = range.following(found == null ? null : found.stored());
-        if (found != null && exported == null) {
+        if (found != null && exported == null && timestamps == Timestamps.PRODUCERS) {
           range =
-              new UncutRecords(beginning, offsets, timestamps, clockMs)
+              new UncutRecords(beginning, offsets, clockMs)
                   .await(range, () -> requireNonNull(CutTopicSetup.find(address, topic, origins)));
         }
       } else if (exported.isEmpty() && !address.option("cuts").orElse("").equals("none")) {

@@ -45,11 +45,6 @@ record TopicRange(
     return new TopicRange(endOffsets, endMs, submitMs, cuts, presumed, offsets, timesMs);
   }
 
-  TopicRange believing(long untilMs) {
-    return new TopicRange(
-        endOffsets, endMs, untilMs, cuts, presumed, closingOffsets, closingTimesMs);
-  }
-
   /** Where a partition that is read from an offset ends at the latest. */
   long endFrom(int partition, long offset) {
     return closingOffsets != null

@@ -10,12 +10,12 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * The records of a new range that no job has cut. The range stores no cuts, so it takes them only
- * if every job will put them in the same batches. That does not hold for one that is stamped in the
- * future, nor for one whose batch a running job is closing. Blocks.
+ * The records of a new range that their producers have stamped, and no job has cut. The range
+ * stores no cuts, so it takes them only if every job will put them in the same batches. That does
+ * not hold for one that is stamped in the future, nor for one whose batch a running job is closing.
+ * Blocks.
  */
-record UncutRecords(
-    Beginning beginning, List<Long> firstOffsets, Timestamps timestamps, LongSupplier clockMs) {
+record UncutRecords(Beginning beginning, List<Long> firstOffsets, LongSupplier clockMs) {
   /** A job that has stored no cut for this long is not closing a batch. A whole submit has 20 s. */
   private static final long PATIENCE_MS = 4_000;
 
@@ -28,7 +28,7 @@ record UncutRecords(
    * Waits until the range has no such record, and gives it with the cuts that are stored by then.
    */
   TopicRange await(TopicRange asked, Look cuts) throws IOException {
-    long aheadMs = timestamps == Timestamps.BROKERS ? CutRules.MAX_AHEAD_MS : CutRules.AHEAD_MS;
+
     List<Long> uncut = new ArrayList<>(firstOffsets);
     for (long startNanos = System.nanoTime();
         ;
@@ -36,15 +36,13 @@ record UncutRecords(
       boolean isLast = System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(PATIENCE_MS);
       CutTopicSetup.Found found = cuts.now();
       long nowMs = clockMs.getAsLong();
-      TopicRange range =
-          asked.following(found.stored()).believing(Math.max(asked.submitMs(), nowMs + aheadMs));
+      TopicRange range = asked.following(found.stored());
       long lastCutMs = passOverCut(found.pin(), range, uncut);
       boolean isClosing =
-          timestamps == Timestamps.PRODUCERS
-              && lastCutMs > nowMs - PATIENCE_MS
+          lastCutMs > nowMs - PATIENCE_MS
               && IntStream.range(0, uncut.size())
                   .anyMatch(each -> uncut.get(each) < range.endFrom(each, uncut.get(each)));
-      Optional<String> early = describeEarly(range, uncut);
+      Optional<String> early = describeEarly(range, uncut, nowMs);
       if (isLast && early.isPresent() && !found.pin().acceptsLoss()) {
         throw new IllegalArgumentException(
             "%s. No job has cut it yet, and one could put it in another batch than this range. Submit again after that time, give an earlier end, or add accept=%s to the address"
@@ -56,10 +54,11 @@ record UncutRecords(
     }
   }
 
-  private Optional<String> describeEarly(TopicRange range, List<Long> uncut) throws IOException {
+  private Optional<String> describeEarly(TopicRange range, List<Long> uncut, long nowMs)
+      throws IOException {
     try (RecordSearch search = beginning.search(Beginning.SEARCH_PATIENCE)) {
       return search
-          .firstOfEach(range, uncut, range.submitMs() + 1, range.submitMs() + CutRules.MAX_AHEAD_MS)
+          .firstOfEach(range, uncut, nowMs + CutRules.AHEAD_MS, range.submitMs())
           .entrySet()
           .stream()
           .findFirst()

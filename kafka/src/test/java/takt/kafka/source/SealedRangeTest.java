@@ -225,6 +225,19 @@ class SealedRangeTest {
     assertNeedsNoLaterRecord(pin -> pin.replaceAll(",\"closing_\\w+\":\\[\\d+]", ""));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&cuts=none"})
+  void aRecordThatIsStampedJustAfterTheSubmitBeganEndsItToo(String cuts) throws Exception {
+    String topic = newTopic(1);
+    long nowMs = System.currentTimeMillis();
+    send(topic, 0, nowMs - 20_000, "inside");
+    send(topic, 0, nowMs + 20_000, "outside");
+    String options = "end=" + Instant.ofEpochMilli(nowMs - 10_000) + cuts;
+    try (ReaderRun range = new ReaderRun(topic, options).untilEnd()) {
+      assertThat(range.values()).containsExactly("inside");
+    }
+  }
+
   @Test
   void aRangeWaitsForATimestampThatIsALittleAhead() throws Exception {
     String topic = newTopic(1);
