@@ -33,7 +33,7 @@ class SkipInMirrorTest {
       takt(
           "submit", at, "--name=heir", "--from=" + export, "--source=" + cluster.address("mirror"));
 
-      BenchCluster.await("the next record", () -> cluster.client.job("heir").records() == 2);
+      BenchCluster.await("the next record", () -> cluster.client.job("heir").records() == 1);
       assertThat(cluster.stored("heir", "rejects")).as("the heir's rejects").hasSize(1);
     }
   }

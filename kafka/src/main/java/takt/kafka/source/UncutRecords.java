@@ -88,8 +88,11 @@ record UncutRecords(Beginning beginning, List<Long> firstOffsets, LongSupplier c
           new RangeSeals(topic, stored, all, Math.max(0, lastMs - PartitionSealer.LOOK_BACK_MS));
       for (int partition : all) {
         long end = range.endFrom(partition, offsets.get(partition));
-        for (List<Seal> more;
-            offsets.get(partition) < end && !(more = seals.next(partition)).isEmpty(); ) {
+        while (offsets.get(partition) < end) {
+          List<Seal> more = seals.next(partition);
+          if (more.isEmpty()) {
+            break;
+          }
           long sealed =
               more.stream().mapToLong(Seal::offset).reduce(offsets.get(partition), Math::max);
           offsets.set(partition, Math.min(end, sealed));
