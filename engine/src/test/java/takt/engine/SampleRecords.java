@@ -38,6 +38,7 @@ import takt.engine.meta.Tokens;
 import takt.engine.publish.AppendProgress;
 import takt.engine.publish.ShardBound;
 import takt.engine.publish.SinkWon;
+import takt.engine.publish.SoundTerms;
 
 /** Makes values of any record that has a wire form, and spells them out. */
 final class SampleRecords {
@@ -58,6 +59,7 @@ final class SampleRecords {
           Precedents.FORMAT,
           AppendProgress.FORMAT,
           SinkWon.FORMAT,
+          SoundTerms.FORMAT,
           ShardBound.FORMAT,
           Export.FORMAT,
           StoredFile.FORMAT,

@@ -35,6 +35,7 @@ import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.WaitReasons;
+import takt.engine.publish.LogAudit;
 import takt.engine.remake.RemakeMessages;
 import takt.store.Blocks;
 import takt.store.client.BlockClient;
@@ -105,6 +106,9 @@ public final class Coordinator {
     messenger.on(
         Control.Halted.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.halted(m))));
+    messenger.on(
+        LogAudit.Passed.class,
+        (from, m) -> inTerm(now -> now.withJob(m.asked().job(), job -> job.audited(m))));
     messenger.on(
         CopyAhead.Ready.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.copied(m))));

@@ -113,6 +113,12 @@ public final class PublishTuning {
    */
   public static final long STORE_EVERY_MS = 500;
 
+  /** How often a publisher stores which of its logs it has read for gaps, if there is news. */
+  public static final long STORE_TERMS_MS = 2_000;
+
+  /** The pause between the questions of a job's last check doubles up to this. */
+  public static final long LONGEST_AUDIT_PAUSE_MS = 1_000;
+
   /** Publishers repeat their news this often, in case it was lost. */
   public static final long TELL_EVERY_MS = 5_000;
 

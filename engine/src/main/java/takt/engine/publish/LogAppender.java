@@ -3,6 +3,7 @@ package takt.engine.publish;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +184,20 @@ final class LogAppender {
   /** Whether the released entries before this index are durable. */
   boolean has(int log, long end) {
     return tail(log).first >= end;
+  }
+
+  /**
+   * The logs that a request since this time has shown to have all entries before a mark. The others
+   * are looked at.
+   */
+  BitSet holdingSince(long sinceMs, AppendProgress.Mark mark) {
+    BitSet logs = new BitSet();
+    for (Tail tail : tails.values()) {
+      tail.confirmed &= tail.confirmedAtMs >= sinceMs;
+      logs.set(tail.log, tail.confirmed && tail.tip.entries() >= mark.entries()[tail.log]);
+    }
+    schedule();
+    return logs;
   }
 
   List<End> tips() {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.AuditedLogs;
 import takt.api.connector.Logs.Tip;
 import takt.base.Messenger.Route;
 import takt.engine.job.JobRecord;
@@ -154,6 +155,9 @@ final class LogsPublisher {
     steps =
         new PreparedAppends(
             context, log, gatherers, times, mark.nextBatch(), slot::owns, this::advance);
+    if (openLogs.logs instanceof AuditedLogs audited) {
+      new SoundTermStore(scope, job.id(), openLogs.route, audited, appender::tips).begin();
+    }
     peers.greet();
     scope.every(Intervals.QUICK_LOOK_MS, this::lookForHoldups);
     scope.every(PublishTuning.TELL_EVERY_MS, peers::tellAll);
@@ -176,6 +180,10 @@ final class LogsPublisher {
 
   void heard(Route route, GatherPlan.Sections sections) {
     steps.heard(route, sections);
+  }
+
+  LogAppender appender() {
+    return appender;
   }
 
   WriterNotice notice() {

@@ -49,6 +49,7 @@ public final class Publisher {
 
   private final SinkAccess reach;
   private final Relays relays;
+  private final LogAudit audit;
 
   /** Null in a second twin, after whose start the first commits too. */
   private final AppendProgress.@Nullable Start ownStart;
@@ -119,6 +120,7 @@ public final class Publisher {
             shard -> publisherContext.sink().reach(),
             strand);
     relays = new Relays(scope, host.messenger());
+    audit = new LogAudit(scope, host, job, publisherContext.route(), this::refused);
     place(place);
   }
 
@@ -214,6 +216,12 @@ public final class Publisher {
     }
   }
 
+  void heard(Route from, LogAudit.Ask ask) {
+    if (share != null && openLogs != null) {
+      audit.answer(from, ask, openLogs.logs, share.appender());
+    }
+  }
+
   void heard(WriterNotice.Given given) {
     if (share != null) {
       share.notice().heard(given);
@@ -235,6 +243,7 @@ public final class Publisher {
     List<LogAppender.End> ends = share == null ? List.of() : share.ownEnds();
     isClosed = true;
     halt();
+    audit.close();
     host.reasons().clear(job.id(), topic);
     OpenLogs open = openLogs;
     skipStep = () -> closeLogs(done);

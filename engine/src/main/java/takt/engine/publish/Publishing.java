@@ -43,6 +43,8 @@ public final class Publishing {
         .on(WriterNotice.Plea.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
     host.messenger()
         .on(WriterNotice.Given.class, (from, m) -> tell(m.sink(), each -> each.heard(m)));
+    host.messenger()
+        .on(LogAudit.Ask.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
     host.messenger().on(SinkAccess.Question.class, this::asked);
     host.messenger().on(RollCall.Call.class, this::called);
     Strand once = world.strand("sorting-leftovers");

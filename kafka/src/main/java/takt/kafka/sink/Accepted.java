@@ -41,6 +41,16 @@ record Accepted(
         .formatted(purpose, option, value);
   }
 
+  /** The sentence that tells how to accept a gap before a record with this timestamp. */
+  static String howToGoOnBehind(long timestampMs) {
+    return how("go on without them", GAPS, Math.max(System.currentTimeMillis(), timestampMs + 1));
+  }
+
+  /** The same for a job that the gap has failed. */
+  static String howToResumeBehind(long timestampMs) {
+    return howToGoOnBehind(timestampMs) + " Then resume the job.";
+  }
+
   Accepted withLoss(long beforeBatch, long producerId) {
     List<Long> ids = Stream.concat(producerIds.stream(), Stream.of(producerId)).toList();
     return new Accepted(beforeBatch, ids, repeatsBefore, gapsBeforeMs, cluster, idsThere, moved);

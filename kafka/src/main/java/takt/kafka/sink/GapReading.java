@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import takt.api.connector.Logs.Tip;
  * Follows the sequences of a job, and of the exported jobs before it, through a partition's record
  * batches from some offset on. For one thread.
  */
-final class GapReading implements Consumer<RecordBatch> {
+sealed class GapReading implements Consumer<RecordBatch> permits HoleSearch {
   /**
    * A job that has rows in the partition.
    *
@@ -67,9 +68,15 @@ final class GapReading implements Consumer<RecordBatch> {
     return gap != null || next >= end;
   }
 
-  /** Notes that all record batches before an offset have been shown. */
-  void reached(long offset) {
-    next = Math.max(next, offset);
+  /** Goes on with one fetch. Blocks. */
+  void fetch(SinkPartition partition) throws InterruptedException, ExecutionException {
+    long reached = partition.read(extent, next, this).get();
+    next = Math.max(next, reached);
+  }
+
+  /** One between the record batches that were read. */
+  @Nullable Gap gapSoFar() {
+    return gap;
   }
 
   /** For a reading that is over. */

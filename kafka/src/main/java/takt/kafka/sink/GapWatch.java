@@ -1,16 +1,23 @@
 package takt.kafka.sink;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.api.connector.AuditedLogs;
+import takt.api.connector.AuditedLogs.Term;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs.Tip;
 import takt.kafka.KafkaConnection;
@@ -21,8 +28,8 @@ import takt.kafka.sink.SinkPartition.Extent;
 /**
  * Looks for rows that one topic's partitions have lost before rows that they still have, or before
  * the job took them over. Those cannot be put back in order. Files change only while a broker is
- * down, so a publisher reads a partition once for each leader epoch. That happens slowly, on a
- * thread and a connection of its own, and publishing does not wait for it. Thread-safe.
+ * down, so a publisher reads a partition once for each leader epoch. That happens on a thread and a
+ * connection of its own, and slowly unless somebody {@linkplain ReadingPace waits}. Thread-safe.
  */
 final class GapWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GapWatch.class);
@@ -42,18 +49,13 @@ final class GapWatch implements AutoCloseable {
     PAGES,
     /** The record batch before the job's opening; see {@link Inheritance}. */
     SEAM,
+    /** See {@link HoleSearch}. */
+    SAMPLES,
     NEWEST,
     WHOLE
   }
 
   private record Task(int partition, Part part) {}
-
-  /** While this lasts, a partition loses nothing. */
-  private record Term(long identity, int leaderEpoch) {
-    static Term of(Extent extent) {
-      return new Term(extent.identity(), extent.leaderEpoch());
-    }
-  }
 
   private final PinnedSink pinned;
   private final SinkHome home;
@@ -65,6 +67,14 @@ final class GapWatch implements AutoCloseable {
 
   /** By partition, the last for which it is read. */
   private final Map<Integer, Term> terms = new HashMap<>();
+
+  /** By partition, the last in which some publisher has read all of it. */
+  private final Map<Integer, Term> sound = new HashMap<>();
+
+  private final ReadingPace pace = new ReadingPace();
+
+  /** Why the last fetch has failed, if it has. */
+  private volatile String trouble = "";
 
   /** They take turns, with one fetch each. */
   private final Map<Task, GapReading> running = new LinkedHashMap<>();
@@ -91,17 +101,87 @@ final class GapWatch implements AutoCloseable {
     this.found = found;
   }
 
+  /** Whether an operator has accepted that rows are missing before a record with this timestamp. */
+  boolean areAcceptedAt(long timestampMs) {
+    return acceptedBeforeMs > Math.max(0, timestampMs);
+  }
+
   /** Whether an operator has accepted that earlier rows may be missing. */
   boolean areAccepted() {
     return acceptedBeforeMs > 0;
   }
 
-  /** Has a partition read up to a tip, unless that was done under its present leader. */
-  synchronized void check(int partition, Extent extent, Tip tip) {
-    Term term = Term.of(extent);
-    if (closed || term.equals(terms.put(partition, term))) {
-      return;
+  /**
+   * Has a partition read up to a tip, unless that was done under its present leader.
+   *
+   * @param lastRowMs the timestamp of the job's last row there, or else the present time
+   * @return ends once rows may be written, or a gap is reported
+   */
+  synchronized CompletableFuture<Void> check(
+      int partition, Extent extent, Tip tip, long lastRowMs) {
+    Term term = termOf(extent);
+
+    if (!closed && !areAcceptedAt(lastRowMs) && !term.equals(terms.put(partition, term))) {
+      begin(partition, extent, tip);
+      if (isUnread(partition)) {
+        pace.hold(partition);
+      }
+      noteIfRead(partition);
     }
+    return pace.released(partition);
+  }
+
+  /** See {@link AuditedLogs#soundTerm}. */
+  synchronized @Nullable Term soundTerm(int partition) {
+    Term term = sound.get(partition);
+    return term != null && term.equals(terms.get(partition)) ? term : null;
+  }
+
+  /** The partition is read all the same, since some brokers keep an epoch through a restart. */
+  synchronized void recall(int partition, Term term) {
+    if (soundTerm(partition) == null) {
+      sound.put(partition, term);
+    }
+    if (!isUnread(partition)) {
+      pace.release(partition);
+    }
+  }
+
+  /** Throws until a partition's reading has ended. */
+  synchronized void requireRead(SinkPartition partition) throws LogException {
+    if (isUnread(partition.index())) {
+      pace.hurry();
+      throw new LogException(
+          LogException.Kind.REFUSED,
+          "%s to be read for lost rows%s".formatted(partition, trouble),
+          "The job ends once that is done. "
+              + Accepted.how("end it unchecked", Accepted.GAPS, System.currentTimeMillis()));
+    }
+  }
+
+  private static Term termOf(Extent extent) {
+    return new Term(extent.identity(), extent.leaderEpoch());
+  }
+
+  private boolean isUnread(int partition) {
+    return terms.containsKey(partition) && soundTerm(partition) == null;
+  }
+
+  /** The samples and the newest offsets can show nothing that the whole reading has not. */
+  private void noteIfRead(int partition) {
+    if (!closed
+        && Stream.of(Part.PAGES, Part.SEAM, Part.WHOLE)
+            .noneMatch(part -> running.containsKey(new Task(partition, part)))) {
+      for (Part part : List.of(Part.SAMPLES, Part.NEWEST)) {
+        running.remove(new Task(partition, part));
+        waiting.remove(new Task(partition, part));
+      }
+      sound.put(partition, requireNonNull(terms.get(partition)));
+      pace.release(partition);
+    }
+  }
+
+  private void begin(int partition, Extent extent, Tip tip) {
     if (earlier.needsPages(topic.name(), extent.identity())) {
       add(
           new Task(partition, Part.PAGES),
@@ -118,6 +198,9 @@ final class GapWatch implements AutoCloseable {
       add(new Task(partition, Part.SEAM), new GapReading(extent, authors, 0));
     }
     long end = GapReading.endOf(extent, authors);
+    if (end > extent.start() && isUnread(partition)) {
+      add(new Task(partition, Part.SAMPLES), new HoleSearch(extent, authors));
+    }
     if (end - NEWEST_OFFSETS > extent.start()) {
       add(new Task(partition, Part.NEWEST), new GapReading(extent, authors, end - NEWEST_OFFSETS));
     }
@@ -129,6 +212,7 @@ final class GapWatch implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    pace.releaseAll();
     if (reader != null) {
       reader.interrupt();
     }
@@ -147,7 +231,8 @@ final class GapWatch implements AutoCloseable {
   }
 
   private void add(Task task, GapReading reading) {
-    (running.containsKey(task) ? waiting : running).put(task, reading);
+    (running.containsKey(task) && task.part() != Part.SAMPLES ? waiting : running)
+        .put(task, reading);
     if (reader == null) {
       reader = KafkaConnection.daemon("kafka-gaps-" + topic.name(), this::run);
       reader.start();
@@ -162,14 +247,17 @@ final class GapWatch implements AutoCloseable {
         Task task = turn.getKey();
         SinkPartition partition = new SinkPartition(link, topic.name(), task.partition());
         try {
-          endTurn(task, step(partition, task.part(), turn.getValue()));
-          Thread.sleep(PAUSE_MS);
+          endTurn(task, turn.getValue(), step(partition, task.part(), turn.getValue()));
+          trouble = "";
+          Thread.sleep(isAwaited() ? 0 : PAUSE_MS);
         } catch (ExecutionException e) {
+          trouble =
+              ", which fails for now (" + requireNonNullElse(e.getCause(), e).getMessage() + ")";
           if (++failures % FAILURES_A_WARNING == 0) {
             LOG.warn("Cannot check {} for gaps yet: {}", partition, String.valueOf(e.getCause()));
           }
-          endTurn(task, afterFailure(partition, turn.getValue()));
-          Thread.sleep(RETRY_MS);
+          endTurn(task, turn.getValue(), afterFailure(partition, turn.getValue()));
+          Thread.sleep(isAwaited() ? PAUSE_MS : RETRY_MS);
         }
       }
     } catch (InterruptedException e) {
@@ -182,14 +270,31 @@ final class GapWatch implements AutoCloseable {
       reader = null;
       return null;
     }
-    return Map.Entry.copyOf(running.entrySet().iterator().next());
+    return Map.Entry.copyOf(
+        running.entrySet().stream()
+            .filter(turn -> !pace.holdsAny() || pace.holds(turn.getKey().partition()))
+            .findFirst()
+            .orElseThrow());
   }
 
-  private synchronized void endTurn(Task task, @Nullable GapReading rest) {
-    running.remove(task);
+  private synchronized boolean isAwaited() {
+    return pace.isAwaited();
+  }
+
+  private synchronized void endTurn(Task task, GapReading reading, @Nullable GapReading rest) {
+    if (!running.remove(task, reading)) {
+      return; // A new leader's samples have taken its place.
+    }
     GapReading next = rest != null ? rest : waiting.remove(task);
     if (next != null) {
       running.put(task, next);
+    }
+    noteIfRead(task.partition());
+    for (int partition : pace.fetched()) {
+      if (!(running.get(new Task(partition, Part.SAMPLES)) instanceof HoleSearch search
+          && search.suspects())) {
+        pace.release(partition);
+      }
     }
   }
 
@@ -201,7 +306,7 @@ final class GapWatch implements AutoCloseable {
       return null;
     }
     if (part != Part.SEAM && !reading.isOver()) {
-      reading.reached(partition.read(reading.extent, reading.next(), reading).get());
+      reading.fetch(partition);
       if (!reading.isOver()) {
         return reading;
       }
@@ -212,7 +317,7 @@ final class GapWatch implements AutoCloseable {
     }
     // Offsets from before and after a new topic or a new leader need not be of the same records.
     Extent now = partition.extent().get();
-    if (!Term.of(now).equals(Term.of(reading.extent))) {
+    if (!termOf(now).equals(termOf(reading.extent))) {
       return anew(reading, now, gap.seenFrom());
     }
     report(
@@ -267,9 +372,12 @@ final class GapWatch implements AutoCloseable {
 
   /** Null if the topic was made anew, which the next look has read. */
   private static @Nullable GapReading anew(GapReading reading, Extent now, long from) {
-    return now.identity() == reading.extent.identity()
-        ? new GapReading(now, reading.authors, from)
-        : null;
+    if (now.identity() != reading.extent.identity()) {
+      return null;
+    }
+    return reading instanceof HoleSearch
+        ? new HoleSearch(now, reading.authors)
+        : new GapReading(now, reading.authors, from);
   }
 
   /** The first gap fails the job, so nothing more is read. */
@@ -278,11 +386,9 @@ final class GapWatch implements AutoCloseable {
       return;
     }
     closed = true;
-    long beforeMs = Math.max(System.currentTimeMillis(), nextRowMs + 1);
+
     found.accept(
-        new LogException(
-            LogException.Kind.LOST,
-            loss,
-            Accepted.how("go on without them", Accepted.GAPS, beforeMs) + " Then resume the job."));
+        new LogException(LogException.Kind.LOST, loss, Accepted.howToResumeBehind(nextRowMs)));
+    pace.releaseAll();
   }
 }

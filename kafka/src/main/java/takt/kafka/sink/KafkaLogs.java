@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.jspecify.annotations.Nullable;
 import takt.api.Headers;
+import takt.api.connector.AuditedLogs;
 import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogException;
 import takt.api.connector.Rows;
@@ -23,7 +24,7 @@ import takt.connectors.format.Format;
 import takt.kafka.KafkaConnection;
 
 /** The partitions of all of a job's topics, as its {@link SinkPlan} numbers them. */
-final class KafkaLogs implements HeritableLogs {
+final class KafkaLogs implements HeritableLogs, AuditedLogs {
   private final PinnedSink pinned;
   private final long writer;
   private final String jobName;
@@ -161,7 +162,34 @@ final class KafkaLogs implements HeritableLogs {
     LogException lost = gap;
     return lost != null
         ? failedFuture(lost)
-        : unlessTakenOver(log, topicOfLog.get(log).find(log, known));
+        : unlessTakenOver(log, topicOfLog.get(log).find(log, known).thenCompose(this::unlessGap));
+  }
+
+  private CompletableFuture<Tip> unlessGap(Tip tip) {
+    LogException lost = gap;
+    return lost != null ? failedFuture(lost) : CompletableFuture.completedFuture(tip);
+  }
+
+  @Override
+  public @Nullable Term soundTerm(int log) {
+    SinkTopic topic = topicOfLog.get(log);
+    return topic.gaps.soundTerm(log - topic.firstLog);
+  }
+
+  @Override
+  public void recall(int log, Term sound) {
+    SinkTopic topic = topicOfLog.get(log);
+    topic.gaps.recall(log - topic.firstLog, sound);
+  }
+
+  @Override
+  public void requireSound(int log) throws LogException {
+    LogException lost = gap;
+    if (lost != null) {
+      throw lost;
+    }
+    SinkTopic topic = topicOfLog.get(log);
+    topic.gaps.requireRead(topic.partition(log));
   }
 
   private CompletableFuture<Tip> unlessTakenOver(int log, CompletableFuture<Tip> tip) {

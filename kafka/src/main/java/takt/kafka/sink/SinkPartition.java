@@ -3,6 +3,7 @@ package takt.kafka.sink;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.CONSUMER_REPLICA_ID;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.DEBUGGING_REPLICA_ID;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -158,8 +159,19 @@ record SinkPartition(TopicLink link, String topic, int index) {
 
   /** Shows some record batches from the one that holds an offset, and gives the offset after. */
   CompletableFuture<Long> read(Extent extent, long from, Consumer<RecordBatch> reader) {
+    return read(extent, from, FETCH_BYTES, reader);
+  }
+
+  /** Fetches only the record batch that holds an offset, or else the next. */
+  CompletableFuture<Optional<RecordBatch>> firstFrom(Extent extent, long offset) {
+    List<RecordBatch> read = new ArrayList<>();
+    return read(extent, offset, 1, read::add).thenApply(next -> read.stream().findFirst());
+  }
+
+  private CompletableFuture<Long> read(
+      Extent extent, long from, int mostBytes, Consumer<RecordBatch> reader) {
     var wanted =
-        new FetchRequest.PartitionData(Uuid.ZERO_UUID, from, -1, FETCH_BYTES, Optional.empty());
+        new FetchRequest.PartitionData(Uuid.ZERO_UUID, from, -1, mostBytes, Optional.empty());
     return ask(
             FetchRequest.Builder.forConsumer(
                 FETCH_VERSION, 0, 0, Map.of(new TopicPartition(topic, index), wanted)),

@@ -33,8 +33,8 @@ final class SinkTopic implements AutoCloseable {
   final int firstLog;
   final TopicLink link;
   final RecordBatchPacker packer;
+  final GapWatch gaps;
   private final Writers writers;
-  private final GapWatch gaps;
 
   private final UntouchedPartitions untouched;
   private final BrokerTime time = new BrokerTime();
@@ -201,7 +201,7 @@ final class SinkTopic implements AutoCloseable {
                     Kind.LOST,
                     "has lost offsets %d to %d on all its brokers."
                         .formatted(baseOffset, at.offset() - 1),
-                    "'takt read' has those rows. Resume the job to go on without them in the topic.");
+                    "'takt read' has those rows. " + Accepted.howToResumeBehind(0));
               }
               return identity;
             });

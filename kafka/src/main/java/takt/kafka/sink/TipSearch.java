@@ -32,6 +32,9 @@ final class TipSearch {
   /** The tip according to the last of the job's record batches that was seen. */
   private @Nullable Tip found;
 
+  /** The timestamp of that record batch, or else the present time. */
+  private long foundMs = System.currentTimeMillis();
+
   /** Whether some record batch still ends at the known offset. */
   private boolean endsAsKnown;
 
@@ -70,14 +73,30 @@ final class TipSearch {
 
   private CompletableFuture<Tip> runAndTell() {
     return run()
-        .thenApply(
-            tip -> {
-              // A tip that a quota has kept from being read does not say how far to read.
-              if (tip.lastEnd() > 0 || tip.entries() == tip.expired()) {
-                gaps.check(partition.index(), extent, tip);
-              }
-              return tip;
-            });
+        .thenApply(this::unlessStartIsLost)
+        .thenCompose(
+            tip ->
+                // A tip that a quota has kept from being read does not say how far to read.
+                tip.lastEnd() > 0 || tip.entries() == tip.expired()
+                    ? gaps.check(partition.index(), extent, tip, foundMs).thenApply(done -> tip)
+                    : completedFuture(tip));
+  }
+
+  /**
+   * A leader that has lost all takes any sequence at its first offset. No reading shows that gap,
+   * but rows cannot have expired from a partition that still starts at 0.
+   */
+  private Tip unlessStartIsLost(Tip tip) {
+    long lost = tip.expired() - expired(known, known.entries(), 0, known.offset());
+    boolean isSameLog = isSameTopic() && extent.identity() != 0 && tip.era() == known.era();
+    if (lost > 0 && start == 0 && isSameLog && found != null && !gaps.areAcceptedAt(foundMs)) {
+      throw partition.trouble(
+          Kind.LOST,
+          "has lost at least %d of the job's rows before later ones, so they cannot be put back in order."
+              .formatted(lost),
+          Accepted.howToResumeBehind(foundMs));
+    }
+    return tip;
   }
 
   /** A quota may never let a large record batch through. The leader's memory then has to do. */
@@ -142,6 +161,7 @@ final class TipSearch {
     int era = writers.eraOf(batch.producerId());
     if (era >= known.era()) {
       time.found(partition.index(), batch.maxTimestamp());
+      foundMs = batch.maxTimestamp();
       // A topic that was made anew started at whatever sequence came first.
       long span = isSameTopic() ? batch.nextOffset() - known.offset() : Sequences.TURN / 2;
       long entries = entriesAt(batch.lastSequence(), span);

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -112,7 +113,6 @@ class SinkOnFailingBrokersTest {
   }
 
   @Test
-  @KnownBug(id = "R4-D9", failsWith = "[the first look behind a gap]")
   void noRowIsLetInBehindAGap() throws Exception {
     try (OwnBrokers brokers = new OwnBrokers(dir, 1, -1)) {
       brokers.start();
@@ -126,6 +126,84 @@ class SinkOnFailingBrokersTest {
           look = sink.logs().find(0, tip).handle((found, thrown) -> thrown).join();
         } while (look instanceof LogException e && e.kind() != LogException.Kind.LOST);
         assertThat(look).as("the first look behind a gap").isNotNull();
+      }
+    }
+  }
+
+  /** A reading from the start would take a fetch for each of the 70 record batches before it. */
+  @Test
+  void aWideGapIsFoundInFewerFetchesThanRowsWaitFor() throws Exception {
+    try (OwnBrokers brokers = new OwnBrokers(dir, 1, -1)) {
+      brokers.start();
+      try (OpenSink sink = OpenSink.begin(brokers.inside() + "/wide");
+          TopicLink link = new TopicLink(brokers.inside(), "wide", 1)) {
+        byte[] noise = new byte[600_000];
+        new Random(1).nextBytes(noise);
+        var large = sink.logs().pack(0, List.of(new Logs.Entry(null, noise, -1)));
+        var small =
+            sink.logs().pack(0, Collections.nCopies(200, new Logs.Entry(null, new byte[0], -1)));
+        Tip tip = sink.start(0);
+        for (int batch = 0; batch < 160; batch++) {
+          var append = new Logs.Append(0, tip, batch % 2 == 0 ? large : small, 0);
+          tip = sink.logs().append(List.of(append), System.currentTimeMillis()).get(0).get();
+        }
+        brokers.stop();
+        loseAndAccept(brokers, Map.of("wide", Set.of(142, 143, 144, 145, 146, 147)));
+
+        SinkPartition partition = new SinkPartition(link, "wide", 0);
+        List<Long> ids = List.of(SinkPlan.read(sink.opening().plan()).producerId());
+        var search =
+            new HoleSearch(
+                patiently(() -> partition.extent().get()),
+                List.of(new GapReading.Author(ids, 0, tip, false)));
+        for (int fetches = 0; fetches < 64 && !search.isOver(); fetches++) {
+          patiently(
+              () -> {
+                search.fetch(partition);
+                return true;
+              });
+        }
+        assertThat(search.gap().what()).startsWith("603 of the job's rows");
+      }
+    }
+  }
+
+  /**
+   * Rows are let in after some seconds, so a narrow gap deep in a large partition is found late.
+   */
+  @Test
+  @KnownBug(id = "R4-D9", failsWith = "[rows before the reading's end]")
+  void rowsWaitForAllOfALongReading() {
+    ReadingPace pace = new ReadingPace();
+    pace.hold(0);
+
+    assertThat(pace.released(0))
+        .as("rows before the reading's end")
+        .failsWithin(Duration.ofMinutes(2));
+  }
+
+  @Test
+  void aPartitionIsSoundOnlyUnderTheLeaderThatItWasReadFrom() throws Exception {
+    try (OwnBrokers brokers = new OwnBrokers(dir, 1, -1)) {
+      brokers.start();
+      try (OpenSink sink = filled(brokers, "middle");
+          KafkaLogs logs =
+              new KafkaLogs(
+                  PinnedSink.read(sink.pinned()),
+                  OpenSink.JOB,
+                  SinkPlan.read(sink.opening().plan()))) {
+        Tip tip = patiently(() -> logs.find(0, sink.opening().tips().get(0)).get());
+        sink.awaitGapsRead();
+        logs.requireSound(0);
+        var before = logs.soundTerm(0);
+        assertThat(before.identity()).isEqualTo(tip.identity());
+        brokers.stop();
+        loseAndAccept(brokers, Map.of("middle", Set.of(1)));
+
+        logs.recall(0, before);
+        var unused = new OpenSink(sink.address(), "", sink.opening(), logs).findAfterReading(tip);
+        assertThat(logs.soundTerm(0)).isNull();
+        assertThatThrownBy(() -> logs.requireSound(0)).hasMessageContaining("has lost 1 of");
       }
     }
   }
@@ -371,7 +449,8 @@ class SinkOnFailingBrokersTest {
       Path segment =
           brokers.folder(0).resolve("topics/" + loss.getKey() + "-0/" + "0".repeat(20) + ".log");
       ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(segment));
-      for (int batch = 0, at = 0; batch < 4 || loss.getValue().contains(batch); batch++) {
+      int last = loss.getValue().stream().reduce(-1, Math::max);
+for (int batch = 0, at = 0; batch <= last; batch++) {
         at += Long.BYTES + Integer.BYTES + bytes.getInt(at + Long.BYTES);
         if (loss.getValue().contains(batch)) {
           bytes.put(at - 1, (byte) ~bytes.get(at - 1));

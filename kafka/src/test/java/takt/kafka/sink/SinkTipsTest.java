@@ -72,6 +72,17 @@ class SinkTipsTest {
   }
 
   @Test
+  void aRowThatAnEmptiedLeaderHasTakenIsRefusedAtEachLookUntilThatIsAccepted() throws Exception {
+    sink.append(new Tip(4, 0, start.identity()), "e");
+
+    assertThatThrownBy(sink.logs().find(0, tip(4, 4))::join).hasMessageContaining("at least 4 of");
+    sink = sink.reconnect("");
+    assertThatThrownBy(sink.logs().find(0, tip(4, 4))::join).hasMessageContaining("at least 4 of");
+    sink = sink.reconnect("accept_gaps=" + (System.currentTimeMillis() + 1));
+    assertThat(sink.find(0, tip(4, 4)).entries()).isEqualTo(5);
+  }
+
+  @Test
   void aTipOfAnEarlierReleaseShowsALossThoughRecordsHaveExpired() throws Exception {
     try (OpenSink other = OpenSink.begin(topic, "")) {
       other.append(other.append(other.start(0), "u"), "v", "w", "x", "y");

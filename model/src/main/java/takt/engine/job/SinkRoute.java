@@ -81,6 +81,11 @@ public record SinkRoute(int index, Endpoint.Member sink, List<OutputSchema> outp
     return boundPath(jobId) + "-" + shard;
   }
 
+  /** Where its {@code SoundTerms} are stored. */
+  public String soundPath(long jobId) {
+    return MetastorePaths.head(jobId) + "/sound-" + index;
+  }
+
   /** Where its {@code SinkWon} is stored. */
   public String wonPath(long jobId) {
     return MetastorePaths.head(jobId) + "/won-" + index;

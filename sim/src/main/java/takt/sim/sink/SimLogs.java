@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import takt.api.connector.AuditedLogs;
 import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
@@ -20,7 +21,7 @@ import takt.simworld.Simulation;
 import takt.simworld.Work;
 
 /** One worker's connection to a {@link SimSink}. */
-final class SimLogs implements LogSink, HeritableLogs {
+final class SimLogs implements LogSink, HeritableLogs, AuditedLogs {
   private final SimSink sink;
   private final String address;
 
@@ -142,6 +143,21 @@ final class SimLogs implements LogSink, HeritableLogs {
   @Override
   public CompletableFuture<Void> claimFrom(long batch) {
     return sink.claim(address);
+  }
+
+  @Override
+  public Term soundTerm(int log) {
+    return new Term(0, 1);
+  }
+
+  @Override
+  public void recall(int log, Term sound) {
+    sink.gaps().recalled.add(log);
+  }
+
+  @Override
+  public void requireSound(int log) throws LogException {
+    sink.gaps().requireNoneIn(log);
   }
 
   @Override

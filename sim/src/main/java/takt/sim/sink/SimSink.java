@@ -50,6 +50,7 @@ public final class SimSink {
   public record Layout(
       int partitions, boolean keyed, int entriesAWrite, int threads, long memoryBytes) {}
 
+  private final SimGaps gaps = new SimGaps();
   private final Simulation sim;
   private final RandomGenerator random;
   private final Layout layout;
@@ -315,6 +316,10 @@ public final class SimSink {
 
   Layout layout() {
     return layout;
+  }
+
+  public SimGaps gaps() {
+    return gaps;
   }
 
   public int logCount() {

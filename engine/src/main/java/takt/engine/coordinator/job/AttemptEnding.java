@@ -22,6 +22,7 @@ record AttemptEnding(
     Scope scope,
     CoordinatorContext node,
     JobRecord job,
+    SinkAudit audit,
     Consumer<UnaryOperator<JobRecord>> change) {
   /**
    * Ends at once the stop of a job whose source has given no origin yet. No attempt could start to
@@ -41,7 +42,9 @@ record AttemptEnding(
     } else {
       JobState state = last.ended() ? JobState.FINISHED : JobState.STOPPED;
       Runnable end = () -> endAs(now -> now.withState(state, ""));
-      whenPublished(last.committed(), end);
+      // The audit may find a log that has to be filled again.
+      whenPublished(
+          last.committed(), () -> audit.begin(() -> whenPublished(last.committed(), end)));
       if (!last.ended()) {
         new SinkAhead(scope, node, job, end).watch();
       }

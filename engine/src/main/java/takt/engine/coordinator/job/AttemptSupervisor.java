@@ -38,6 +38,7 @@ import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
+import takt.engine.publish.LogAudit;
 import takt.store.TrimMarks;
 
 /**
@@ -71,6 +72,7 @@ public final class AttemptSupervisor {
   private @Nullable CheckpointFallback fallback;
 
   private @Nullable EarlierAttempt earlier;
+  private @Nullable SinkAudit audit;
   private long checkpointed;
   private long plannedAtMs;
   private long resendAtMs;
@@ -355,6 +357,12 @@ public final class AttemptSupervisor {
     }
   }
 
+  void heard(LogAudit.Passed answer) {
+    if (audit != null) {
+      scope.run(() -> requireNonNull(audit).heard(answer));
+    }
+  }
+
   void heard(CopyAhead.Ready answer) {
     if (placement.completesMove(answer)) {
       review();
@@ -506,7 +514,8 @@ public final class AttemptSupervisor {
   private void end(Heartbeat.Commits last) {
     if (phase instanceof Running running) {
       phase = new Ending(running.started(), last);
-      new AttemptEnding(scope, term.context(), job, owner::change).begin(last);
+      audit = new SinkAudit(term, scope, job, seats());
+      new AttemptEnding(scope, term.context(), job, audit, owner::change).begin(last);
     }
   }
 

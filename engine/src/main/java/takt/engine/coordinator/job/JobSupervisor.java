@@ -40,6 +40,7 @@ import takt.engine.policy.Intervals;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
+import takt.engine.publish.LogAudit;
 import takt.runtime.Program;
 
 /**
@@ -353,6 +354,10 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   public void copied(CopyAhead.Ready answer) {
+    attempts.forEach(one -> one.heard(answer));
+  }
+
+  public void audited(LogAudit.Passed answer) {
     attempts.forEach(one -> one.heard(answer));
   }
 
