@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -222,10 +221,8 @@ class SinkOnFailingBrokersTest {
         }
         brokers.stop();
         loseAndAccept(brokers, Map.of("old", Set.of(1)));
-        sink.find(0, tip);
-        sink.awaitGapsRead();
 
-        assertThat(catchThrowable(sink.logs().find(0, tip)::join))
+        assertThat(catchThrowable(sink.findAfterReading(tip)::join))
             .as("the look after the reading")
             .isNotNull()
             .hasMessageContaining("has lost 1 of the job's rows");
@@ -475,12 +472,6 @@ for (int batch = 0, at = 0; batch <= last; batch++) {
   }
 
   private static LogException awaitGap(OpenSink sink, Tip known) throws InterruptedException {
-    for (sink.find(0, known); ; Thread.sleep(20)) {
-      try {
-        sink.logs().find(0, known).join();
-      } catch (CompletionException e) {
-        return (LogException) e.getCause();
-      }
-    }
+    return (LogException) catchThrowable(sink.findAfterReading(known)::join).getCause();
   }
 }
