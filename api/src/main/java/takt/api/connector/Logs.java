@@ -142,6 +142,11 @@ public interface Logs extends AutoCloseable {
   /** The log of the cursor's row. */
   int logOf(int output, Rows row, Spread spread, long hash);
 
+  /** The same for a sink whose rule changes from some batch on. Takt calls only this. */
+  default int logOf(long batch, int output, Rows row, Spread spread, long hash) {
+    return logOf(output, row, spread, hash);
+  }
+
   Entry encode(long batch, int output, Rows row);
 
   /** An entry for the last log. */

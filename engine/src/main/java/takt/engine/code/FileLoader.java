@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,8 @@ import org.slf4j.LoggerFactory;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
 import takt.api.connector.Semantics;
+import takt.api.connector.TendedSinks.Amendment;
+import takt.api.connector.TendedSinks.Standing;
 import takt.api.connector.WholeBatch;
 import takt.base.Message;
 import takt.base.Messenger;
@@ -90,9 +93,24 @@ public final class FileLoader implements JobLoader {
 
   @Override
   public Pinned repin(
-      JobRecord job, byte[] jar, Map<String, String> sources, Map<String, String> sinks)
+      JobRecord job,
+      byte[] jar,
+      Map<String, String> sources,
+      Map<String, String> sinks,
+      Map<String, Standing> standings)
       throws IOException {
-    return loader.repin(job, jar, sources, sinks);
+    return loader.repin(job, jar, sources, sinks, standings);
+  }
+
+  @Override
+  public boolean isTended(SinkRoute sink) {
+    return loader.isTended(sink);
+  }
+
+  @Override
+  public Optional<Amendment> review(JobRecord job, SinkRoute sink, LogSink.Opening reached)
+      throws IOException {
+    return loader.review(job, sink, reached);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.engine.coordinator.admission.SemanticsUpgrader;
+import takt.engine.coordinator.admission.SinkUpkeep;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Jobs;
 import takt.engine.job.JobSpec;
@@ -27,7 +28,12 @@ import takt.store.TrimMarks;
  * A coordinator while it leads. It has the jobs' supervisors, and passes the workers' news to them.
  */
 final class LeadingCoordinator {
-  private final Jobs jobs = new Jobs((term, job) -> new SemanticsUpgrader(term, job).review());
+  private final Jobs jobs =
+      new Jobs(
+          (term, job) -> {
+            new SemanticsUpgrader(term, job).review();
+            new SinkUpkeep(term, job).begin();
+          });
   private final LeaderTerm term;
   private final Reign reign;
   private final HeartbeatRounds rounds;

@@ -60,6 +60,12 @@ public final class Intervals {
    */
   public static final long MODERNIZE_AGAIN_MS = 60_000;
 
+  /** How often the leader asks whether a running job's sink has other settings. */
+  public static final long SINK_REVIEW_MS = 5_000;
+
+  /** Each such review makes a connection, so with many jobs they come less often. */
+  public static final long SINK_REVIEW_MS_A_JOB = 200;
+
   /** A coordinator notes the lease's version on its disk, to tell an old copy of the metastore. */
   public static final long NOTE_LEASE_MS = 2_000;
 

@@ -38,6 +38,7 @@ final class BatchPass {
   private final Deque<Piece> waiting = new ArrayDeque<>();
   private final List<BlockRef> asked = new ArrayList<>();
   private final @Nullable SectionRequests requests;
+  private final long batch;
   private int open;
   private long openBytes;
   private long movedAtMs;
@@ -50,6 +51,7 @@ final class BatchPass {
       @Nullable Gatherers gatherers,
       Consumer<PreparedAppend> done) {
     this.context = context;
+    batch = output.whole().batch();
     encoder = start.encoder();
     isOwn = gatherers == null ? log -> false : gatherers.stage().slot()::owns;
     movedAtMs = context.scope().millis();
@@ -112,7 +114,7 @@ final class BatchPass {
     SinkThread thread = context.openLogs().nextThread();
     thread.run(
         context.scope(),
-        () -> thread.split(spread, List.of(rows), from),
+        () -> thread.split(batch, spread, List.of(rows), from),
         split ->
             encoder.add(
                 split.counts(),

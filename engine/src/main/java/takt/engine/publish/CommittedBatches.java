@@ -27,6 +27,9 @@ final class CommittedBatches {
   private long mostGiven = Long.MAX_VALUE;
   private long latestAttempt;
 
+  /** The latest attempt that is known to have run with this publisher's rules for the sink. */
+  private long sameRulesThrough;
+
   /**
    * No batch that it gives starts before {@code firstBatch}, even if a run of empty batches does.
    */
@@ -36,6 +39,7 @@ final class CommittedBatches {
     Blocks blocks = context.blocks();
     this.job = job;
     this.firstBatch = firstBatch;
+    sameRulesThrough = job.fence().attempt();
     meta = new MetastoreCalls(scope);
     log = new LogReader(scope, blocks, job.id());
     watch = new HeadWatch(scope, blocks, job.id(), this::changed);
@@ -139,9 +143,30 @@ final class CommittedBatches {
         () -> maker.apply(open),
         made -> {
           made.forEach(batch -> latestAttempt = Math.max(latestAttempt, batch.attempt()));
-          answer.accept(made);
+          unlessOutdated(() -> answer.accept(made));
         },
         context.failed());
+  }
+
+  /**
+   * A worker that has missed a change of {@link JobRecord#sinkRules} would give rows the wrong
+   * logs. It gets no batch from after that, and is replaced.
+   */
+  private void unlessOutdated(Runnable give) {
+    long attempt = latestAttempt;
+    if (attempt <= sameRulesThrough) {
+      give.run();
+      return;
+    }
+    meta.latest(
+        MetastorePaths.job(job.spec().name()),
+        found -> {
+          JobRecord now = found == null ? null : JobRecord.FORMAT.decode(found.data());
+          if (now != null && now.id() == job.id() && now.sinkRules() == job.sinkRules()) {
+            sameRulesThrough = attempt;
+            give.run();
+          }
+        });
   }
 
   private void changed() {

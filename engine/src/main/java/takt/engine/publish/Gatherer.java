@@ -116,7 +116,7 @@ final class Gatherer {
     void split(List<byte[]> rows, LongSupplier content) {
       int parts = from == 0 ? openLogs.threadsToSplit(of.sizeBytes()) : 1;
       if (parts == 1) {
-        make(rows, content, thread -> thread.split(of.spread(), rows, from));
+        make(rows, content, thread -> thread.split(of.batch(), of.spread(), rows, from));
         return;
       }
       Part[] made = new Part[parts];
@@ -136,7 +136,7 @@ final class Gatherer {
         SinkThread thread = openLogs.nextThread();
         thread.run(
             lifetime,
-            () -> thread.dealer(of.spread()).splitPart(rows, index, parts),
+            () -> thread.dealer(of.batch(), of.spread()).splitPart(rows, index, parts),
             part -> {
               made[index] = part;
               one.run();

@@ -146,7 +146,11 @@ final class OpenLogs {
   GatherPlan stageAmong(List<String> workers, int position) {
     int firstOwner = width > 1 && workers.size() > width ? 1 : 0;
     int shares = Math.min(width, workers.size()) + firstOwner;
-    String terms = opened.plan() + route.outputs() + shares;
+    String terms =
+        opened.plan()
+            + route.outputs()
+            + shares
+            + (job.sinkRules() == 0 ? "" : "/" + job.sinkRules());
     return new GatherPlan(
         route.idOf(job.id()),
         RowFormat.hash(terms.getBytes(UTF_8)),

@@ -51,6 +51,7 @@ final class SectionDealer {
   }
 
   private final SinkThread thread;
+  private final long batch;
   private final Spread spread;
   private final long mostWeight;
   private final long[] counts;
@@ -65,8 +66,9 @@ final class SectionDealer {
   /** The rows that it has passed or dealt out. */
   private long position;
 
-  SectionDealer(SinkThread thread, Spread spread, int logCount, long mostBytes) {
+  SectionDealer(SinkThread thread, long batch, Spread spread, int logCount, long mostBytes) {
     this.thread = thread;
+    this.batch = batch;
     this.spread = spread;
     this.mostBytes = mostBytes;
     mostWeight = Math.min(PublishTuning.DEALT_BYTES, mostBytes);
@@ -124,7 +126,7 @@ final class SectionDealer {
       int first = row;
       // A text that a block holds once is repeated in each section, so a block may be too much.
       for (long weight = 0; row < limit && weight < 2 * mostWeight; row++) {
-        int log = thread.logOf(output, row, spread);
+        int log = thread.logOf(batch, output, row, spread);
         long its = table.weight(row);
         logs[row] = log;
         weights[log] += its;

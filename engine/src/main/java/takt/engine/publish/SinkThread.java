@@ -34,16 +34,16 @@ final class SinkThread {
   }
 
   /** This and the next two are only for the sink thread. */
-  SectionDealer.Split split(Spread spread, List<byte[]> blocks, long from) {
-    return dealer(spread).split(blocks, from);
+  SectionDealer.Split split(long batch, Spread spread, List<byte[]> blocks, long from) {
+    return dealer(batch, spread).split(blocks, from);
   }
 
-  SectionDealer dealer(Spread spread) {
-    return new SectionDealer(this, spread, openLogs.logCount, openLogs.mostSplitBytes());
+  SectionDealer dealer(long batch, Spread spread) {
+    return new SectionDealer(this, batch, spread, openLogs.logCount, openLogs.mostSplitBytes());
   }
 
   /** The log of a row of an output's table. */
-  int logOf(int output, int index, Spread spread) {
+  int logOf(long batch, int output, int index, Spread spread) {
     rows.table(output).show(index);
     RowCursor row = rows.cursor(output);
     Places places = row.row.places();
@@ -51,6 +51,6 @@ final class SinkThread {
         places != null
             ? RowOrder.hash(showsOrigin[output], places, row.row)
             : RowOrder.byContent(0, rows.shape(output), row).hash();
-    return openLogs.logs.logOf(output, row, spread, hash);
+    return openLogs.logs.logOf(batch, output, row, spread, hash);
   }
 }

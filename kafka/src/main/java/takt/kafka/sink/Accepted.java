@@ -1,7 +1,11 @@
 package takt.kafka.sink;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeatsBefore the batch before which rows may be written a second time
  * @param gapsBeforeMs the Unix time before which rows were written that may follow a gap
  * @param cluster the id of the Kafka cluster that has become the {@link SinkHome}, if any
- * @param idsThere producer ids from that cluster, for the eras so far. It may give the job's
- *     earlier ids to others.
- * @param moved whether another cluster was accepted before
+ * @param stays by the id of that cluster, and of each that the job has been in before
  */
 record Accepted(
     long lossBefore,
@@ -27,13 +29,20 @@ record Accepted(
     long repeatsBefore,
     long gapsBeforeMs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> idsThere,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean moved) {
-  static final Accepted NOTHING = new Accepted(0, List.of(), 0, 0, null, null, false);
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Stay> stays) {
+  static final Accepted NOTHING = new Accepted(0, List.of(), 0, 0, null, null);
   static final String LOSS = "accept_loss";
   static final String REPEATS = "accept_repeats";
   static final String GAPS = "accept_gaps";
   static final String CLUSTER = "accept_cluster";
+
+  /**
+   * What a job has in one cluster.
+   *
+   * @param producerIds by era. Another cluster may give the same to others.
+   * @param copiedBefore the offset before which the list of batches has a mirror's copies
+   */
+  record Stay(List<Long> producerIds, long copiedBefore) {}
 
   /** The sentence that tells how to give an option. */
   static String how(String purpose, String option, Object value) {
@@ -53,20 +62,24 @@ record Accepted(
 
   Accepted withLoss(long beforeBatch, long producerId) {
     List<Long> ids = Stream.concat(producerIds.stream(), Stream.of(producerId)).toList();
-    return new Accepted(beforeBatch, ids, repeatsBefore, gapsBeforeMs, cluster, idsThere, moved);
+    return new Accepted(beforeBatch, ids, repeatsBefore, gapsBeforeMs, cluster, stays);
   }
 
   Accepted withRepeats(long beforeBatch) {
-    return new Accepted(
-        lossBefore, producerIds, beforeBatch, gapsBeforeMs, cluster, idsThere, moved);
+    return new Accepted(lossBefore, producerIds, beforeBatch, gapsBeforeMs, cluster, stays);
   }
 
   Accepted withGaps(long beforeMs) {
-    return new Accepted(lossBefore, producerIds, repeatsBefore, beforeMs, cluster, idsThere, moved);
+    return new Accepted(lossBefore, producerIds, repeatsBefore, beforeMs, cluster, stays);
   }
 
-  Accepted withCluster(String id, List<Long> itsIds) {
-    return new Accepted(
-        lossBefore, producerIds, repeatsBefore, gapsBeforeMs, id, itsIds, cluster != null);
+  Accepted in(String id, Stay stay) {
+    Map<String, Stay> all = new TreeMap<>(requireNonNullElse(stays, Map.of()));
+    all.put(id, stay);
+    return new Accepted(lossBefore, producerIds, repeatsBefore, gapsBeforeMs, id, all);
+  }
+
+  @Nullable Stay stayIn(@Nullable String id) {
+    return stays == null || id == null ? null : stays.get(id);
   }
 }

@@ -44,9 +44,15 @@ record Bequest(SinkFacts facts, LogSink.Opening reached) {
             .filter(job -> !job.producerIds().contains(producerId))
             .toList();
     PinnedSink heir =
-        fresh.after(earlier, facts.earlierPage()).with(fresh.connection(), was.accepted());
-    return was.earlierSchemas() == null
-        ? heir
-        : heir.withSchemas(requireNonNull(fresh.schemaIds()), was.earlierSchemas());
+        fresh
+            .after(earlier, facts.earlierPage())
+            .with(fresh.connection(), was.accepted())
+            .withLimits(was.limits());
+    heir =
+        was.earlierSchemas() == null
+            ? heir
+            : heir.withSchemas(requireNonNull(fresh.schemaIds()), was.earlierSchemas());
+    SchemaIds.requireKept(facts, heir, "");
+    return heir;
   }
 }

@@ -75,6 +75,17 @@ record EarlierJob(List<Long> producerIds, long gapsBeforeMs, Map<String, Tips> t
         (int) tips.eras.get(partition));
   }
 
+  /** The offset of its last row in one of a topic's partitions, by that; empty if none is known. */
+  Map<Integer, Long> someLastRowIn(String topic) {
+    Tips tips = topics.get(topic);
+    for (int partition = 0; tips != null && partition < tips.lastEnds.size(); partition++) {
+      if (tips.lastEnds.get(partition) > 0) {
+        return Map.of(partition, tips.lastEnds.get(partition) - 1);
+      }
+    }
+    return Map.of();
+  }
+
   int sizeBytes() throws IOException {
     return Pins.write(1, this).length();
   }

@@ -3,6 +3,9 @@ package takt.kafka.sink;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import org.apache.kafka.common.errors.AuthorizationException;
+import takt.kafka.KafkaAddress;
+import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 
 /** Whether a sink has the very topics that an exported job had. Its markers may have expired. */
@@ -19,6 +22,43 @@ public enum ExportedTopics {
     return facts.isEmpty() ? OTHERS : of(PinnedSink.read(sink), SinkFacts.read(facts));
   }
 
+  /**
+   * Refuses a sink that shares a topic with one of the exported job's, if the login may not see
+   * which batches that one has. Blocks.
+   *
+   * @param labels the exported job's sinks, as its status shows them
+   */
+  public static void requireListingsInSight(String sink, String labels) throws IOException {
+    PinnedSink pinned = PinnedSink.read(sink);
+    for (String label : labels.split(" ", -1)) {
+      String base = label.substring(label.lastIndexOf('/') + 1);
+      if (!label.contains(KafkaAddress.SCHEME + "://") || !pinned.base().startsWith(base + ".")) {
+        continue;
+      }
+      try (Topics topics = new Topics(pinned.connection())) {
+        if (KafkaSink.hasRecords(topics, pinned.base())) {
+          requireInSight(topics, base + "._batches");
+          requireInSight(topics, base + "._progress");
+        }
+      }
+    }
+  }
+
+  /** Fails for a topic that the login may not see, since it may list the job's batches. */
+  static void requireInSight(Topics topics, String name) throws IOException {
+    try {
+      var unused = topics.describeAtOnce(name);
+    } catch (KafkaFailure e) {
+      if (!e.is(AuthorizationException.class)) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          "the sink has records, and only the topic '%s', if there is one, tells whether they are this job's. Takt's login at %s may not see it; add an ACL to describe and read it"
+              .formatted(name, topics.connection()),
+          e);
+    }
+  }
+
   /** Refuses another format or key than the exported job had, if the export says which. */
   public static void requireSameWriting(String sink, String facts) throws IOException {
     PinnedSink pinned = PinnedSink.read(sink);
@@ -28,7 +68,7 @@ public enum ExportedTopics {
     }
   }
 
-  private static ExportedTopics of(PinnedSink sink, SinkFacts exported) throws IOException {
+  static ExportedTopics of(PinnedSink sink, SinkFacts exported) throws IOException {
     if (!exported.base().equals(sink.base())) {
       return OTHERS;
     }

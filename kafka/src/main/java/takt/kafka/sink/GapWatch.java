@@ -106,11 +106,6 @@ final class GapWatch implements AutoCloseable {
     return acceptedBeforeMs > Math.max(0, timestampMs);
   }
 
-  /** Whether an operator has accepted that earlier rows may be missing. */
-  boolean areAccepted() {
-    return acceptedBeforeMs > 0;
-  }
-
   /**
    * Has a partition read up to a tip, unless that was done under its present leader.
    *

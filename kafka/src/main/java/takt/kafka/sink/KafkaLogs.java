@@ -36,7 +36,13 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
   private final List<Long> oldShards;
   private final List<SinkTopic> topics = new ArrayList<>();
   private final List<SinkTopic> topicOfLog = new ArrayList<>();
-  private final List<OutputRows> outputs = new ArrayList<>();
+  private final SinkRisks risks;
+
+  /** How the outputs' rows are written from a batch on. */
+  private record Period(long fromBatch, List<OutputRows> outputs) {}
+
+  /** Oldest first. */
+  private final List<Period> periods = new ArrayList<>();
 
   /** Null unless the job has an archive. */
   private volatile @Nullable HeirWatch heirs;
@@ -56,27 +62,48 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
     producerIds = pinned.producerIds(plan);
     claimant = plan.producerId();
     WatchedJobs earlier = new WatchedJobs(pinned);
-    for (SinkPlan.Topic planned : plan.topics()) {
+    risks = new SinkRisks(pinned, home);
+    List<RowLimits> limits = RowLimits.of(pinned, plan);
+    limits.forEach(each -> periods.add(new Period(each.fromBatch(), rowsOf(job, each))));
+    List<Integer> lastLimits = limits.get(limits.size() - 1).maxBatchBytes();
+    Accepted.Stay stay = accepted.stayIn(accepted.cluster());
+    for (SinkPlan.Topic first : plan.topics()) {
       boolean lists = topics.size() == job.outputs().size();
-      if (!lists) {
-        outputs.add(
-            new OutputRows(
-                job.outputs().get(topics.size()),
-                new RowEncoding(
-                    Format.named(pinned.format()),
-                    job.outputs().get(topics.size()),
-                    pinned.schemaIds() == null ? 0 : pinned.schemaIds().get(topics.size()),
-                    pinned.earlierSchemas() == null ? List.of() : pinned.earlierSchemas()),
-                pinned.key(),
-                planned.maxBatchBytes()));
-      }
-      Writers writers = new Writers(producerIds, lists ? Marker.header(job.jobId()) : null);
+      SinkPlan.Topic planned = lists ? first : first.withLimit(lastLimits.get(topics.size()));
+      Writers writers =
+          new Writers(
+              producerIds,
+              lists ? Marker.header(job.jobId()) : null,
+              stay == null ? 0 : stay.copiedBefore());
       GapWatch gaps = new GapWatch(pinned, home, planned, writers, earlier, found -> gap = found);
       SinkTopic topic =
           new SinkTopic(pinned.connection(), home, planned, topicOfLog.size(), writers, gaps);
       topics.add(topic);
       topicOfLog.addAll(Collections.nCopies(planned.partitions(), topic));
     }
+  }
+
+  private List<OutputRows> rowsOf(SinkContext job, RowLimits limits) {
+    List<OutputRows> all = new ArrayList<>();
+    for (SinkContext.Output output : job.outputs()) {
+      var encoding =
+          new RowEncoding(
+              Format.named(pinned.format()),
+              output,
+              pinned.schemaIds() == null ? 0 : pinned.schemaIds().get(all.size()),
+              pinned.earlierSchemas() == null ? List.of() : pinned.earlierSchemas());
+      all.add(
+          new OutputRows(output, encoding, pinned.key(), limits.maxBatchBytes().get(all.size())));
+    }
+    return all;
+  }
+
+  private List<OutputRows> outputsIn(long batch) {
+    int index = periods.size() - 1;
+    while (periods.get(index).fromBatch() > batch) {
+      index--;
+    }
+    return periods.get(index).outputs();
   }
 
   @Override
@@ -104,6 +131,12 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
 
   @Override
   public int logOf(int output, Rows row, Spread spread, long hash) {
+    return logOf(Long.MAX_VALUE, output, row, spread, hash);
+  }
+
+  @Override
+  public int logOf(long batch, int output, Rows row, Spread spread, long hash) {
+    List<OutputRows> outputs = outputsIn(batch);
     boolean fits = outputs.get(output).fits(row);
     SinkTopic topic = topics.get(fits ? output : outputs.size() - 1);
     int partitions = topic.plan.partitions();
@@ -119,6 +152,7 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
 
   @Override
   public Entry encode(long batch, int output, Rows row) {
+    List<OutputRows> outputs = outputsIn(batch);
     OutputRows rows = outputs.get(output);
     return rows.fits(row)
         ? rows.encode(batch, row)
@@ -138,6 +172,7 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
   @Override
   public Packing packing(int log, long batch) {
     RecordBatchPacker.Run run = topicOfLog.get(log).packer.new Run();
+    List<OutputRows> outputs = outputsIn(batch);
     ByteBuffer digits = OutputRows.roomForDigits();
     return new Packing() {
       @Override
@@ -206,9 +241,12 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
 
   @Override
   public List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs) {
-    LogException lost = gap;
-    if (lost != null) {
-      return Collections.nCopies(appends.size(), failedFuture(lost));
+    if (appends.stream().anyMatch(append -> append.log() == topicOfLog.size() - 1)) {
+      risks.watch();
+    }
+    LogException refusal = gap != null ? gap : risks.refusal();
+    if (refusal != null) {
+      return Collections.nCopies(appends.size(), failedFuture(refusal));
     }
     Map<TopicLink, List<TopicLink.Call>> calls = new LinkedHashMap<>();
     List<CompletableFuture<Tip>> tips = new ArrayList<>();
@@ -290,6 +328,7 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
   @Override
   public void close() {
     topics.forEach(SinkTopic::close);
+    risks.close();
     Optional.ofNullable(heirs).ifPresent(HeirWatch::close);
   }
 }

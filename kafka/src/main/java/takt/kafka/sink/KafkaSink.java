@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
@@ -154,19 +153,15 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
     }
   }
 
-  /** Fails for one that the login may not see, since it may list the job's batches. */
-  private static boolean hasListing(Topics topics, String name) throws IOException {
-    try {
-      return topics.describeAtOnce(name).isPresent();
-    } catch (KafkaFailure e) {
-      if (!e.is(AuthorizationException.class)) {
-        throw e;
-      }
-      throw new IllegalArgumentException(
-          "the sink has records, and only the topic '%s', if there is one, tells whether they are this job's. Takt's login at %s may not see it; add an ACL to describe and read it"
-              .formatted(name, topics.connection()),
-          e);
+  /**
+   * A login has the topics under its sink's name. Of any other, it must see only those {@linkplain
+   * ExportedTopics#requireListingsInSight that the export names}.
+   */
+  private boolean hasListing(Topics topics, String name) throws IOException {
+    if (name.startsWith(pinned.base() + ".")) {
+      ExportedTopics.requireInSight(topics, name);
     }
+    return topics.exists(name);
   }
 
   private boolean hasAnyRecords(Topics topics) throws IOException {
@@ -178,9 +173,9 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
     return false;
   }
 
-  private boolean hasRecords(Topics topics, String name) throws IOException {
+  static boolean hasRecords(Topics topics, String name) throws IOException {
     int partitions = describe(topics, name).partitions().size();
-    return TopicEnds.of(pinned.connection(), name, partitions).stream().anyMatch(end -> end > 0);
+    return TopicEnds.of(topics.connection(), name, partitions).stream().anyMatch(end -> end > 0);
   }
 
   private ShardProgress filled(Topics topics, String base) throws IOException {
@@ -255,7 +250,7 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
     return topics.offsets(name, 1, OffsetSpec.latest()).get(0).offset();
   }
 
-  private static TopicDescription describe(Topics topics, String name) throws IOException {
+  static TopicDescription describe(Topics topics, String name) throws IOException {
     return topics
         .describe(name)
         .orElseThrow(() -> new IOException(topics.missing(name) + "; create it again"));

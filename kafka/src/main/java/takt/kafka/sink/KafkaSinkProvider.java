@@ -1,5 +1,6 @@
 package takt.kafka.sink;
 
+import takt.api.connector.TendedSinks;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -20,18 +21,15 @@ import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
 import takt.connectors.format.Format;
-import takt.connectors.registry.FramedRows;
-import takt.connectors.registry.Registry;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
-import takt.kafka.RegistrySettings;
 import takt.kafka.TopicEnds;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
 /** Serves {@code kafka://HOST:PORT/TOPIC} as a sink. See docs/kafka-options.md. */
-public final class KafkaSinkProvider implements HeritableLogs.Provider {
+public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSinks {
   private static final List<String> OPTIONS =
       List.of("format", "registry", "config", "accept", "key", "order", "partitions", "shards");
 
@@ -91,7 +89,7 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
     PinnedSink pinned = PinnedSink.read(text);
     List<EarlierJob> line = EarlierJob.line(pinned, SinkPlan.read(reached.plan()), reached.tips());
     return SinkFacts.of(TopicNames.of(pinned, job), line, pinned.watchedPage())
-        .writtenAs(pinned)
+        .writtenAs(pinned, job)
         .write();
   }
 
@@ -120,6 +118,18 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
           ("the export does not say what the job wrote to topic '%s', so Takt cannot check that those rows are still there."
                   + " Export the job again with this release, once it has run on it, or add accept=%s to the sink's address")
               .formatted(address.topic(), UNCHECKED));
+    }
+    if (exported != null
+        && pinned.schemaIds() != null
+        && ExportedTopics.of(pinned, exported) == ExportedTopics.THE_SAME) {
+      SchemaIds.requireKept(
+          exported,
+          pinned,
+          address.accepted().contains(UNCHECKED)
+              ? null
+              : ". If only the code's columns differ, export the job again with this release, or add accept="
+                  + UNCHECKED
+                  + " to the sink's address");
     }
     try (Topics topics = new Topics(pinned.connection())) {
       pinned = withRoom(topics, pinned);
@@ -162,7 +172,8 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
     int partitions =
         (int) address.number("partitions", 1, 10_000, address.number("shards", 1, 256, 1));
     KafkaConnection connection = connectionOf(address);
-    List<Integer> schemaIds = register(format, connection, names.topicsOf(job), job);
+    List<Integer> schemaIds =
+        SchemaIds.register(format, connection, names.topicsOf(job.outputs()), job.outputs());
     PinnedSink pinned = PinnedSink.of(address, connection, names, job, schemaIds);
     boolean isOurs;
     try (Topics topics = new Topics(connection)) {
@@ -241,6 +252,12 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
 
   @Override
   public String repin(String old, String text, SinkContext job) throws IOException {
+    return repin(old, text, job, new Standing(null, Long.MAX_VALUE, 0, false));
+  }
+
+  @Override
+  public String repin(String old, String text, SinkContext job, Standing standing)
+      throws IOException {
     KafkaAddress address = KafkaAddress.parse(text, OPTIONS_LATER);
     KafkaConnection connection = connectionOf(address);
     PinnedSink before = PinnedSink.read(old);
@@ -248,52 +265,27 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
     address.requireKept("format", before.format());
     address.requireKept("key", before.key());
     PinnedSink pinned = before.with(connection, before.accepted());
-    KafkaSink sink = new KafkaSink(pinned, job);
-    sink.reach();
-    requireSameSchemaIds(before, connection, job);
-    String cluster = address.option(Accepted.CLUSTER).orElse(null);
+    new KafkaSink(pinned, job).reach();
+    SchemaIds.requireKept(before, connection, job);
     try (Topics topics = new Topics(connection)) {
-      if (cluster != null && !cluster.equals(topics.clusterId())) {
-        throw new IllegalArgumentException(
-            "%s=%s is not the cluster at %s, whose id is %s"
-                .formatted(Accepted.CLUSTER, cluster, connection, topics.clusterId()));
-      }
       for (String name : pinned.allTopics()) {
         topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
       }
+      return new Acceptance(address, job, standing, topics).appliedTo(pinned).write();
     }
-    Accepted accepted = pinned.acceptedOrNothing();
-    long loss = address.number(Accepted.LOSS, 1, Long.MAX_VALUE, 0);
-    long repeats = address.number(Accepted.REPEATS, 1, Long.MAX_VALUE, 0);
-    accepted = loss == 0 ? accepted : accepted.withLoss(loss, sink.newProducerId());
-    accepted = repeats == 0 ? accepted : accepted.withRepeats(repeats);
-    long gaps = address.number(Accepted.GAPS, 1, Long.MAX_VALUE, 0);
-    accepted = gaps == 0 ? accepted : accepted.withGaps(gaps);
-    if (cluster != null && !cluster.equals(accepted.cluster())) {
-      List<Long> ids = new ArrayList<>();
-      while (ids.size() <= accepted.producerIds().size()) {
-        ids.add(sink.newProducerId());
-      }
-      accepted = accepted.withCluster(cluster, ids);
-    }
-    return pinned.with(connection, accepted.equals(Accepted.NOTHING) ? null : accepted).write();
   }
 
-  /** Rows keep their ids for life, so another registry must know their schemas by the same. */
-  private static void requireSameSchemaIds(PinnedSink before, KafkaConnection next, SinkContext job)
+  @Override
+  public String completed(String pinned, String text) throws IOException {
+    return PinnedSink.read(pinned).accepting(KafkaAddress.parse(text, OPTIONS).accepted()).write();
+  }
+
+  @Override
+  public Optional<Amendment> review(String text, SinkContext job, LogSink.Opening reached)
       throws IOException {
-    List<Integer> pinned = before.schemaIds();
-    if (pinned == null
-        || new RegistrySettings(next)
-            .address()
-            .equals(new RegistrySettings(before.connection()).address())) {
-      return;
-    }
-    List<Integer> found = register(Format.named(before.format()), next, before.topics(), job);
-    if (!pinned.equals(found)) {
-      throw new IllegalArgumentException(
-          "the rows of the topics %s have the schema ids %s, and the new registry has those schemas as %s; give a registry that has kept the ids"
-              .formatted(before.topics(), pinned, found));
+    PinnedSink pinned = PinnedSink.read(text);
+    try (Topics topics = new Topics(pinned.connection())) {
+      return new SinkReview(new KafkaSink(pinned, job), topics.tryingOnce(), reached).run();
     }
   }
 
@@ -303,7 +295,8 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
     checkKey(pinned.key(), TopicNames.of(pinned, after), after);
     List<Integer> oldIds = pinned.schemaIds();
     List<Integer> newIds =
-        register(Format.named(pinned.format()), pinned.connection(), pinned.topics(), after);
+        SchemaIds.register(
+            Format.named(pinned.format()), pinned.connection(), pinned.topics(), after.outputs());
     if (oldIds == null || newIds == null) {
       return text;
     }
@@ -323,26 +316,6 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
   @Override
   public LogSink open(String text, SinkContext job) throws IOException {
     return new KafkaSink(PinnedSink.read(text), job);
-  }
-
-  /**
-   * The ids are pinned, so that a row has the same bytes for life, and publishing needs no
-   * registry.
-   */
-  private static @Nullable List<Integer> register(
-      Format format, KafkaConnection connection, List<String> topics, SinkContext job)
-      throws IOException {
-    if (!format.isFramed()) {
-      return null;
-    }
-    Registry registry = new RegistrySettings(connection).registry();
-    List<String> schemas =
-        job.outputs().stream().map(output -> FramedRows.schema(format, output)).toList();
-    List<Integer> ids = new ArrayList<>();
-    for (int i = 0; i < topics.size(); i++) {
-      ids.add(registry.register(topics.get(i) + "-value", format.name(), schemas.get(i)));
-    }
-    return ids;
   }
 
   private static void checkKey(@Nullable String key, TopicNames topics, SinkContext job) {
@@ -385,13 +358,13 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider {
   private static void checkRisks(
       Topics topics, LeaderSettings brokers, KafkaAddress address, TopicDescription topic)
       throws IOException {
-    TopicRisks risks = new TopicRisks(topics, topic);
+    TopicRisks risks = SinkRisks.of(topics, brokers, topic);
     if (risks.isCompacted()) {
       throw new IllegalArgumentException(
           "topic '%s' has cleanup.policy=compact, which would remove rows; use delete"
               .formatted(topic.name()));
     }
-    brokers.of(topic).forEach(risks::addForOutput);
+
     risks.refuseUnless(address.accepted());
   }
 }

@@ -1,15 +1,28 @@
 package takt.kafka.sink;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import takt.api.connector.SinkContext;
+import takt.kafka.TopicEnds;
 
 /**
  * Keeps each key in its partition when a job goes on from an export. A key's partition depends on
  * how many there are, so those that were added under the exported job stay unused.
  */
 final class KeyedPartitions {
+  /** The highest partitions with records tell the most. */
+  private static final int MOST_SAMPLED = 8;
+
+  /** A key's hash, as Kafka's producer takes it, and where it was found. */
+  private record Placed(int hash, int partition) {}
+
   private KeyedPartitions() {}
 
   /**
@@ -37,7 +50,44 @@ final class KeyedPartitions {
       filled = content == null ? filled : byNewest(content.jobs(), topic, identity);
       page = content == null ? null : content.before();
     }
+    if (filled.isEmpty() && pinned.inherits() != null) {
+      return byKeys(pinned, topic, present);
+    }
     return Math.min(present, filled.orElse(present));
+  }
+
+  /**
+   * For an export that does not say. The count is the least that gives some of each partition's
+   * keys their place. If the present one does, or if none does, all partitions are used.
+   */
+  private static int byKeys(PinnedSink pinned, String topic, int present) throws IOException {
+    List<Long> ends = TopicEnds.of(pinned.connection(), topic, present);
+    Map<Integer, Long> from = new TreeMap<>();
+    for (int partition = present - 1; partition >= 0 && from.size() < MOST_SAMPLED; partition--) {
+      if (ends.get(partition) > 0) {
+        from.put(partition, 0L);
+      }
+    }
+    List<Placed> keys =
+        Samples.from(pinned.connection(), topic, from, KeyedPartitions::keysOf).stream()
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    return IntStream.concat(IntStream.of(present), IntStream.range(1, present))
+        .filter(count -> keys.stream().allMatch(key -> key.hash() % count == key.partition()))
+        .findFirst()
+        .orElse(present);
+  }
+
+  private static List<Placed> keysOf(int partition, RecordBatch batch) {
+    List<Placed> keys = new ArrayList<>();
+    for (var record : batch) {
+      if (record.hasKey() && !batch.isControlBatch()) {
+        keys.add(
+            new Placed(Utils.toPositive(Utils.murmur2(Utils.toArray(record.key()))), partition));
+      }
+    }
+    return keys;
   }
 
   private static OptionalInt byNewest(List<EarlierJob> jobs, String topic, long identity) {

@@ -2,6 +2,7 @@ package takt.kafka.sink;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ import takt.kafka.KafkaConnection;
  * @param earlierPage has the jobs before those, if there was no room for all
  * @param ordersByPartition true if rows keep their order only within each partition, and otherwise
  *     null
+ * @param risks the unsafe settings that are accepted; null if that was not stored
+ * @param limits those that have replaced the {@link SinkPlan}'s, oldest first; null if none has
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PinnedSink(
@@ -48,7 +51,9 @@ record PinnedSink(
     @Nullable Boolean inherits,
     @Nullable List<EarlierJob> earlierJobs,
     @Nullable EarlierPage earlierPage,
-    @Nullable Boolean ordersByPartition) {
+    @Nullable Boolean ordersByPartition,
+    @Nullable List<String> risks,
+    @Nullable List<RowLimits> limits) {
   private static final int VERSION = 5;
 
   /** The schema that an output had while it had this many columns. */
@@ -62,7 +67,7 @@ record PinnedSink(
       @Nullable List<Integer> schemaIds) {
     return new PinnedSink(
         connection,
-        names.topicsOf(job),
+        names.topicsOf(job.outputs()),
         names.base() + "._batches",
         null,
         true,
@@ -77,7 +82,9 @@ record PinnedSink(
         null,
         null,
         null,
-        ordersByPartition(address));
+        ordersByPartition(address),
+        null,
+        null);
   }
 
   /**
@@ -115,6 +122,34 @@ record PinnedSink(
         next, schemaIds, earlierSchemas, more, inherits, earlierJobs, earlierPage, markersEnd);
   }
 
+  PinnedSink accepting(Collection<String> more) {
+    List<String> all =
+        Stream.concat(Stream.ofNullable(risks).flatMap(List::stream), more.stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return tended(all, limits);
+  }
+
+  PinnedSink withLimits(@Nullable List<RowLimits> next) {
+    return tended(risks, next);
+  }
+
+  private PinnedSink tended(
+      @Nullable List<String> nextRisks, @Nullable List<RowLimits> nextLimits) {
+    return changed(
+        connection,
+        schemaIds,
+        earlierSchemas,
+        accepted,
+        inherits,
+        earlierJobs,
+        earlierPage,
+        markersEnd,
+        nextRisks,
+        nextLimits);
+  }
+
   PinnedSink inheriting() {
     return changed(
         connection,
@@ -141,6 +176,30 @@ record PinnedSink(
       @Nullable List<EarlierJob> earlierJobs,
       @Nullable EarlierPage earlierPage,
       @Nullable Long markersEnd) {
+    return changed(
+        connection,
+        schemaIds,
+        earlierSchemas,
+        accepted,
+        inherits,
+        earlierJobs,
+        earlierPage,
+        markersEnd,
+        risks,
+        limits);
+  }
+
+  private PinnedSink changed(
+      KafkaConnection connection,
+      @Nullable List<Integer> schemaIds,
+      @Nullable List<EarlierSchema> earlierSchemas,
+      @Nullable Accepted accepted,
+      @Nullable Boolean inherits,
+      @Nullable List<EarlierJob> earlierJobs,
+      @Nullable EarlierPage earlierPage,
+      @Nullable Long markersEnd,
+      @Nullable List<String> risks,
+      @Nullable List<RowLimits> limits) {
     return new PinnedSink(
         connection,
         topics,
@@ -158,7 +217,9 @@ record PinnedSink(
         inherits,
         earlierJobs,
         earlierPage,
-        ordersByPartition);
+        ordersByPartition,
+        risks,
+        limits);
   }
 
   Accepted acceptedOrNothing() {
@@ -175,11 +236,11 @@ record PinnedSink(
   /** The job's, by era. */
   List<Long> producerIds(SinkPlan plan) {
     Accepted given = acceptedOrNothing();
-    boolean hasMoved =
-        plan.cluster() == null ? given.moved() : !plan.cluster().equals(given.cluster());
-    List<Long> there = hasMoved && given.idsThere() != null ? given.idsThere() : List.of();
-    Stream<Long> all = Stream.concat(Stream.of(plan.producerId()), given.producerIds().stream());
-    return Stream.concat(there.stream(), all.skip(there.size())).toList();
+    Accepted.Stay stay = given.stayIn(given.cluster());
+    List<Long> there = stay == null ? List.of(plan.producerId()) : stay.producerIds();
+    // Losses that were accepted since have ids of the same cluster.
+    return Stream.concat(there.stream(), given.producerIds().stream().skip(there.size() - 1L))
+        .toList();
   }
 
   /** The earlier jobs, unless an operator has accepted that their rows may be missing. */
@@ -212,13 +273,13 @@ record PinnedSink(
 
   /**
    * Version 3 adds what is accepted or inherited, and {@link #markersEnd}; 4 adds {@link #claimed}
-   * and the order; 5 adds an accepted cluster.
+   * and the order; 5 adds an accepted cluster, the risks and the limits.
    */
   String write() throws IOException {
     boolean isPlain =
         accepted == null && inherits == null && earlierJobs == null && markersEnd == null;
-    boolean hasMoved = acceptedOrNothing().cluster() != null;
-    return Pins.write(hasMoved ? VERSION : claimed != null ? 4 : isPlain ? 2 : 3, this);
+    boolean isTended = acceptedOrNothing().cluster() != null || risks != null || limits != null;
+    return Pins.write(isTended ? VERSION : claimed != null ? 4 : isPlain ? 2 : 3, this);
   }
 
   List<String> allTopics() {

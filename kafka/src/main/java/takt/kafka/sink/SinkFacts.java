@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.SinkContext;
 import takt.connectors.Pins;
 
 /**
@@ -22,13 +23,22 @@ record SinkFacts(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Writing writing) {
   private static final int VERSION = 3;
 
+  /** Each output, and the id of its schema in the registry. */
+  record Schemas(List<SinkContext.Output> outputs, List<Integer> ids) {}
+
   /** What an heir must keep, to write the same records. See {@link PinnedSink}. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Writing(
       String format,
       @Nullable String key,
       @Nullable Accepted accepted,
-      @Nullable List<PinnedSink.EarlierSchema> earlierSchemas) {
+      @Nullable List<PinnedSink.EarlierSchema> earlierSchemas,
+      @Nullable Schemas schemas,
+      @Nullable List<RowLimits> limits) {
+    boolean fitsVersion2() {
+      return (accepted == null || accepted.cluster() == null) && schemas == null && limits == null;
+    }
+
     void requireKept(String topic, String newFormat, @Nullable String newKey) {
       if (!format.equals(newFormat) || !Objects.equals(key, newKey)) {
         throw new IllegalArgumentException(
@@ -43,13 +53,21 @@ record SinkFacts(
     return new SinkFacts(names.base(), names.main(), jobs, page, null);
   }
 
-  SinkFacts writtenAs(PinnedSink pinned) {
+  SinkFacts writtenAs(PinnedSink pinned, SinkContext job) {
+    Schemas schemas =
+        pinned.schemaIds() == null ? null : new Schemas(job.outputs(), pinned.schemaIds());
     return new SinkFacts(
         base,
         main,
         earlierJobs,
         earlierPage,
-        new Writing(pinned.format(), pinned.key(), pinned.accepted(), pinned.earlierSchemas()));
+        new Writing(
+            pinned.format(),
+            pinned.key(),
+            pinned.accepted(),
+            pinned.earlierSchemas(),
+            schemas,
+            pinned.limits()));
   }
 
   static SinkFacts read(String facts) throws IOException {
@@ -57,9 +75,7 @@ record SinkFacts(
   }
 
   String write() throws IOException {
-    Accepted accepted = writing == null ? null : writing.accepted();
-    boolean hasMoved = accepted != null && accepted.cluster() != null;
-    return Pins.write(hasMoved ? VERSION : writing == null ? 1 : 2, this);
+    return Pins.write(writing == null ? 1 : writing.fitsVersion2() ? 2 : VERSION, this);
   }
 
   TopicNames names() {

@@ -39,7 +39,11 @@ record SinkPlan(
       int partitions,
       int maxBatchBytes,
       String compression,
-      @Nullable Inheritance inherited) {}
+      @Nullable Inheritance inherited) {
+    Topic withLimit(int bytes) {
+      return new Topic(name, partitions, bytes, compression, inherited);
+    }
+  }
 
   static SinkPlan read(String text) throws IOException {
     return Pins.read(text, VERSION, SinkPlan.class);

@@ -38,6 +38,9 @@ final class TipSearch {
   /** Whether some record batch still ends at the known offset. */
   private boolean endsAsKnown;
 
+  /** Its timestamp. The job's rows were written before it. */
+  private long knownEndMs;
+
   private TipSearch(
       SinkPartition partition,
       Writers writers,
@@ -157,7 +160,10 @@ final class TipSearch {
   }
 
   private void note(RecordBatch batch) {
-    endsAsKnown |= batch.nextOffset() == known.offset();
+    if (batch.nextOffset() == known.offset()) {
+      endsAsKnown = true;
+      knownEndMs = batch.maxTimestamp();
+    }
     int era = writers.eraOf(batch.producerId());
     if (era >= known.era()) {
       time.found(partition.index(), batch.maxTimestamp());
@@ -206,12 +212,11 @@ final class TipSearch {
   private Tip lostAll() {
     if (known.lastEnd() == 0 && start > 0 && (endsAsKnown || start == known.offset())) {
       // Nothing says where the last entry was, so others may have written in its place.
-      if (start < known.offset() && !gaps.areAccepted()) {
+      if (start < known.offset() && !gaps.areAcceptedAt(knownEndMs)) {
         throw partition.trouble(
             Kind.REFUSED,
             "which has none of the job's rows, though nothing shows that they have expired",
-            "'takt read' has those that the store keeps. "
-                + Accepted.how("go on without them", Accepted.GAPS, System.currentTimeMillis()));
+            "'takt read' has those that the store keeps. " + Accepted.howToGoOnBehind(knownEndMs));
       }
       return withoutBatch(known.entries(), known.era());
     }

@@ -58,8 +58,8 @@ record TopicNames(String base, @Nullable String main) {
         : null;
   }
 
-  List<String> topicsOf(SinkContext job) {
-    return job.outputs().stream()
+  List<String> topicsOf(List<SinkContext.Output> outputs) {
+    return outputs.stream()
         .map(output -> output.name().equals(main) ? base : base + "." + output.name())
         .toList();
   }

@@ -51,6 +51,31 @@ class KeyedPartitionsTest {
     }
   }
 
+  @Test
+  void theyAlsoStayAfterAnExportThatDoesNotSayHowManyWereFilled() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "key=word&partitions=3")) {
+      List<Integer> before = logsOfKeys(sink.logs());
+      for (int log : List.of(0, 1, 2)) {
+        List<String> words =
+            IntStream.range(0, 20)
+                .filter(key -> before.get(key) == log)
+                .mapToObj(key -> "key" + key)
+                .toList();
+        sink.append(log, sink.start(log), words, System.currentTimeMillis()).join();
+      }
+      sink.list(sink.start(sink.listLog()), 0);
+      SharedBroker.ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(6))).all().get();
+      while (SharedBroker.TOPICS.describe(topic).orElseThrow().partitions().size() < 6) {
+        Thread.sleep(20);
+      }
+
+      String unchecked = address(topic, "key=word&accept=unchecked_export");
+      try (Logs logs = open(provider.pinFrom(unchecked, "", OpenSink.JOB))) {
+        assertThat(logsOfKeys(logs)).isEqualTo(before);
+      }
+    }
+  }
+
   private Logs open(String pinned) throws Exception {
     LogSink sink = provider.open(pinned, OpenSink.JOB);
     return sink.open(OpenSink.patiently(sink::begin).plan());

@@ -16,6 +16,7 @@ import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.api.connector.SinkContext;
+import takt.api.connector.TendedSinks;
 import takt.api.connector.WholeBatch;
 import takt.kafka.SharedBroker;
 
@@ -23,6 +24,8 @@ import takt.kafka.SharedBroker;
 record OpenSink(String address, String pinned, LogSink.Opening opening, Logs logs)
     implements AutoCloseable {
   static final SinkContext JOB = new SinkContext("job", 7, Word.OUTPUTS);
+  static final long NEXT_BATCH = 100;
+  static final long SUBMITTED_MS = 1_000_000;
 
   /** Submits a job to the shared broker, and begins its publishing. */
   static OpenSink begin(String topic, String options) throws IOException {
@@ -43,8 +46,24 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
 
   /** Closes this, and opens the same job's sink after a {@code takt reconnect}. */
   OpenSink reconnect(String options) throws IOException {
+    var standing = new TendedSinks.Standing(opening, NEXT_BATCH, SUBMITTED_MS, true);
+    return with(new KafkaSinkProvider().repin(pinned, address + "?" + options, JOB, standing));
+  }
+
+  /** What the leader would change in the pinned sink. */
+  Optional<TendedSinks.Amendment> review() throws IOException {
+    return patiently(() -> new KafkaSinkProvider().review(pinned, JOB, opening));
+  }
+
+  /** Waits until the leader would store other limits, and opens the sink with those. */
+  OpenSink withOtherLimitsFrom(long batch) throws IOException {
+    var change = patiently(() -> review().filter(TendedSinks.Amendment::movesRows).orElseThrow());
+    return with(change.dating().pinnedFrom(batch));
+  }
+
+  /** Closes this, and opens the same job's sink with another pin. */
+  OpenSink with(String next) throws IOException {
     close();
-    String next = new KafkaSinkProvider().repin(pinned, address + "?" + options, JOB);
     return open(address, next, opening);
   }
 

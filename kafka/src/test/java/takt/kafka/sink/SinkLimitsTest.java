@@ -135,6 +135,16 @@ class SinkLimitsTest {
         .containsExactly(0L, 0L, 0L, 600_000L, 1L);
   }
 
+  /** Each publisher estimates the cluster's time by itself. */
+  @Test
+  @KnownBug(id = "N370", failsWith = "[the later batch's timestamp]")
+  void timestampsDoNotFallAcrossPartitions() {
+    long earlierMs = new BrokerTime().next(0, 1_000);
+    assertThat(new BrokerTime().next(1, 1_000 - 93))
+        .as("the later batch's timestamp")
+        .isGreaterThanOrEqualTo(earlierMs);
+  }
+
   @Test
   void aTopicThatIsMadeAnewWithFewerPartitionsGetsTheOthers() throws Exception {
     try (OpenSink sink = OpenSink.begin(topic, "partitions=3")) {
@@ -202,6 +212,10 @@ class SinkLimitsTest {
   }
 
   private void set(String name, String value) throws Exception {
+    set(topic, name, value);
+  }
+
+  static void set(String topic, String name, String value) throws Exception {
     var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     ADMIN.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();

@@ -15,6 +15,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
+import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
@@ -398,8 +400,32 @@ class SinkSuccessionTest {
       assertThat(catchThrowable(() -> provider.repin(pinned, at + "/other", OpenSink.JOB)))
           .as("the refusal of the other registry")
           .isInstanceOf(IllegalArgumentException.class);
+      assertNoLaterJobTakes(at);
     } finally {
       server.stop(0);
+    }
+  }
+
+  private void assertNoLaterJobTakes(String at) throws Exception {
+    try (OpenSink sink = OpenSink.begin(at + "/first")) {
+      var row = new Logs.Loose(List.of(new Logs.Entry(null, new byte[] {0, 0, 0, 0, 1, 0}, -1)));
+      var append = new Logs.Append(0, sink.start(0), List.of(row), 0);
+      List<Tip> tips = new ArrayList<>(sink.opening().tips());
+      tips.set(0, sink.logs().append(List.of(append), System.currentTimeMillis()).get(0).get());
+      var reached = new LogSink.Opening(sink.opening().plan(), 1, tips);
+      String latest = provider.facts(sink.pinned(), OpenSink.JOB, reached);
+      String ofC9991584 =
+          latest.replaceFirst(",\"schemas\":.*", "}}").replace("\"version\":3", "\"version\":2");
+
+      for (String facts : List.of(latest, ofC9991584)) {
+        assertThat(provider.pinToTakeOver(at + "/copy", facts, reached, OpenSink.JOB)).isPresent();
+        assertThat(provider.pinFrom(at + "/copy", facts, OpenSink.JOB)).contains("/copy");
+        OpenSink.assertFailsWith(
+            "kept the ids",
+            () -> provider.pinToTakeOver(at + "/other", facts, reached, OpenSink.JOB));
+        OpenSink.assertFailsWith(
+            "kept the ids", () -> provider.pinFrom(at + "/other", facts, OpenSink.JOB));
+      }
     }
   }
 }

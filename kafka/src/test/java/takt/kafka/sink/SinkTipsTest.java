@@ -165,6 +165,17 @@ class SinkTipsTest {
     assertThatThrownBy(() -> sink.logs().skip(0, after, 20, 7)).isInstanceOf(LogException.class);
   }
 
+  @Test
+  void anOptionIsRefusedThatWouldAcceptOtherRowsThanItSays() throws Exception {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sink.reconnect("accept_loss=" + (OpenSink.NEXT_BATCH + 1)))
+        .withMessageContaining("yet to be made");
+    sink = sink.reconnect("accept_loss=" + OpenSink.NEXT_BATCH).succeed();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sink.reconnect("accept_gaps=1"))
+        .withMessageContaining("at least " + OpenSink.SUBMITTED_MS);
+  }
+
   /** With the old identity, a later loss of all rows is taken for a topic that was made anew. */
   @Test
   void anEmptyTopicThatIsMadeAnewIsKnownByItsNewId() throws Exception {

@@ -3,11 +3,15 @@ package takt.engine.job;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
 import takt.api.connector.Semantics;
+import takt.api.connector.TendedSinks;
+import takt.api.connector.TendedSinks.Amendment;
+import takt.api.connector.TendedSinks.Standing;
 import takt.api.connector.WholeBatch;
 import takt.runtime.OutputSchema;
 
@@ -29,11 +33,27 @@ public interface JobLoader {
    * Gives a job's sources and sinks new logins. Those that are not named stay as they are.
    *
    * @param sources addresses by the names of {@link Endpoint#parts}, and so for {@code sinks}
+   * @param standings by the names of the outside sinks
    */
   default Pinned repin(
-      JobRecord job, byte[] jar, Map<String, String> sources, Map<String, String> sinks)
+      JobRecord job,
+      byte[] jar,
+      Map<String, String> sources,
+      Map<String, String> sinks,
+      Map<String, Standing> standings)
       throws IOException {
     throw new IllegalArgumentException("this job's connectors have no logins");
+  }
+
+  /** Whether a sink is of {@link TendedSinks}. This call does not block. */
+  default boolean isTended(SinkRoute sink) {
+    return false;
+  }
+
+  /** See {@link TendedSinks#review}. */
+  default Optional<Amendment> review(JobRecord job, SinkRoute sink, LogSink.Opening reached)
+      throws IOException {
+    return Optional.empty();
   }
 
   /** Prepares one of a job's sinks for more columns, and gives its pinned form. */

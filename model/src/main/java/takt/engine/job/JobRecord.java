@@ -40,6 +40,7 @@ import takt.store.BlockRef;
  * @param displaced the upgrade that the waiting one has replaced before it ran, for a rollback
  * @param expiresOnRequest whether its retention was set since it last ran, and so applies even if
  *     it would otherwise keep its output
+ * @param sinkRules rises when a pinned sink changes so that some later rows go to another log
  */
 public record JobRecord(
     JobSpec spec,
@@ -60,7 +61,8 @@ public record JobRecord(
     @Since(3) @Nullable Fence endedIn,
     @Since(5) @Added(5) boolean stopsAfterUpgrade,
     @Since(5) @Added(5) boolean expiresOnRequest,
-    @Since(5) @Added(5) @Nullable Code displaced) {
+    @Since(5) @Added(5) @Nullable Code displaced,
+    @Since(5) @Added(5) int sinkRules) {
   public static final StoredFormat<JobRecord> FORMAT =
       new StoredFormat<>("job record", 4, 5, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
@@ -123,7 +125,7 @@ public record JobRecord(
   public static JobRecord of(JobSpec spec, Traits traits, Fence fence, JobState state) {
     return new JobRecord(
         spec, traits, fence, state, "", null, NO_ORIGIN, 0, List.of(), List.of(), null, List.of(),
-        List.of(), 0, null, null, false, false, null);
+        List.of(), 0, null, null, false, false, null, 0);
   }
 
   public int sizeBytes() {
@@ -182,8 +184,9 @@ public record JobRecord(
    */
   public long decisions() {
     record Decisions(long job, int revision, long originMs, List<Parameter> parameters) {}
-    return RowFormat.hash(
-        Wire.encode(new Decisions(id(), spec.code().revision(), originMs, parameters)));
+    return sinkRules
+        + RowFormat.hash(
+            Wire.encode(new Decisions(id(), spec.code().revision(), originMs, parameters)));
   }
 
   /** Whether a replay may give other results than were committed. */
@@ -246,6 +249,11 @@ public record JobRecord(
 
   public JobRecord withSpec(JobSpec next) {
     return edit(draft -> draft.spec = next);
+  }
+
+  /** See {@link #sinkRules}. */
+  public JobRecord withOtherSinkRules() {
+    return edit(draft -> draft.sinkRules++);
   }
 
   public JobRecord withState(JobState next, String why) {
@@ -390,6 +398,7 @@ public record JobRecord(
     boolean stopsAfterUpgrade = JobRecord.this.stopsAfterUpgrade;
     boolean expiresOnRequest = JobRecord.this.expiresOnRequest;
     @Nullable Code displaced = JobRecord.this.displaced;
+    int sinkRules = JobRecord.this.sinkRules;
 
     JobRecord finish() {
       return new JobRecord(
@@ -411,7 +420,8 @@ public record JobRecord(
           endedIn,
           stopsAfterUpgrade,
           expiresOnRequest,
-          displaced);
+          displaced,
+          sinkRules);
     }
   }
 }

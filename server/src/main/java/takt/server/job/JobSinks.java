@@ -1,5 +1,7 @@
 package takt.server.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -15,6 +17,8 @@ import takt.api.connector.HeritableLogs;
 import takt.api.connector.Sink;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
+import takt.api.connector.TendedSinks;
+import takt.api.connector.TendedSinks.Standing;
 import takt.connectors.Providers;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
@@ -100,7 +104,11 @@ final class JobSinks {
         throw Addresses.naming("the sink of output", name, e);
       }
     }
-    Endpoint all = Endpoint.of(parts.stream().map(Part::member).toList());
+    List<Endpoint.Member> members = new ArrayList<>();
+    for (Part part : parts) {
+      members.add(completed(part.member(), requireNonNull(addresses.get(part.member().name()))));
+    }
+    Endpoint all = Endpoint.of(members);
     refuseLoops(source, all);
     return new JobLoader.Pinned(
         source,
@@ -109,6 +117,14 @@ final class JobSinks {
         archived == null ? List.of() : archived.progressOf(inherited.keySet()),
         moved,
         known);
+  }
+
+  private Endpoint.Member completed(Endpoint.Member sink, String address) throws IOException {
+    return code.semantics().atLeastV5()
+            && ExportedSinks.isOutside(address)
+            && provider(address) instanceof TendedSinks tended
+        ? Addresses.member(sink.name(), address, tended.completed(sink.pinned(), address))
+        : sink;
   }
 
   /** A jar's sink may go by its outputs' indexes, where Kafka's keeps their names in its facts. */
@@ -135,7 +151,8 @@ final class JobSinks {
   }
 
   /** A sink is told of the outputs that it is opened with: all that the job has ever had. */
-  Endpoint repin(JobRecord job, Map<String, String> addresses) throws IOException {
+  Endpoint repin(JobRecord job, Map<String, String> addresses, Map<String, Standing> standings)
+      throws IOException {
     JobSpec spec = job.spec();
     List<String> names = spec.sink().parts().stream().map(Endpoint.Member::name).toList();
     Repinning each =
@@ -146,8 +163,12 @@ final class JobSinks {
           }
           List<OutputSchema> taken =
               SinkRoute.outputsOf(part.name(), names, job.traits().outputs());
-          return provider(address)
-              .repin(part.pinned(), address, context(spec, part.name(), taken, outputs));
+          SinkProvider provider = provider(address);
+          SinkContext context = context(spec, part.name(), taken, outputs);
+          return provider instanceof TendedSinks tended
+              ? tended.repin(
+                  part.pinned(), address, context, requireNonNull(standings.get(part.name())))
+              : provider.repin(part.pinned(), address, context);
         };
     return each.apply("sink", spec.sink(), addresses);
   }

@@ -13,6 +13,8 @@ import takt.api.connector.LogSink;
 import takt.api.connector.Position;
 import takt.api.connector.Semantics;
 import takt.api.connector.SourceProvider;
+import takt.api.connector.TendedSinks.Amendment;
+import takt.api.connector.TendedSinks.Standing;
 import takt.api.connector.WholeBatch;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Code;
@@ -24,6 +26,8 @@ import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
+import takt.kafka.KafkaAddress;
+import takt.kafka.sink.KafkaSinkProvider;
 import takt.runtime.input.PartitionSet;
 import takt.s3.S3Address;
 
@@ -123,12 +127,30 @@ public final class Loader implements JobLoader {
 
   @Override
   public Pinned repin(
-      JobRecord job, byte[] jar, Map<String, String> sources, Map<String, String> sinks)
+      JobRecord job,
+      byte[] jar,
+      Map<String, String> sources,
+      Map<String, String> sinks,
+      Map<String, Standing> standings)
       throws IOException {
     try (CompiledJob code = open(job.spec(), jar)) {
       return new Pinned(
-          new JobSources(code).repin(job.spec(), sources), new JobSinks(code).repin(job, sinks));
+          new JobSources(code).repin(job.spec(), sources),
+          new JobSinks(code).repin(job, sinks, standings));
     }
+  }
+
+  @Override
+  public boolean isTended(SinkRoute sink) {
+    return sink.sink().scheme().equals(KafkaAddress.SCHEME);
+  }
+
+  @Override
+  public Optional<Amendment> review(JobRecord job, SinkRoute sink, LogSink.Opening reached)
+      throws IOException {
+    var context =
+        JobSinks.context(job.spec(), sink.sink().name(), sink.outputs(), job.traits().outputs());
+    return new KafkaSinkProvider().review(sink.sink().pinned(), context, reached);
   }
 
   @Override

@@ -7,11 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
 import takt.api.connector.Source;
+import takt.api.connector.TendedSinks.Amendment;
 import takt.api.connector.WholeBatch;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Endpoint;
@@ -43,8 +46,14 @@ public final class SimLoader implements JobLoader {
   }
 
   private final Map<String, SimJob> jobs = new HashMap<>();
+  private @Nullable IntSupplier shifts;
   private final Map<String, List<SimSink>> sinks = new HashMap<>();
   private BiFunction<JobSpec, Program, Program> wrapper = (spec, program) -> program;
+
+  /** Has each sink of a later submit want so many changes that give its rows other logs. */
+  public void wantShifts(IntSupplier count) {
+    shifts = count;
+  }
 
   public void add(SimJob job) {
     jobs.put(job.name(), job);
@@ -88,6 +97,19 @@ public final class SimLoader implements JobLoader {
   private static List<Growth.Progress> takenOver(Submission submission) {
     Growth growth = submission.from() == null ? null : submission.from().growth();
     return growth == null || submission.fromArchive().isEmpty() ? List.of() : growth.sinks();
+  }
+
+  @Override
+  public boolean isTended(SinkRoute sink) {
+    return shifts != null;
+  }
+
+  @Override
+  public Optional<Amendment> review(JobRecord job, SinkRoute sink, LogSink.Opening reached) {
+    String pinned = sink.sink().pinned();
+    return pinned.split("@", -1).length > Objects.requireNonNull(shifts).getAsInt()
+        ? Optional.empty()
+        : Optional.of(new Amendment("its sink shifts", true, batch -> pinned + "@" + batch));
   }
 
   @Override

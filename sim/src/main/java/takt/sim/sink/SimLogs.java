@@ -28,7 +28,11 @@ final class SimLogs implements LogSink, HeritableLogs, AuditedLogs {
   /** Negative unless the job has an archive. */
   private int generation = -1;
 
-  SimLogs(SimSink sink, String address) {
+  /** From each of these batches on, a row goes to the next partition. */
+  private final long[] shifts;
+
+  SimLogs(SimSink sink, String address, String pinned) {
+    shifts = Arrays.stream(pinned.split("@", -1)).skip(1).mapToLong(Long::parseLong).toArray();
     this.sink = sink;
     this.address = address;
   }
@@ -87,6 +91,16 @@ final class SimLogs implements LogSink, HeritableLogs, AuditedLogs {
             ? Math.floorMod(Arrays.hashCode(row.json()), partitions)
             : spread.choose(partitions, hash);
     return output * partitions + partition;
+  }
+
+  @Override
+  public int logOf(long batch, int output, Rows row, Spread spread, long hash) {
+    int partitions = sink.layout().partitions();
+    int log = logOf(output, row, spread, hash);
+    for (long from : shifts) {
+      log += batch >= from ? 1 : 0;
+    }
+    return output * partitions + log % partitions;
   }
 
   @Override

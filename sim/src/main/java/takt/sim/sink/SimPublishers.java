@@ -50,7 +50,7 @@ public final class SimPublishers implements LogFollowers {
     PublisherContext outlet =
         new PublisherContext(
             route,
-            new SimLogs(sink, world.network().address()),
+            new SimLogs(sink, world.network().address(), route.sink().pinned()),
             SimCursor::new,
             sink.layout().threads(),
             sink.layout().memoryBytes());

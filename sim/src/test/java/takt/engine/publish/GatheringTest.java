@@ -150,7 +150,7 @@ class GatheringTest {
     SectionDealer.Split split =
         SectionDealer.Part.join(
             IntStream.range(0, parts)
-                .mapToObj(i -> thread.dealer(new Logs.Spread(0, 1)).splitPart(blocks, i, parts))
+                .mapToObj(i -> thread.dealer(0, new Logs.Spread(0, 1)).splitPart(blocks, i, parts))
                 .toList());
 
     assertThat(split.next() == GatherPlan.END).isEqualTo(fits);
@@ -170,7 +170,7 @@ class GatheringTest {
     byte[] rows = blockOf(LongStream.range(0, 20_000).boxed().toList(), 50);
     var meter = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = meter.getCurrentThreadAllocatedBytes();
-    SectionDealer.Split split = open.nextThread().split(new Logs.Spread(0, 1), List.of(rows), 0);
+    SectionDealer.Split split = open.nextThread().split(0, new Logs.Spread(0, 1), List.of(rows), 0);
     long bytes = meter.getCurrentThreadAllocatedBytes() - before;
     assertThat(split.sections()).hasSize(logs);
     return bytes;
@@ -264,7 +264,7 @@ class GatheringTest {
           if (rowsUntilAThrow-- == 0) {
             throw new IllegalStateException("a passing fault");
           }
-          return Math.floorMod(((Rows) args[1]).getLong(0), count);
+          return Math.floorMod(((Rows) args[2]).getLong(0), count);
         };
     Function<Object[], Object> encode = args -> new Logs.Entry(null, ((Rows) args[2]).json(), -1);
     Logs logs = fake(Logs.class, Map.of("logOf", logOf, "encode", encode));

@@ -2,6 +2,7 @@ package takt.engine.coordinator.admission;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import takt.api.connector.TendedSinks.Standing;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.job.ChangeToken;
@@ -18,6 +19,16 @@ public record Reconnection(
     LeaderTerm term, JobSupervisor job, ChangeToken token, CompletableFuture<Void> done) {
   public void apply(Map<String, String> sources, Map<String, String> sinks) {
     JobRecord seen = job.record();
+    var unused = done.thenRun(() -> new SinkUpkeep(term, job).review(() -> {}));
+    SinkStandings.read(
+        term, job.scope(), seen, standings -> repin(seen, sources, sinks, standings));
+  }
+
+  private void repin(
+      JobRecord seen,
+      Map<String, String> sources,
+      Map<String, String> sinks,
+      Map<String, Standing> standings) {
     new JarBlocks(job.scope(), term.context().blocks())
         .fetch(
             seen.spec().code(),
@@ -26,7 +37,7 @@ public record Reconnection(
                     term,
                     () -> {
                       JobLoader.Pinned pinned =
-                          term.context().loader().repin(seen, jar, sources, sinks);
+                          term.context().loader().repin(seen, jar, sources, sinks, standings);
                       UserCodeCall.requireStorable(seen.spec().with(pinned));
                       return pinned;
                     },

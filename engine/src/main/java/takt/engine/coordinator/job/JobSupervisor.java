@@ -228,6 +228,12 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     restartFor(change.skip().text() + " is skipped");
   }
 
+  /** Stores a change of a pinned sink. */
+  public void amend(SinkChange change) {
+    parameters.add(change);
+    restartFor(change.amendment().why());
+  }
+
   private void restartFor(String change) {
     held.mayBeMended();
     scope.run(() -> restart(new RestartRequest(change)));
@@ -591,6 +597,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     parameters.store(
         head,
         () -> {
+          if (loading.isOutdated()) {
+            fitToState();
+          }
           writing = false;
           RestartRequest why = request;
           if (edits.isEmpty() && parameters.isEmpty() && why != null && mayStartAttempt()) {

@@ -1,0 +1,85 @@
+package takt.kafka.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static takt.kafka.SharedBroker.createTopic;
+import static takt.kafka.SharedBroker.newName;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import takt.api.connector.Logs;
+
+/** Settings of a sink's topics that change while the job runs. */
+@Timeout(180)
+class SinkReviewTest {
+  private static final Logs.Spread NARROW = new Logs.Spread(0, 1);
+
+  private final KafkaSinkProvider provider = new KafkaSinkProvider();
+  private final String topic = newName();
+
+  @Test
+  void eachBatchKeepsTheLimitThatItHadAlsoInAnHeir() throws Exception {
+    createTopic(topic, 1, Map.of("max.message.bytes", "2000"));
+    try (OpenSink first = OpenSink.begin(topic, "");
+        OpenSink raised = withLimit(first, 20_000, 5);
+        OpenSink lowered = withLimit(raised, 1_000, 9)) {
+      assertThat(lowered.review()).isEmpty();
+      String facts = provider.facts(lowered.pinned(), OpenSink.JOB, first.opening());
+      String heirs =
+          provider
+              .pinToTakeOver(first.address(), facts, first.opening(), OpenSink.JOB)
+              .orElseThrow();
+      try (OpenSink heir = lowered.with(heirs)) {
+        Word large = new Word("x".repeat(3_000));
+        assertThat(List.of(4, 5, 8, 9))
+            .map(batch -> heir.logs().logOf(batch, 0, large, NARROW, 0))
+            .containsExactly(1, 0, 0, 1);
+        assertThat(heir.logs().encode(4, 0, large).value()).asString().contains("bytes=2000;");
+        assertThat(heir.logs().encode(5, 0, large).value()).hasSize(3_000);
+      }
+    }
+  }
+
+  @Test
+  void aSinkWaitsWhileATopicIsUnsafeUnlessThatIsAccepted() throws Exception {
+    String setting = "unclean.leader.election.enable";
+    try (OpenSink first = OpenSink.begin(topic, "");
+        OpenSink sink = first.with(provider.completed(first.pinned(), first.address()))) {
+      SinkLimitsTest.set(topic, setting, "true");
+      while (!refusalOfAMarker(sink).contains(setting + "=true")) {
+        Thread.sleep(100);
+      }
+      assertThatThrownBy(() -> sink.append(sink.start(0), "a")).hasMessageContaining(setting);
+
+      SinkLimitsTest.set(topic, setting, "false");
+      while (!refusalOfAMarker(sink).isEmpty()) {
+        Thread.sleep(100);
+      }
+      try (OpenSink accepting = sink.reconnect("accept=" + setting)) {
+        assertThat(PinnedSink.read(accepting.pinned()).risks()).containsExactly(setting);
+      }
+    }
+  }
+
+  @Test
+  void anEarlierReleasesSinkKeepsTheRisksThatItHas() throws Exception {
+    createTopic(topic, 1, Map.of("flush.messages", "9"));
+    try (OpenSink sink = OpenSink.begin(topic, "accept=flush.messages")) {
+      String next = sink.review().orElseThrow().dating().pinnedFrom(1);
+      assertThat(PinnedSink.read(next).risks()).containsExactly("flush.messages");
+    }
+  }
+
+  private static String refusalOfAMarker(OpenSink sink) {
+    Throwable refusal = catchThrowable(() -> sink.list(sink.start(sink.listLog()), 0));
+    return refusal == null ? "" : refusal.toString();
+  }
+
+  private OpenSink withLimit(OpenSink sink, int bytes, long fromBatch) throws Exception {
+    SinkLimitsTest.set(topic, "max.message.bytes", "" + bytes);
+    return sink.withOtherLimitsFrom(fromBatch);
+  }
+}

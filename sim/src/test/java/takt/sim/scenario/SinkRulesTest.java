@@ -1,0 +1,61 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static takt.sim.scenario.ArchivedRun.NAME;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.engine.job.Settings;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.sink.SimSink;
+import takt.sim.workload.Fraud;
+
+/** A sink that gives rows other logs from some batch on, as after a raised limit of their size. */
+class SinkRulesTest {
+  /** The sink's check throws at a row that is missing, repeated or out of order. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aPublisherThatSleepsThroughTheChangeWritesNoLaterRow(int worker) {
+    Trial trial = Runs.cluster(1, 6);
+    var sleeper = trial.cluster().workers().get(worker).machine();
+    int[] wanted = {0};
+    trial.cluster().loader().wantShifts(() -> wanted[0]);
+    var settings = Runs.settings(10, 1_000, Settings.Shuffling.AUTOMATIC);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, 250, 10), settings);
+    SimSink sink = Sinks.add(trial, run.owner(), new SimSink.Layout(3, true, 1_000, 2, 1 << 20));
+    run.until(30);
+
+    sleeper.freeze();
+    wanted[0] = 1;
+    trial.cluster().workers().forEach(each -> sink.setCutOff(each.machine().address(), true));
+    run.until(150);
+    assertThat(run.ledger().record().sinkRules()).isOne();
+    sleeper.thaw();
+    trial.cluster().workers().forEach(each -> sink.setCutOff(each.machine().address(), false));
+    run.until(200);
+    sink.elect(1, sink.seen(1));
+    run.finish();
+
+    assertThat(sink.lacksNothing()).isTrue();
+    assertThat(sink.nextListed()).isEqualTo(250);
+  }
+
+  @Test
+  void aJobTakesNoSuchChangeWhileItsArchiveCannot() {
+    ArchivedRun run = new ArchivedRun(1);
+    int[] wanted = {0};
+    run.trial.cluster().loader().wantShifts(() -> wanted[0]);
+    run.until(run.trial, 30);
+    run.bucket.setAway(true);
+    wanted[0] = 1;
+    run.until(run.trial, 130);
+    assertThat(run.trial.cluster().job(NAME).sinkRules()).isZero();
+    long before = run.archived().decisions();
+
+    run.bucket.setAway(false);
+    run.await("the change", () -> run.archived().decisions() != before);
+    assertThat(run.trial.cluster().job(NAME).sinkRules()).isOne();
+  }
+}
