@@ -190,19 +190,21 @@ class SinkLimitsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-D11", failsWith = "[the log of a row under the new limit]")
   void aRowReachesItsTopicOnceTheLimitIsRaised() throws Exception {
     createTopic(topic, 1, Map.of("max.message.bytes", "2000"));
-    Word large = new Word("x".repeat(3_000));
+    String text = String.join("", noise(1_000));
+    Word large = new Word(text);
     var spread = new Logs.Spread(0, 1);
     try (OpenSink sink = OpenSink.begin(topic, "")) {
       assertThat(sink.logs().logOf(0, large, spread, 0)).as("the rejects").isOne();
 
       setLimit("20000");
-      try (OpenSink later = sink.reconnect("")) {
+      try (OpenSink later = sink.withOtherLimitsFrom(0)) {
         assertThat(later.logs().logOf(0, large, spread, 0))
             .as("the log of a row under the new limit")
             .isZero();
+        OpenSink.patiently(() -> later.append(later.start(0), text));
+        assertThat(values(topic)).containsExactly(text);
       }
     }
   }

@@ -357,8 +357,8 @@ class SinkSuccessionTest {
       sink.list(sink.start(sink.listLog()), 3);
     }
     SharedBroker.send(topic + ".words", 0, System.currentTimeMillis(), "row");
-    LogSink next =
-        provider.open(provider.pin(address(topic + ".words", ""), OpenSink.JOB), OpenSink.JOB);
+    String pinned = provider.pin(address(topic + ".words", ""), OpenSink.JOB);
+    LogSink next = provider.open(pinned, OpenSink.JOB);
     assertThat(next.filled().nextBatch()).isEqualTo(4);
 
     String listing = topic + "._batches";
@@ -370,7 +370,12 @@ class SinkSuccessionTest {
     while (SharedBroker.ADMIN.listTopics().names().get().contains(listing)) {
       Thread.sleep(10);
     }
-    assertThat(catchThrowable(next::filled))
+    ExportedTopics.requireListingsInSight(pinned, "kafka://h:1/unrelated");
+    assertThat(next.filled().nextBatch()).as("after an export that names other sinks").isZero();
+    assertThat(
+            catchThrowable(
+                () ->
+                    ExportedTopics.requireListingsInSight(pinned, "a=store kafka://h:1/" + topic)))
         .as("the refusal of a hidden listing")
         .hasMessageContaining(listing);
   }

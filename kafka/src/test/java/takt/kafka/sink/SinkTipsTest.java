@@ -94,6 +94,10 @@ class SinkTipsTest {
         .as("another's does")
         .hasMessageContaining("nothing shows that they have expired");
     sink = sink.reconnect("accept_gaps=1");
+    assertThat(catchThrowable(sink.logs().find(0, tip(5, 0))::join))
+        .as("rows from after the accepted time")
+        .hasMessageContaining("nothing shows that they have expired");
+    sink = sink.reconnect("accept_gaps=" + (System.currentTimeMillis() + 1));
     assertThat(sink.find(0, tip(5, 0)).entries()).as("once it is accepted").isEqualTo(5);
   }
 
