@@ -50,7 +50,8 @@ class UpgradeStatusTest {
             -1,
             "",
             Archived.FENCE_UNKNOWN,
-            inArchive.spec().code().revision() + 1);
+            inArchive.spec().code().revision() + 1,
+            0);
     return JobStatus.of(job, Head.EMPTY, "", Optional.of(archived)).revision();
   }
 }

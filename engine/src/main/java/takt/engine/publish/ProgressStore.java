@@ -44,12 +44,23 @@ final class ProgressStore {
 
   /** Says whether the job's archive has the sink's opening. */
   void askIfArchived(Consumer<Boolean> answer) {
+    askArchive(archived -> archived.openedSinks().get(route.index()), answer);
+  }
+
+  /** Says whether an heir would know all that an operator has accepted of the sink. */
+  void askIfHeirsKnow(Consumer<Boolean> answer) {
+    if (job.spec().archiving() == null) {
+      answer.accept(true);
+    } else {
+      askArchive(archived -> archived.hasConnectorsOf(job), answer);
+    }
+  }
+
+  private void askArchive(Predicate<Archived> question, Consumer<Boolean> answer) {
     meta.recent(
         MetastorePaths.archived(job.id()),
         found ->
-            answer.accept(
-                found != null
-                    && Archived.FORMAT.decode(found.data()).openedSinks().get(route.index())));
+            answer.accept(found != null && question.test(Archived.FORMAT.decode(found.data()))));
   }
 
   /** Answers with the job's record, or with null unless the job is still meant to run. */

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.api.connector.LogException;
 import takt.api.connector.Logs.Tip;
 import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
@@ -75,16 +76,35 @@ final class Refill {
         });
   }
 
+  /** An heir that knew of no accepted loss would write the rows after it again. */
   private void askToSkip(AppendProgress from) {
+    store.askIfHeirsKnow(
+        known -> {
+          if (known) {
+            askSinkToSkip(from);
+          } else {
+            await(
+                from,
+                new LogException(
+                    LogException.Kind.REFUSED,
+                    "its archive to note the last reconnect",
+                    "See that the archive's store runs."));
+          }
+        });
+  }
+
+  private void await(AppendProgress from, Throwable refusal) {
+    waits.accept(refusal);
+    scope.after(PublishTuning.LOSS_LOOK_MS, () -> lookAgain(from));
+  }
+
+  private void askSinkToSkip(AppendProgress from) {
     AppendProgress.Mark oldest = from.mark();
     openLogs.sender.run(
         scope,
         () -> openLogs.logs.skip(log, from.tip(log), oldest.entries()[log], oldest.nextBatch()),
         skipped -> skip(from, skipped),
-        refusal -> {
-          waits.accept(refusal);
-          scope.after(PublishTuning.LOSS_LOOK_MS, () -> lookAgain(from));
-        });
+        refusal -> await(from, refusal));
   }
 
   /** Twins may each skip, and only the first to store that counts. */

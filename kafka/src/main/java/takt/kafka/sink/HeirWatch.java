@@ -14,6 +14,7 @@ import takt.api.connector.LogException;
 final class HeirWatch implements AutoCloseable {
   private final PinnedSink pinned;
   private final SinkPartition claims;
+  private final WitnessedEnd lastClaim;
   private final long producerId;
   private final int generation;
 
@@ -26,6 +27,7 @@ final class HeirWatch implements AutoCloseable {
     this.generation = generation;
     TopicLink link = new TopicLink(pinned.connection(), pinned.claims(), 1);
     claims = new SinkPartition(link, pinned.claims(), 0);
+    lastClaim = new WitnessedEnd(claims);
   }
 
   /** The key of a generation's claim. */
@@ -39,8 +41,8 @@ final class HeirWatch implements AutoCloseable {
 
   /** Passes a result on if no later generation has made its claim before the call. */
   <T> CompletableFuture<T> unlessTakenOver(T result) {
-    return claims
-        .end()
+    return lastClaim
+        .find()
         .thenCompose(
             end ->
                 end == clearTo

@@ -1,6 +1,5 @@
 package takt.kafka.sink;
 
-import takt.api.connector.TendedSinks;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import takt.api.connector.LogSink;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
+import takt.api.connector.TendedSinks;
 import takt.connectors.format.Format;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;

@@ -17,6 +17,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -56,6 +57,9 @@ record SinkPartition(TopicLink link, String topic, int index) {
    *     an answer without records may just be late, as from tiered storage.
    */
   record Extent(long start, long end, long identity, int leaderEpoch, boolean keepsGaps) {}
+
+  /** A partition's end, and the id of the broker that has told it. */
+  record Told(long end, int broker) {}
 
   /** The last of a job's writes that a leader remembers. */
   record LastWrite(int era, int sequence) {}
@@ -120,12 +124,31 @@ record SinkPartition(TopicLink link, String topic, int index) {
 
   /** The high watermark, below which all is on every copy in sync. */
   CompletableFuture<Long> end() {
+    return endAndTeller().thenApply(Told::end);
+  }
+
+  CompletableFuture<Told> endAndTeller() {
     TopicLink.Call call = offsetCall(ListOffsetsRequest.LATEST_TIMESTAMP, CONSUMER_REPLICA_ID);
     return offset(call)
         .thenApply(
             end -> {
               link.confirm(call, end);
-              return end;
+              return new Told(end, call.broker);
+            });
+  }
+
+  /** Who has the partition, as a broker with a copy sees it. */
+  CompletableFuture<MetadataResponsePartition> asSeenBy(int broker) {
+    var call = new TopicLink.Call(index, new MetadataRequest.Builder(List.of(topic), false));
+    return ask(call.toCopy(broker), MetadataResponse.class)
+        .thenApply(
+            answer -> {
+              var found = answer.data().topics().iterator().next();
+              check(found.errorCode(), null);
+              return found.partitions().stream()
+                  .filter(each -> each.partitionIndex() == index)
+                  .findFirst()
+                  .orElseThrow();
             });
   }
 

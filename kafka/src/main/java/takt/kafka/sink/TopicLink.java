@@ -69,6 +69,12 @@ final class TopicLink implements AutoCloseable {
     private final long madeNanos = System.nanoTime();
     private volatile long connection;
 
+    /** The id of the broker with a copy that is asked; negative for the partition's leader. */
+    private int copy = -1;
+
+    /** The id of the broker that it was sent to. */
+    volatile int broker = -1;
+
     Call(int partition, AbstractRequest.Builder<?> request) {
       this(partition, request, null, new PartitionProduceData(), -1);
     }
@@ -93,6 +99,11 @@ final class TopicLink implements AutoCloseable {
       this.question = question;
       this.write = write;
       this.offset = offset;
+    }
+
+    Call toCopy(int brokerId) {
+      copy = brokerId;
+      return this;
     }
 
     boolean isWrite() {
@@ -230,7 +241,7 @@ final class TopicLink implements AutoCloseable {
     sent.forEach(
         (broker, calls) ->
             calls.stream()
-                .filter(call -> !broker.equals(wire.leader(call.partition)))
+                .filter(call -> call.copy < 0 && !broker.equals(wire.leader(call.partition)))
                 .forEach(call -> fail(call, Kind.REFUSED, wire.describeSilence(call.partition))));
     Map<Node, SharedRequest> next = new HashMap<>();
     waiting.removeIf(call -> isSettled(wire, call, next));
@@ -251,9 +262,10 @@ final class TopicLink implements AutoCloseable {
       return true;
     }
     boolean isStale = call.isWrite() && msSince(call.madeNanos) >= STALE_MS;
-    Node leader = wire.leader(call.partition);
+    Node leader = call.copy < 0 ? wire.leader(call.partition) : holderOf(wire, call);
     if (leader != null && !isStale && !sent.containsKey(leader) && wire.isReady(leader)) {
       call.connection = wire.connectionTo(leader);
+      call.broker = leader.id();
       if (call.isWrite()
           && !new Confirmed(call.connection, call.offset).equals(ends.get(call.partition))) {
         fail(call, Kind.REFUSED, "a new connection to the brokers of topic '" + topic + "'");
@@ -273,6 +285,15 @@ final class TopicLink implements AutoCloseable {
       failInSilence(wire, call);
     }
     return true;
+  }
+
+  private static @Nullable Node holderOf(BrokerRequests wire, Call call) {
+    Node leader = wire.leader(call.partition); // Only this may be a detour.
+    return wire.copies(call.partition).stream()
+        .filter(copy -> copy.id() == call.copy && !copy.isEmpty())
+        .map(copy -> leader != null && leader.id() == copy.id() ? leader : copy)
+        .findFirst()
+        .orElse(null);
   }
 
   /** A call's wait behind others that its leader has answered is no silence. */

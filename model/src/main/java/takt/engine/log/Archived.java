@@ -20,6 +20,7 @@ import takt.engine.job.JobRecord;
  *     filed its deed. It is {@link #UNFENCED} if it has no such source, and {@link #FENCE_UNKNOWN}
  *     before that and for any other job.
  * @param nextRevision one more than that of the archive's code; 0 if that is not known
+ * @param loginHash that of the {@link takt.engine.job.JobSpec} whose connectors it has; 0 likewise
  */
 public record Archived(
     long serial,
@@ -30,14 +31,15 @@ public record Archived(
     long committedThen,
     String trouble,
     long fencedAt,
-    @Since(2) int nextRevision) {
+    @Since(2) int nextRevision,
+    @Since(2) int loginHash) {
   public static final StoredFormat<Archived> FORMAT =
       new StoredFormat<>("progress of an archive", 1, 2, Archived.class);
   public static final long UNFENCED = -1;
   public static final long FENCE_UNKNOWN = Long.MAX_VALUE;
 
   public static Archived nothingAt(long nowMs) {
-    return new Archived(0, 0, -1, new BitSet(), nowMs, -1, "", FENCE_UNKNOWN, 0);
+    return new Archived(0, 0, -1, new BitSet(), nowMs, -1, "", FENCE_UNKNOWN, 0, 0);
   }
 
   public boolean hasDecisionsOf(JobRecord job) {
@@ -55,6 +57,11 @@ public record Archived(
         || head.ended();
   }
 
+  /** False while it is known to lack what a reconnect has changed. */
+  public boolean hasConnectorsOf(JobRecord job) {
+    return loginHash == 0 || loginHash == job.spec().loginHash();
+  }
+
   /** How far the archive is behind; 0 if the job has committed nothing since. */
   public long lagMs(Head head, long nowMs) {
     return head.committed() > committedThen ? Math.max(0, nowMs - asOfMs) : 0;
@@ -70,7 +77,8 @@ public record Archived(
         committedThen,
         nextTrouble,
         fencedAt,
-        nextRevision);
+        nextRevision,
+        loginHash);
   }
 
   public Archived withFenceAt(long batch) {
@@ -83,6 +91,7 @@ public record Archived(
         committedThen,
         trouble,
         batch,
-        nextRevision);
+        nextRevision,
+        loginHash);
   }
 }

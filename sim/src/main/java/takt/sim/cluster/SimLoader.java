@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
 import takt.api.connector.Source;
 import takt.api.connector.TendedSinks.Amendment;
+import takt.api.connector.TendedSinks.Standing;
 import takt.api.connector.WholeBatch;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Endpoint;
@@ -50,7 +51,7 @@ public final class SimLoader implements JobLoader {
   private final Map<String, List<SimSink>> sinks = new HashMap<>();
   private BiFunction<JobSpec, Program, Program> wrapper = (spec, program) -> program;
 
-  /** Has each sink of a later submit want so many changes that give its rows other logs. */
+  /** Has each sink want so many changes that give its rows other logs. */
   public void wantShifts(IntSupplier count) {
     shifts = count;
   }
@@ -97,6 +98,19 @@ public final class SimLoader implements JobLoader {
   private static List<Growth.Progress> takenOver(Submission submission) {
     Growth growth = submission.from() == null ? null : submission.from().growth();
     return growth == null || submission.fromArchive().isEmpty() ? List.of() : growth.sinks();
+  }
+
+  /** For a job with one sink. */
+  @Override
+  public Pinned repin(
+      JobRecord job,
+      byte[] jar,
+      Map<String, String> sources,
+      Map<String, String> addresses,
+      Map<String, Standing> standings) {
+    Endpoint sink = job.spec().sink();
+    return new Pinned(
+        job.spec().source(), new Endpoint(sink.scheme(), sink.label(), "!" + sink.pinned()));
   }
 
   @Override

@@ -3,6 +3,7 @@ package takt.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static takt.sim.scenario.ArchivedRun.NAME;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,5 +58,24 @@ class SinkRulesTest {
     run.bucket.setAway(false);
     run.await("the change", () -> run.archived().decisions() != before);
     assertThat(run.trial.cluster().job(NAME).sinkRules()).isOne();
+  }
+
+  /** An heir that did not know of it would write the later rows again. */
+  @Test
+  void anAcceptedLossTakesEffectOnlyOnceTheArchiveHasIt() {
+    ArchivedRun run = new ArchivedRun(1);
+    run.ask(run.trial, admin -> admin.retain(NAME, 5_000));
+    run.until(run.trial, 300);
+    run.sink.elect(1, run.sink.seen(1));
+    run.until(run.trial, 330);
+    run.bucket.setAway(true);
+    run.ask(run.trial, admin -> admin.reconnect(NAME, Map.of(), Map.of("", "sim:sink")));
+    run.until(run.trial, 370);
+    run.sink.acceptLossBefore(370);
+    run.runFor(5_000);
+    assertThat(run.sink.skipped(1)).isZero();
+
+    run.bucket.setAway(false);
+    run.await("the skip", () -> run.sink.skipped(1) > 0);
   }
 }

@@ -25,7 +25,7 @@ public record SinkUpkeep(LeaderTerm term, JobSupervisor job) {
 
   /** Goes on for as long as this leader has the job. Its own upgrade gets the first turn. */
   public void begin() {
-    if (!tended().isEmpty()) {
+    if (job.record().spec().sink().isOutside()) {
       boolean isLatest = job.record().spec().code().semantics().isLatest();
       reviewAfter(isLatest ? pauseMs() : Intervals.MODERNIZE_AGAIN_MS);
     }

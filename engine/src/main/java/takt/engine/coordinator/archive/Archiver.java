@@ -475,7 +475,8 @@ public final class Archiver {
             ? "it lacks the job's upgrade, and all changes since, until the job is resumed"
             : trouble(),
         before.fencedAt(),
-        term.roster().hasLevel(5) ? growth.revision() + 1 : 0);
+        term.roster().hasLevel(5) ? growth.revision() + 1 : 0,
+        term.roster().hasLevel(5) ? now.job().spec().loginHash() : 0);
   }
 
   private String trouble() {
