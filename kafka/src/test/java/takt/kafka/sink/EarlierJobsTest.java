@@ -75,7 +75,7 @@ class EarlierJobsTest {
     sink = sink.reconnect("");
     assertFailsWith(topic + "._earlier' has lost");
 
-    sink = sink.reconnect("accept_gaps=1");
+    sink = sink.reconnect("accept_gaps=" + OpenSink.SUBMITTED_MS);
     assertThat(look().get().entries()).isZero();
   }
 

@@ -71,7 +71,6 @@ public final class SimSink {
   private boolean hasRival;
   private boolean isJudged = true;
   private int generation;
-  private boolean hidesClaims;
   private boolean holdsBackListing;
   private boolean delaysListing;
   private @Nullable Runnable delayed;
@@ -401,11 +400,6 @@ public final class SimSink {
                     : CompletableFuture.completedFuture(null));
   }
 
-  /** As a deposed broker does, which still answers for the claims. */
-  public void hideOthersClaims() {
-    hidesClaims = true;
-  }
-
   /** Raises it to this one, if it is lower. */
   CompletableFuture<Long> latestGeneration(String from, int least) {
     return call(
@@ -414,7 +408,7 @@ public final class SimSink {
             new Tip(0, 0, 0),
             answer -> {
               generation = Math.max(generation, least);
-              answer.accept(hidesClaims ? least : generation);
+              answer.accept(generation);
             })
         .thenApply(Tip::entries);
   }

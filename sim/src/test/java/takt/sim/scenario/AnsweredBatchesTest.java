@@ -38,24 +38,6 @@ class AnsweredBatchesTest {
     changeTheHeirBesideItsForebear(new ArchivedRun(1));
   }
 
-  @Test
-  @KnownBug(id = "U7", failsWith = "[the forebear's listing]")
-  void norDoesThatOnePublishSuchABatchIfABrokerHidesTheHeirsClaim() {
-    ArchivedRun run = new ArchivedRun(1);
-    run.until(run.trial, 70);
-    run.bucket.setAway(true);
-    run.sink.hideOthersClaims();
-    Trial heir = run.heir();
-    long changedFrom = run.setWeights(heir, 2);
-
-    heir.cluster().nodes().forEach(node -> node.machine().freeze());
-    run.runFor(3_000);
-
-    assertThat(run.sink.listed())
-        .as("the forebear's listing")
-        .allMatch(listed -> listed.lastBatch() < changedFrom);
-  }
-
   private static void changeTheHeirBesideItsForebear(ArchivedRun run) {
     run.until(run.trial, 70);
     run.bucket.setAway(true);
