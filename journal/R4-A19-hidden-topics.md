@@ -8,6 +8,9 @@
 
 **Fix.** If the sink's topic has records, those topics are asked for by name, and a denial is a refusal that names the ACL. An empty topic needs no further ACL, nor does a sink whose own listing has the job.
 
+At first any sink `A.B` with records asked for `A._batches`, so a login with just the manual's ACLs was refused for a shared topic `team.alerts`. The independent test of the fix found that.
+Now only a sink that the export names is asked for by name (`ExportedTopics.requireListingsInSight`), and any other is read if the login sees it. A hidden sink of another job from the same export goes unnoticed: to that login it looks just like `team`.
+
 | other use of the list | verdict |
 | --- | --- |
 | `TopicNames.byTopics`, `namesWithoutFacts`, `requireFewPartitions`, `createIfMissing` | Safe: the submit goes on to describe the topic, or is refused. |

@@ -8,6 +8,6 @@
 
 **Fix.** The right answer cannot be had, and writing the rows again could repeat them. So the sink waits, and names `accept_gaps`. If all offsets up to the tip have expired, there is no doubt.
 
-**Cost.** A shared partition in which such rows really have expired needs one `reconnect`. An `accept_gaps` that was given before counts too.
+**Cost.** A shared partition in which such rows really have expired needs one `reconnect`. At first [any value counted](R4-T44-options-accept-too-much.md).
 
 **Test.** `SinkTipsTest.aTipOfAnEarlierReleaseShowsALossThoughRecordsHaveExpired`.

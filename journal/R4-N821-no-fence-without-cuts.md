@@ -18,6 +18,7 @@ No fix keeps all three promises. The marked test is `AnsweredBatchesTest.norDoes
 
 `HeirWatch` reads the end of `TOPIC._claims`, and Kafka confirms a leader only on a write. With stored cuts the old job publishes only rows that its heir has too, so this needs N821's sources.
 A write for each look would confirm it, but that topic keeps its records for ten years, and is scanned whole when it grows. The claim would have to move into `TOPIC._batches`, which the old job does write.
+It was [fixed in another way](R4-U7-hidden-claim-and-accepted-loss.md).
 The marked test, `AnsweredBatchesTest.norDoesThatOnePublishSuchABatchIfABrokerHidesTheHeirsClaim`, has a simulated broker.
 
 A sink's `accept_loss` also takes effect before the archive has it. Publishers would have to wait for the archive after such a `reconnect`, and not after one that only changes a login. That has no test.

@@ -1,6 +1,6 @@
 # Another Kafka cluster at a sink's address gets rows that never reach the true one
 
-**Found by** the independent test of clients and connectors, at c9991584. **State:** fixed for sinks that this release opens.
+**Found by** the independent test of clients and connectors, at c9991584. **State:** fixed.
 
 **How it showed.** Committed rows were missing from the sink for good. The status was clean, and `stop` succeeded, also while the rows were only in the wrong cluster.
 Seen in 3 of 3 runs; control, a plain outage, 0 of 1.
@@ -25,6 +25,7 @@ The independent test of the fix found that. The job now takes ids from the accep
 
 **Cost.** Version 3 of the plan, and after `accept_cluster` version 5 of the pin and 3 of the facts. Two more requests at the opening. Brokers with a new cluster id need a `reconnect`.
 
-**Left.** A sink that was opened by c9991584, or below level 5, has no id in its plan. It gets one only from a `reconnect` with `accept_cluster`, which must wait until all nodes are upgraded.
+**Older sinks** have no id in their plan. Once all nodes are upgraded, the leader [reviews](R4-D11-raised-limit.md) them, and stores the cluster that has one of the very topics in their tips. That pauses the job once, about a minute after the upgrade.
+The same question tells whether an `accept_cluster` before that is a move. Without it, such a sink kept its producer id in a new cluster and skipped 3 rows.
 
-**Tests.** `SinkHomeTest`. Its `aSinkOfAnEarlierReleaseKnowsItsCluster` is expected to fail.
+**Tests.** `SinkHomeTest`.
