@@ -15,6 +15,8 @@ import takt.connectors.Pins;
  *
  * @param producerIds by era
  * @param gapsBeforeMs see {@link Accepted}
+ * @param topics by name. If one was made anew, some tips may still be of the old one, and nothing
+ *     says which is which. Each further one is then under its {@link #keyOf}.
  */
 record EarlierJob(List<Long> producerIds, long gapsBeforeMs, Map<String, Tips> topics) {
   /** A topic's {@link Tip}s, by partition. */
@@ -24,10 +26,8 @@ record EarlierJob(List<Long> producerIds, long gapsBeforeMs, Map<String, Tips> t
       PackedNumbers expired,
       PackedNumbers lastEnds,
       PackedNumbers eras) {
-    /** The tips must not be empty. Those of a topic that has since been made anew count as none. */
-    static Tips of(List<Tip> tips) {
-      long identity =
-          tips.stream().filter(tip -> tip.entries() > 0).findFirst().orElse(tips.get(0)).identity();
+    /** Those of another topic of the same name count as none. */
+    static Tips of(List<Tip> tips, long identity) {
       return new Tips(
           identity,
           column(tips, tip -> tip.identity() == identity ? tip.entries() : 0),
@@ -46,7 +46,12 @@ record EarlierJob(List<Long> producerIds, long gapsBeforeMs, Map<String, Tips> t
     Map<String, Tips> topics = new TreeMap<>();
     int first = 0;
     for (SinkPlan.Topic topic : plan.topics()) {
-      topics.put(topic.name(), Tips.of(tips.subList(first, first + topic.partitions())));
+      List<Tip> its = tips.subList(first, first + topic.partitions());
+      for (long identity : its.stream().mapToLong(Tip::identity).distinct().toArray()) {
+        String key =
+            topics.containsKey(topic.name()) ? keyOf(topic.name(), identity) : topic.name();
+        topics.put(key, Tips.of(its, identity));
+      }
       first += topic.partitions();
     }
     long gapsBeforeMs = pinned.acceptedOrNothing().gapsBeforeMs();
@@ -56,11 +61,21 @@ record EarlierJob(List<Long> producerIds, long gapsBeforeMs, Map<String, Tips> t
     return line;
   }
 
+  /** No topic has such a name. */
+  static String keyOf(String topic, long identity) {
+    return topic + "/" + identity;
+  }
+
+  /** Null unless it has known this very topic. */
+  @Nullable Tips tipsOf(String topic, long identity) {
+    Tips tips = topics.get(topic);
+    return tips != null && tips.identity == identity ? tips : topics.get(keyOf(topic, identity));
+  }
+
   /** Null unless it has written to this partition of this very topic. */
   @Nullable Tip tipOf(String topic, int partition, long identity) {
-    Tips tips = topics.get(topic);
+    Tips tips = tipsOf(topic, identity);
     if (tips == null
-        || tips.identity != identity
         || partition >= tips.entries.size()
         || tips.entries.get(partition) <= tips.expired.get(partition)) {
       return null;

@@ -64,7 +64,8 @@ record EarlierPage(List<Long> offsets, long checksum, Map<String, Long> topics) 
 
   /** A topic that was made anew has none of these jobs' rows. */
   boolean isAbout(String topic, long identity) {
-    return Long.valueOf(identity).equals(topics.get(topic));
+    return Long.valueOf(identity).equals(topics.get(topic))
+        || topics.containsKey(EarlierJob.keyOf(topic, identity));
   }
 
   /** Empty if the page is lost. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -92,8 +93,8 @@ final class KeyedPartitions {
 
   private static OptionalInt byNewest(List<EarlierJob> jobs, String topic, long identity) {
     return jobs.stream()
-        .map(job -> job.topics().get(topic))
-        .filter(tips -> tips != null && tips.identity() == identity)
+        .map(job -> job.tipsOf(topic, identity))
+        .filter(Objects::nonNull)
         .mapToInt(tips -> tips.entries().size())
         .findFirst();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static takt.kafka.SharedBroker.address;
 import static takt.kafka.SharedBroker.newName;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -64,15 +65,44 @@ class KeyedPartitionsTest {
         sink.append(log, sink.start(log), words, System.currentTimeMillis()).join();
       }
       sink.list(sink.start(sink.listLog()), 0);
-      SharedBroker.ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(6))).all().get();
-      while (SharedBroker.TOPICS.describe(topic).orElseThrow().partitions().size() < 6) {
-        Thread.sleep(20);
-      }
+      widenTo(6);
 
       String unchecked = address(topic, "key=word&accept=unchecked_export");
       try (Logs logs = open(provider.pinFrom(unchecked, "", OpenSink.JOB))) {
         assertThat(logsOfKeys(logs)).isEqualTo(before);
       }
+    }
+  }
+
+  /** The first partition has had no row since, so its tip is still of the deleted topic. */
+  @Test
+  void andInATopicThatWasMadeAnewUnderTheExportedJob() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "key=word&partitions=2")) {
+      List<Logs.Tip> tips = new ArrayList<>(sink.opening().tips());
+      long identity = tips.get(0).identity();
+      tips.set(0, new Logs.Tip(4, 4, identity + 1, 0, 4, 0));
+      tips.set(1, new Logs.Tip(7, 2, identity, 5, 2, 0));
+      String facts =
+          provider.facts(
+              sink.pinned(), OpenSink.JOB, new LogSink.Opening(sink.opening().plan(), 1, tips));
+      widenTo(5);
+
+      try (Logs logs = open(provider.pinFrom(address(topic, "key=word"), facts, OpenSink.JOB))) {
+        assertThat(logsOfKeys(logs)).isEqualTo(logsOfKeys(sink.logs()));
+      }
+      assertThat(SinkFacts.read(facts).earlierJobs().get(0).tipOf(topic, 1, identity))
+          .as("the rows that are watched")
+          .isEqualTo(tips.get(1));
+    }
+  }
+
+  private void widenTo(int partitions) throws Exception {
+    SharedBroker.ADMIN
+        .createPartitions(Map.of(topic, NewPartitions.increaseTo(partitions)))
+        .all()
+        .get();
+    while (SharedBroker.TOPICS.describe(topic).orElseThrow().partitions().size() < partitions) {
+      Thread.sleep(20);
     }
   }
 
