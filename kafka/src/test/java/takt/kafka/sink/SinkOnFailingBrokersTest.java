@@ -444,7 +444,7 @@ class SinkOnFailingBrokersTest {
           brokers.folder(0).resolve("topics/" + loss.getKey() + "-0/" + "0".repeat(20) + ".log");
       ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(segment));
       int last = loss.getValue().stream().reduce(-1, Math::max);
-for (int batch = 0, at = 0; batch <= last; batch++) {
+      for (int batch = 0, at = 0; batch <= last; batch++) {
         at += Long.BYTES + Integer.BYTES + bytes.getInt(at + Long.BYTES);
         if (loss.getValue().contains(batch)) {
           bytes.put(at - 1, (byte) ~bytes.get(at - 1));
