@@ -4,7 +4,7 @@
 
 **Cause.** Only fetches were guarded. Kafka's cleaner reads segments directly, checks no checksum, and writes a new one for each batch from which it drops a record.
 
-**Fix.** `CleanerGuard` scans every segment that a cleaning may read before it begins, and checks the checksums again in each buffer that the cleaner reads. At damage the segment is suspected, and Kafka leaves that log uncompacted until the restart that mends it. Damage that was compacted before this fix cannot be found.
+**Fix.** `CleanerGuard` scans every segment that a cleaning may read before it begins, and checks the checksums again in each buffer that the cleaner reads. At damage the segment is suspected, and Kafka leaves that log uncompacted until the restart that mends it. Damage that was compacted before this fix is found by [comparing the copies](R4-N187-compacted-copies-are-compared.md).
 
 Offsets have no checksum, and are checked only by the scan. So it is repeated once the keys are mapped, and before segments are replaced. An offset that has moved [within a gap](N189-offset-within-a-gap.md) needed a fix of its own.
 

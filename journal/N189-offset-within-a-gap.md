@@ -27,4 +27,4 @@ with ef2796fd in turn; its p99 was 24, 22 and 19 ms against 23, 18 and 20 ms. Fe
 **Test.** `GuardsTest.aBatchThatHasMovedIntoAGapIsNotServed`, `GapListTest` and `RebuildTest.aBatchThatHasMovedIntoAGapIsTakenFromAnotherCopy`.
 
 **A later fix, for rebuilds.** A rebuild took its list from the disk, so a batch that moved between its write and that scan got a list that vouched for it. A fetched segment with gaps is now compared with a checksum
-of what the donors sent, after its list is written. That reads such a segment once more. `RebuildTest.oneThatMovesWhileItIsCopiedFailsTheRebuild` shows it. Damage from before an upgrade is still not found, and [stays a known issue](assumptions.md).
+of what the donors sent, after its list is written. That reads such a segment once more. `RebuildTest.oneThatMovesWhileItIsCopiedFailsTheRebuild` shows it. Damage from before an upgrade is found by [comparing the copies](R4-N187-compacted-copies-are-compared.md).

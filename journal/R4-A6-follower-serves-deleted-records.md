@@ -16,7 +16,7 @@
 
 **Cost.** On your own brokers, a segment that a compacted topic's leader has lost is passed over. Takt's brokers find that by their lists of gaps. A worker that cannot reach such a leader waits. Each reader that accepts gaps asks for the topic's settings once.
 
-**Left.** A copy that is stale already, or is put back from an image older than `delete.retention.ms`, is still read if it leads or the leader's copy is damaged. Brokers do not compare compacted copies, as in [N187](N187-compaction-hides-damage.md).
+**Later.** A copy that is stale already, or is put back from an image older than `delete.retention.ms`, was still read if it led. Brokers now [compare compacted copies](R4-N187-compacted-copies-are-compared.md).
 
 **Tests.** `FetchesTest.whatACompactedLeaderHasRemovedIsSoughtOnNoFollower`, `ExpiryTest.tombstonesAndMarkersStayUntilEveryReplicaHasThem`.
 

@@ -20,6 +20,8 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import takt.broker.BestCopy.Claim;
 import takt.broker.PartitionStates.Partition;
 import takt.broker.Rebuild.Source;
@@ -36,6 +38,7 @@ import takt.broker.Rebuild.Source;
  * accepted.
  */
 final class CatchUp {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
   private static final Pattern TOPIC_ID = Pattern.compile("version: 0\ntopic_id: [\\w-]{22}");
 
   /** How long the others are given to notice that this broker has gone. */
@@ -86,9 +89,27 @@ final class CatchUp {
     }
   }
 
+  /** The best copy of a compacted log, and the other brokers' whole copies on its branch. */
+  private record Others(BestCopy choice, List<Source> copies) {
+    /** The first source is this broker's own. */
+    static Others among(List<Source> sources, BestCopy choice) {
+      return new Others(
+          choice,
+          sources.stream()
+              .skip(1)
+              .filter(each -> each.copy().lost().isEmpty())
+              .filter(each -> each.copy().agreement(choice.best()) >= each.copy().end())
+              .toList());
+    }
+  }
+
   /** What a partition's folder is to become. */
   private record Plan(
-      Partition partition, FolderSurvey survey, Optional<Rebuild> rebuild, int rank) {
+      Partition partition,
+      FolderSurvey survey,
+      Optional<Rebuild> rebuild,
+      int rank,
+      Optional<Others> others) {
     Set<Path> damageInKafkasWay() throws IOException {
       return rebuild.isPresent()
           ? rebuild.get().damageInKafkasWay(survey)
@@ -281,8 +302,10 @@ final class CatchUp {
       FolderSurvey survey = folder.survey(log, thinned);
       Copy ours = ofTopic(survey.copy(), partition);
       boolean served = isServedWithoutUs(log);
-      if (served && survey.isWhole() && ours.equals(survey.copy())) {
-        return new Plan(partition, survey, Optional.empty(), ours.reach().matched());
+      boolean isLeftToKafka = served && survey.isWhole() && ours.equals(survey.copy());
+      if (isLeftToKafka && !thinned) {
+        return new Plan(
+            partition, survey, Optional.empty(), ours.reach().matched(), Optional.empty());
       }
       List<Claim> claims = new ArrayList<>();
       List<Source> sources = new ArrayList<>();
@@ -292,10 +315,17 @@ final class CatchUp {
         sources.add(new Source(donor(broker), copy));
       }
       BestCopy choice = BestCopy.among(claims, partition.state().leaderEpoch);
+      Optional<Others> others =
+          thinned && choice.loss().isEmpty()
+              ? Optional.of(Others.among(sources, choice))
+              : Optional.empty();
+      if (isLeftToKafka) {
+        return new Plan(partition, survey, Optional.empty(), ours.reach().matched(), others);
+      }
       choice.loss().ifPresent(loss -> losses.add(log, loss));
       Rebuild rebuild = new Rebuild(folder, log, survey, sources, choice.best());
       return new Plan(
-          partition, survey, Optional.of(rebuild).filter(Rebuild::isNeeded), choice.rank());
+          partition, survey, Optional.of(rebuild).filter(Rebuild::isNeeded), choice.rank(), others);
     }
 
     private RecordedLogEnd carryOut(String log, Plan plan) throws IOException {
@@ -306,10 +336,40 @@ final class CatchUp {
       } else if (Files.exists(folder.path(log))) {
         plan.survey.prepare(PartitionStates.idFile(topicId), copy.start());
       }
+      int rank = plan.rank;
+      if (plan.others.isPresent()) {
+        long followedTo = plan.survey.isWhole() ? plan.survey.copy().agreement(copy) : 0;
+        Optional<Rebuild> anew = rebuildIfWrong(log, copy, followedTo, plan.others.get());
+        if (anew.isPresent()) {
+          copy = anew.get().run(PartitionStates.idFile(topicId));
+          rank = plan.others.get().choice.rank();
+        }
+      }
       long start = Math.max(copy.start(), copy.first());
       long acknowledged = Math.min(copy.end(), copy.reach().acknowledged());
       return new RecordedLogEnd(
-          topicId, start, copy.end(), Span.lastEpoch(copy.held()), acknowledged, plan.rank);
+          topicId, start, copy.end(), Span.lastEpoch(copy.held()), acknowledged, rank);
+    }
+
+    /** A wrong copy supplies only the last records, if no other has those. */
+    private Optional<Rebuild> rebuildIfWrong(String log, Copy ours, long followedTo, Others others)
+        throws IOException {
+      Optional<Source> better =
+          CopyComparison.findBetter(folder, log, ours, followedTo, others.copies);
+      if (better.isEmpty()) {
+        return Optional.empty();
+      }
+      LOG.warn("{} differs from its other copies, and is taken from {}", log, better.get().donor());
+      List<Source> sources = new ArrayList<>();
+      sources.add(new Source(folder, Copy.none(ours.reach())));
+      sources.add(better.get());
+      sources.addAll(others.copies);
+      sources.add(new Source(folder, ours));
+      Copy best = others.choice.best();
+      if (!best.gaps(sources.stream().map(Source::copy).toList()).isEmpty()) {
+        throw new IOException("no whole copy of " + log + " has its last records yet");
+      }
+      return Optional.of(new Rebuild(folder, log, folder.survey(log, true), sources, best));
     }
 
     /**

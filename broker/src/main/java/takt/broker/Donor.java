@@ -20,4 +20,13 @@ interface Donor {
    * @return the offset that they reach, {@code to} at most; {@code from} if it has none
    */
   long read(String log, long from, long to, OutputStream into) throws IOException;
+
+  /** As {@link #read}, but throws if it has none. */
+  default long readSome(String log, long from, long to, OutputStream into) throws IOException {
+    long reached = read(log, from, to, into);
+    if (reached <= from) {
+      throw new IOException(this + " no longer has offset " + from + " of " + log);
+    }
+    return reached;
+  }
 }

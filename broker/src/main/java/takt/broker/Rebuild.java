@@ -177,11 +177,8 @@ final class Rebuild {
     try (OutputStream out = Files.newOutputStream(file, CREATE, APPEND)) {
       var buffered = new BufferedOutputStream(new CheckedOutputStream(out, sum), 1 << 16);
       reached =
-          offer.donor.read(log, from, boundary == null ? to : Math.min(to, boundary), buffered);
+          offer.donor.readSome(log, from, boundary == null ? to : Math.min(to, boundary), buffered);
       buffered.flush();
-    }
-    if (reached <= from) {
-      throw new IOException(offer.donor + " no longer has offset " + from + " of " + log);
     }
     try (KafkaSegment segment = new KafkaSegment(file)) {
       // Trimming may have moved the log's start into the middle of a batch.

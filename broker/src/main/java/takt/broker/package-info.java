@@ -14,6 +14,7 @@
  *       three brokers as witnesses.
  *   <li>It stops, with nothing changed, if there are {@code Losses}.
  *   <li>It rebuilds each log that is behind, on a dead branch or damaged ({@code Rebuild}).
+ *   <li>It replaces each compacted log whose content is wrong ({@code CopyComparison}).
  *   <li>It writes Kafka's small files anew: the ids, the leader epochs, the checkpoints and the
  *       vote. Kafka derives its indexes and its memory of producers from the log.
  * </ol>

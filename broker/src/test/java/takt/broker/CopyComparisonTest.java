@@ -1,0 +1,115 @@
+package takt.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static takt.broker.Folders.LOG;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three brokers start on copies of a compacted log, which are given as {@link Histories}. */
+@Timeout(60)
+class CopyComparisonTest {
+  private StoppedBrokers brokers;
+
+  @BeforeEach
+  void createTopic(@TempDir Path root) throws IOException {
+    brokers = new StoppedBrokers(root, 3);
+    brokers.createTopic("input", List.of(0, 1, 2), 0, 1, 2);
+    var policy = new ConfigRecord().setResourceName("input").setName("cleanup.policy");
+    brokers.commit(2, policy.setValue("compact"), 0, 1, 2);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    brokers.close();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a wrong value            | -    a=9   b=1  c=1    | - a=2 b=1  c=1
+          a wrong key              | -    x=2   b=1  c=1    | - a=2 b=1  c=1
+          a missing key            | -    -     b=1  c=1    | - a=2 b=1  c=1
+          an offset within a gap   | a=2  -     b=1  c=1    | - a=2 b=1  c=1
+          a missed tombstone       | a=1  -     b=1  c=1    | - -   b=1  c=1
+          a missed abort           | ?a=1 -     ?b=1 COMMIT | - -   ?b=1 COMMIT
+          a transaction left open  | ?a=1 -     a=2  c=1    | - -   a=2  c=1
+          an image before a delete | a=1  b=1               | - b=1 -    c=1
+          an image before an abort | ?a=1 b=1               | - b=1 -    ?c=1 COMMIT
+          """)
+  void aWrongCopyIsReplacedAndSpreadsNowhere(String flaw, String wrong, String right)
+      throws IOException {
+    for (int broker = 0; broker < 3; broker++) {
+      List<String> histories = new ArrayList<>(List.of(right, right, right));
+      histories.set(broker, wrong);
+      byte[] sound = write(histories).get((broker + 1) % 3);
+      brokers.catchUp(0, 1, 2);
+      assertThat(copies()).as("%s on broker %d", flaw, broker).containsExactly(sound, sound, sound);
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          compacted at other times | a=1 a=2 a=    b=1 | -   - a=    b=1 | - -   - b=1
+          with aborts              | -   ?a=1 ABORT b=1 | -  - ABORT b=1 | - -   - b=1
+          all three differ         | -   -   -     c=1 | a=1 - -     c=1 | - b=1 - c=1
+          """)
+  void noCopyIsReplacedWithoutProof(String how, String one, String two, String three)
+      throws IOException {
+    List<byte[]> before = write(List.of(one, two, three));
+    brokers.catchUp(0, 1, 2);
+    assertThat(copies()).as(how).containsExactlyElementsOf(before);
+  }
+
+  @Test
+  void twoOldImagesDoNotOutvoteTheCurrentCopy() throws IOException {
+    byte[] current = write(List.of("- b=1 - c=1", "a=1 b=1", "a=1 b=1")).get(0);
+    brokers.catchUp(0, 1, 2);
+    assertThat(copies()).containsExactly(current, current, current);
+  }
+
+  @Test
+  void anImageIsComparedThoughItWasRightWhenItWasTaken() throws IOException {
+    write(List.of("- a=2 b=1", "- a=2 b=1", "- a=2 b=1"));
+    brokers.catchUp(0, 1, 2);
+    brokers.server(0).announce(() -> true);
+    brokers.server(1).announce(() -> true);
+    assertThat(brokers.folder(2).path(LOG).resolve(CopyComparison.MARK)).exists();
+    byte[] current = write(List.of("- - b=1 - c=1", "- - b=1 - c=1")).get(0);
+    brokers.catchUp(2);
+    assertThat(copies().get(2)).isEqualTo(current);
+  }
+
+  private List<byte[]> write(List<String> histories) throws IOException {
+    for (int broker = 0; broker < histories.size(); broker++) {
+      LogFolder folder = brokers.folder(broker);
+      long end = Histories.write(folder.path(LOG), histories.get(broker)).to();
+      var reach = new RecordedLogEnd(Folders.TOPIC, 0, end, Histories.EPOCH, end, Histories.EPOCH);
+      folder.ledger().change(LOG, old -> reach);
+    }
+    return copies();
+  }
+
+  private List<byte[]> copies() throws IOException {
+    List<byte[]> all = new ArrayList<>();
+    for (int broker = 0; broker < 3; broker++) {
+      all.add(Folders.bytes(brokers.folder(broker).path(LOG)));
+    }
+    return all;
+  }
+}
