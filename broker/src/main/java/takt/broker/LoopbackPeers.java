@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -34,8 +35,8 @@ import takt.broker.SocketLists.Ends;
  * Tells whether a connection over loopback comes from this process's user or from root, who can
  * both read a broker's files anyway. Thread-safe.
  *
- * <p>One thread reads the {@link SocketLists} for all who have asked since its last reading. They
- * name a socket only by its ends, which another can have once it is gone. So a reading counts for a
+ * <p>One thread reads the {@link Users} of all who have asked since its last reading. Linux names a
+ * socket only by its ends, which another can have once it is gone. So a reading counts for a
  * connection only if it began after that was accepted, and ended before that was reset.
  */
 final class LoopbackPeers {
@@ -49,18 +50,35 @@ final class LoopbackPeers {
 
   private record Question(Ends ends, int misses, CompletableFuture<Boolean> answer) {}
 
-  private final Path proc;
+  /** A {@link SocketLookUp}, or else the {@link SocketLists}. */
+  interface Users {
+    /** Whether each socket is of this process's user or root. One that is not found is left out. */
+    Map<Ends, Boolean> areOwners(Set<Ends> wanted) throws IOException;
+  }
+
+  private static final Users OF_SYSTEM =
+      SocketLookUp.ifItWorks().orElse(listedIn(SocketLists.PROC));
+
+  private final Users users;
   private final Predicate<InetAddress> isElsewhere;
   private final Executor reader;
   private final Semaphore places = new Semaphore(MOST_ASKING);
   private final BlockingQueue<Question> questions = new LinkedBlockingQueue<>();
 
   LoopbackPeers() {
-    this(SocketLists.PROC, LoopbackPeers::isInAnotherNamespace, oneReaderWhileNeeded());
+    this(oneReaderWhileNeeded());
+  }
+
+  LoopbackPeers(Executor reader) {
+    this(OF_SYSTEM, LoopbackPeers::isInAnotherNamespace, reader);
   }
 
   LoopbackPeers(Path proc, Predicate<InetAddress> isElsewhere, Executor reader) {
-    this.proc = proc;
+    this(listedIn(proc), isElsewhere, reader);
+  }
+
+  private LoopbackPeers(Users users, Predicate<InetAddress> isElsewhere, Executor reader) {
+    this.users = users;
     this.isElsewhere = isElsewhere;
     this.reader = reader;
   }
@@ -99,6 +117,10 @@ final class LoopbackPeers {
     return answer;
   }
 
+  private static Users listedIn(Path proc) {
+    return wanted -> SocketLists.areOwners(proc, wanted);
+  }
+
   private void ask(Question question) {
     questions.add(question);
     reader.execute(this::answerAll);
@@ -111,7 +133,7 @@ final class LoopbackPeers {
     }
     Map<Ends, Boolean> verdicts;
     try {
-      verdicts = SocketLists.areOwners(proc, asked.stream().map(Question::ends).collect(toSet()));
+      verdicts = users.areOwners(asked.stream().map(Question::ends).collect(toSet()));
     } catch (IOException | RuntimeException e) {
       LOG.warn("Connections are refused, since their users cannot be told: {}", e.toString());
       asked.forEach(question -> answer(question, false));

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 final class SocketLists {
   static final Path PROC = Path.of("/proc/self");
   private static final Pattern EFFECTIVE_USER = Pattern.compile("(?m)^Uid:\\s+\\d+\\s+(\\d+)");
-  private static final String ROOT = "0";
+  private static final int ROOT = 0;
   private static final String CONNECTING = "02";
 
   /** A connection, as the socket that opened it has it. */
@@ -36,7 +36,7 @@ final class SocketLists {
   /** Whether each socket is of this process's user or root. One that no list has is left out. */
   static Map<Ends, Boolean> areOwners(Path proc, Set<Ends> wanted) throws IOException {
     Matcher user = EFFECTIVE_USER.matcher(SmallFiles.text(proc.resolve("status")));
-    String owner = user.find() ? user.group(1) : ROOT;
+    int owner = user.find() ? Integer.parseUnsignedInt(user.group(1)) : ROOT;
     Set<String> ports =
         wanted.stream().map(ends -> ":%04X ".formatted(ends.to.getPort())).collect(toSet());
     Map<Ends, Boolean> verdicts = new HashMap<>();
@@ -50,14 +50,18 @@ final class SocketLists {
         var ends = new Ends(address(fields[1]), address(fields[2]));
         // A socket that is still connecting only shares its port with one that was accepted.
         if (wanted.contains(ends) && !fields[3].equals(CONNECTING)) {
-          // One that no process holds has no inode, and seems root's once its user is forgotten.
           boolean held = !fields[9].equals("0");
-          boolean owners = fields[7].equals(ROOT) ? held : fields[7].equals(owner);
+          boolean owners = isOwners(Integer.parseUnsignedInt(fields[7]), held, owner);
           verdicts.merge(ends, owners, Boolean::logicalOr);
         }
       }
     }
     return verdicts;
+  }
+
+  /** A socket that no process holds has no inode, and seems root's once its user is forgotten. */
+  static boolean isOwners(int user, boolean held, int owner) {
+    return user == ROOT ? held : user == owner;
   }
 
   /** The address is in words of 32 bits, each in the machine's order. */

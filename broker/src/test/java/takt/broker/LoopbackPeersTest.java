@@ -1,6 +1,7 @@
 package takt.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,10 +32,12 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import takt.knownbugs.KnownBug;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
 class LoopbackPeersTest {
+  private static final Path THREADS_IO = Path.of("/proc/thread-self/io");
   private static final String ESTABLISHED = "01";
   private static final String CONNECTING = "02";
   private static final String CLOSING = "04";
@@ -67,6 +71,38 @@ class LoopbackPeersTest {
     assertThat(new LoopbackPeers().mayObey(acceptOneWhoseUserIsForgotten()).get()).isFalse();
     connect();
     assertThat(new LoopbackPeers().mayObey(accept()).get()).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "N4", failsWith = "the owner's closed connection")
+  void theOwnerIsHeardThoughItHasClosedAtOnce() throws Exception {
+    assertThat(new LoopbackPeers().mayObey(acceptOneWhoseUserIsForgotten()).get())
+        .as("the owner's closed connection")
+        .isTrue();
+  }
+
+  @Test
+  void aConnectionIsLetInWithoutReadingAboutTheMachinesOtherSockets() throws Exception {
+    assumeTrue(SocketLookUp.ifItWorks().isPresent() && Files.exists(THREADS_IO));
+    var direct = new LoopbackPeers(Runnable::run);
+    long bytes = 0;
+    for (int open = 0; open < 200; open++) {
+      connect();
+      long before = bytesRead();
+      assertThat(direct.mayObey(accept())).isCompletedWithValue(true);
+      bytes = bytesRead() - before;
+    }
+    assertThat(bytes).as("bytes read for the last connection").isLessThan(10_000);
+  }
+
+  @Test
+  void theOwnersListenerOnAPeersPortDoesNotCountForIt() throws IOException {
+    var lookUp = SocketLookUp.ifItWorks();
+    assumeTrue(lookUp.isPresent());
+    var gone =
+        new SocketLists.Ends(
+            (InetSocketAddress) listener.getLocalAddress(), (InetSocketAddress) reservePort());
+    assertThat(lookUp.orElseThrow().areOwners(Set.of(gone))).isEmpty();
   }
 
   @ParameterizedTest
@@ -183,6 +219,10 @@ class LoopbackPeersTest {
     assertThat(verdict(accepted)).isFalse();
     peers = new LoopbackPeers(proc, address -> true, readings::add);
     assertThat(verdict(accepted)).isTrue();
+  }
+
+  private static long bytesRead() throws IOException {
+    return Long.parseLong(Files.readAllLines(THREADS_IO).get(0).replace("rchar: ", ""));
   }
 
   private boolean verdict(SocketChannel accepted) {
