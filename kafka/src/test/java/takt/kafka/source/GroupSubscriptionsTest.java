@@ -94,19 +94,19 @@ class GroupSubscriptionsTest {
   }
 
   @Test
-  void aTrimThatAnotherTopicsGroupHasPutOffIsMadeUpAtTheNextRelease() throws Exception {
+  void aTrimThatAnUnknownSubscriptionHasPutOffIsMadeUpAtTheNextRelease() throws Exception {
     run.delete();
     try (ReaderRun keeps = new ReaderRun(topic, "keep_hours=1")) {
       var hold =
           new InputHold(
               TOPICS, PinnedTopic.read(keeps.pinned), keeps.job.jobName(), keeps.job.jobId());
       long nowMs = System.currentTimeMillis();
-      JoinGroupResponse joined = join("consumer", newTopic(1));
+      join("consumer", new byte[0]);
       hold.release(at(4), nowMs);
       hold.release(at(8), nowMs + HOUR_MS);
       assertThat(firstOffset()).isZero();
 
-      assignNothing(joined);
+      leave();
       requireATrimTo(4, () -> hold.release(at(8), nowMs + HOUR_MS + 1));
       hold.release(at(8), nowMs + 2 * HOUR_MS);
       assertThat(firstOffset()).isEqualTo(4);
@@ -154,15 +154,18 @@ class GroupSubscriptionsTest {
     assertThat(firstOffsetAfterATrim()).isZero();
   }
 
-  /** A static member, which the brokers take at its first request. */
   private JoinGroupResponse join(String protocolType, String wanted) throws Exception {
+    var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(wanted)));
+    return join(protocolType, Utils.toArray(subscription));
+  }
+
+  /** A static member, which the brokers take at its first request. */
+  private JoinGroupResponse join(String protocolType, byte[] subscription) throws Exception {
     var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
     protocols.add(
         new JoinGroupRequestData.JoinGroupRequestProtocol()
             .setName("range")
-            .setMetadata(
-                Utils.toArray(
-                    ConsumerProtocol.serializeSubscription(new Subscription(List.of(wanted))))));
+            .setMetadata(subscription));
     farewells.add(
         new LeaveGroupRequest.Builder(
             group, List.of(new MemberIdentity().setGroupInstanceId(MEMBER))));
