@@ -19,8 +19,8 @@ Members are now asked for before offsets. In the other order, one that committed
 A classic group does not show its subscriptions either while it rebalances. If it has no offset on the topic, the trim is put off, as it is when a coordinator does not answer. A trim was due only once
 in `keep_hours`, so any group's rebalance could then have kept input for another week. A hold's delay now starts anew only after the trim, and one that was put off or failed is tried again at the next release.
 
-**Cost.** Each trim opens a connection to each coordinator of a group with members, and sends one request for each such group. A classic group that never settles stops the trimming of
-every topic on which it has no offset; the log names it. The module `kafka` depends on RE2/J, which the archive already had for the brokers.
+**Cost.** Each trim opens a connection to each coordinator of a group with members, and sends one request for each such group. A classic group that never settled stopped the trimming of
+every topic on which it had no offset, until [a later fix](R4-N181-unsettled-group-stopped-trimming.md). The module `kafka` depends on RE2/J, which the archive already had for the brokers.
 
 **Test.** `GroupSubscriptionsTest`. Five of its eight cases failed without the fix. The other three show that a group holds no more than it should, and one of those replaces
 `HoldsAndGroupsTest.aGroupOfAnotherProtocolHoldsNothing`, with a real group in place of a faked answer.

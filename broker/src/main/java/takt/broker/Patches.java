@@ -125,8 +125,23 @@ final class Patches {
           "NodeToControllerChannelManagerImpl",
           "ProcessRole",
           Patches::awaitController);
+      define(
+          "org.apache.kafka.coordinator.group.classic.",
+          "ClassicGroupMember",
+          "ClassicGroupState",
+          Patches::showSubscriptions);
       applied = true;
     }
+  }
+
+  private static void showSubscriptions(ClassNode member) {
+    String protocols =
+        "Lorg/apache/kafka/common/message/JoinGroupRequestData$JoinGroupRequestProtocolCollection;";
+    beforeReturns(
+        method(member, "describeNoMetadata"),
+        new VarInsnNode(Opcodes.ALOAD, 0),
+        new FieldInsnNode(Opcodes.GETFIELD, member.name, "supportedProtocols", protocols),
+        call(GroupMembers.class, "withSubscription"));
   }
 
   /**

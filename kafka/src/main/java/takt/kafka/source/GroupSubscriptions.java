@@ -44,7 +44,7 @@ final class GroupSubscriptions implements Closeable {
   enum Interest {
     SOME,
     NONE,
-    /** The brokers do not say just now, as while a classic group rebalances. */
+    /** The brokers do not say just now, as those of c9991584 while a classic group rebalances. */
     UNKNOWN;
 
     static Interest of(boolean subscribed) {
@@ -129,7 +129,8 @@ final class GroupSubscriptions implements Closeable {
   }
 
   private Interest ofClassic(DescribeGroupsResponseData.DescribedGroup group) {
-    return group.members().isEmpty() || GroupState.parse(group.groupState()) == GroupState.STABLE
+    return group.members().stream().allMatch(member -> member.memberMetadata().length > 0)
+            || GroupState.parse(group.groupState()) == GroupState.STABLE
         ? Interest.of(group.members().stream().anyMatch(this::wants))
         : Interest.UNKNOWN;
   }

@@ -115,6 +115,12 @@ class GroupSubscriptionsTest {
   }
 
   @Test
+  void anotherTopicsGroupThatNeverSettlesHoldsNothing() throws Exception {
+    join("consumer", newTopic(1));
+    requireATrimTo(8, () -> run.source.released(at(8)));
+  }
+
+  @Test
   void aGroupOfAnotherProtocolHoldsNothing() throws Exception {
     JoinGroupResponse joined = join("connect", topic);
     requireATrimTo(8, () -> run.source.released(at(8)));
