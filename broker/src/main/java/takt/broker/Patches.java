@@ -99,6 +99,7 @@ final class Patches {
           "Server",
           requests -> {
             noteProducers(requests);
+            applyTopicQuotas(requests);
             checkGreetings(requests, "isForBroker");
           });
       define(
@@ -260,6 +261,15 @@ final class Patches {
     produce.instructions.insert(
         code(new VarInsnNode(Opcodes.ALOAD, 1), call(SequenceGaps.class, "begin")));
     beforeReturns(produce, call(SequenceGaps.class, "end"));
+  }
+
+  private static void applyTopicQuotas(ClassNode requests) {
+    MethodNode answer = method(requests, "sendResponseCallback$1");
+    AbstractInsnNode count =
+        step(answer, isCall("/ClientQuotaManager", "maybeRecordAndGetThrottleTimeMs"));
+    int written = 1;
+    answer.instructions.insertBefore(count, new VarInsnNode(Opcodes.ALOAD, written));
+    answer.instructions.set(count, call(TopicQuotas.class, "throttleMs"));
   }
 
   private static void rememberAborts(ClassNode segment) {

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toMap;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,17 +11,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.quota.ClientQuotaAlteration;
-import org.apache.kafka.common.quota.ClientQuotaEntity;
-import org.apache.kafka.common.quota.ClientQuotaFilter;
-import org.apache.kafka.common.quota.ClientQuotaFilterComponent;
-import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogException;
 import takt.api.connector.Position;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
 import takt.kafka.BrokerRequests;
-import takt.kafka.KafkaConnection;
 import takt.kafka.TopicEnds;
 import takt.kafka.ingest.RequestAppender;
 import takt.kafka.ingest.SharedAppenders;
@@ -48,11 +41,6 @@ public final class TopicIngest implements Closeable {
 
   /** The rate of producers that are not slowed. */
   public static final double NO_QUOTA = Double.POSITIVE_INFINITY;
-
-  /** The quota of Takt's own producers. It tells Takt's quotas from an operator's. */
-  private static final double EXEMPT = 1e15;
-
-  private static final String RATE = "producer_byte_rate";
 
   private final PinnedTopic pinned;
   private final InputTopic topic;
@@ -205,38 +193,13 @@ public final class TopicIngest implements Closeable {
     return partitions;
   }
 
-  /**
-   * Sets what all producers but Takt's own may send to each broker, if Takt runs the brokers.
-   * Kafka's quotas cannot tell topics apart.
-   */
-  public void slowProducers(double bytesASecond) throws IOException {
-    if (pinned.ours()) {
-      boolean slow = bytesASecond < NO_QUOTA;
-      var quotas =
-          List.of(
-              quota(KafkaConnection.CLIENT_ID, slow ? Double.valueOf(EXEMPT) : null),
-              quota(null, slow ? Double.valueOf(bytesASecond) : null));
-      topic
-          .topics()
-          .askAnyBroker("set the producers' quota", any -> any.alterClientQuotas(quotas).all());
-    }
+  /** The quotas of this topic's brokers, which must be Takt's. */
+  public ProducerQuotas quotas() throws IOException {
+    return new ProducerQuotas(topic.topics());
   }
 
-  /** The quota that {@link #slowProducers} has set, as the brokers have it. */
-  public double producersQuota() throws IOException {
-    var clients = ClientQuotaFilterComponent.ofEntityType(ClientQuotaEntity.CLIENT_ID);
-    var answer =
-        topic
-            .topics()
-            .admin()
-            .describeClientQuotas(ClientQuotaFilter.containsOnly(List.of(clients)));
-    var quotas = pinned.connection().await("read the producers' quota", answer.entities());
-    return rateIn(quotas, KafkaConnection.CLIENT_ID) == EXEMPT ? rateIn(quotas, null) : NO_QUOTA;
-  }
-
-  private static double rateIn(
-      Map<ClientQuotaEntity, Map<String, Double>> quotas, @Nullable String client) {
-    return quotas.getOrDefault(quota(client, null).entity(), Map.of()).getOrDefault(RATE, NO_QUOTA);
+  public String topicName() {
+    return pinned.topic();
   }
 
   /** Makes the hold of an admitted job last, also if it has to wait long for its workers. */
@@ -265,12 +228,5 @@ public final class TopicIngest implements Closeable {
     risks.close();
     topic.close();
     loan.close();
-  }
-
-  /** A null client stands for every other one, and a null rate for no limit. */
-  private static ClientQuotaAlteration quota(@Nullable String client, @Nullable Double rate) {
-    return new ClientQuotaAlteration(
-        new ClientQuotaEntity(Collections.singletonMap(ClientQuotaEntity.CLIENT_ID, client)),
-        List.of(new ClientQuotaAlteration.Op(RATE, rate)));
   }
 }

@@ -1,5 +1,6 @@
 package takt.server.ingest;
 
+import static takt.kafka.source.ProducerQuotas.EVERY_TOPIC;
 import static takt.kafka.source.TopicIngest.NO_QUOTA;
 
 import java.io.IOException;
@@ -32,8 +33,8 @@ import takt.server.http.Vital;
 
 /**
  * Watches the backlog of every job that reads Kafka, while this coordinator leads. It needs no
- * worker, so it acts when they all stall. It slows the plain producers of brokers that Takt runs
- * while any job on them is over its bound, and ends a deleted job's hold on its input.
+ * worker, so it acts when they all stall. It slows a topic's plain producers, on brokers that Takt
+ * runs, while any job on it is over its bound, and ends a deleted job's hold on its input.
  */
 final class Backpressure implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Backpressure.class);
@@ -62,7 +63,7 @@ final class Backpressure implements AutoCloseable {
   private final Map<String, Long> sweptAtMs = new ConcurrentHashMap<>();
 
   /** What this leader last set, or has found since, on each cluster of brokers. */
-  private final Map<String, Double> quotas = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, Double>> quotas = new ConcurrentHashMap<>();
 
   /** The tasks under way. Each has a thread, so brokers out of reach hold up no others. */
   private final Set<String> busy = ConcurrentHashMap.newKeySet();
@@ -70,6 +71,9 @@ final class Backpressure implements AutoCloseable {
   private final Set<String> failing = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Daemons.named("backpressure"));
+
+  /** False while a coordinator of c9991584 may lead, which would lift no topic's quota. */
+  private volatile boolean slowsByTopic;
 
   Backpressure(Admin admin, TaktClient client, Function<Duration, OptionalLong> latestEpoch) {
     this.latestEpoch = latestEpoch;
@@ -164,6 +168,7 @@ final class Backpressure implements AutoCloseable {
   }
 
   private List<JobRecord> refresh(ClusterView view) throws IOException {
+    slowsByTopic = view.roster().hasLevel(5);
     List<ClusterView.Job> views = view.jobs();
     List<JobRecord> jobs = views.stream().map(ClusterView.Job::record).toList();
     watchJobs(views);
@@ -256,13 +261,24 @@ final class Backpressure implements AutoCloseable {
           if (isSweepDue(cluster, jobs)) {
             start("Removing deleted jobs' groups from " + cluster, () -> sweep(jobs.get(0)));
           }
-          double quota = jobs.stream().mapToDouble(SourceBacklog::quota).min().orElseThrow();
-          if (!Objects.equals(quotas.get(cluster), quota)) {
-            start("Setting the quotas of " + cluster, () -> slow(jobs.get(0), quota));
+          Map<String, Double> due = quotasFor(jobs);
+          if (!due.equals(quotas.get(cluster))) {
+            start("Setting the quotas of " + cluster, () -> slow(jobs.get(0), due));
           } else {
             start("Reading the quotas of " + cluster, () -> lookAtQuotas(jobs.get(0)));
           }
         });
+  }
+
+  private Map<String, Double> quotasFor(List<SourceBacklog> jobs) {
+    Map<String, Double> byTopic = new HashMap<>();
+    for (SourceBacklog job : jobs) {
+      double quota = job.quota();
+      if (quota < NO_QUOTA) {
+        byTopic.merge(slowsByTopic ? job.topicIngest.topicName() : EVERY_TOPIC, quota, Math::min);
+      }
+    }
+    return byTopic;
   }
 
   /** The groups of an heir's forebears go once its archive has passed them. */
@@ -291,22 +307,24 @@ final class Backpressure implements AutoCloseable {
 
   /** Nothing fences a quota, so a former leader's change may arrive at any time. */
   private void lookAtQuotas(SourceBacklog through) throws IOException {
-    quotas.replace(through.topicIngest.ownCluster(), through.topicIngest.producersQuota());
+    quotas.replace(through.topicIngest.ownCluster(), through.topicIngest.quotas().get());
   }
 
-  private void slow(SourceBacklog through, double quota) throws IOException {
+  private void slow(SourceBacklog through, Map<String, Double> byTopic) throws IOException {
     try {
       viewIn(latestEpoch());
     } catch (NotLeaderException | HttpError e) {
       throw new IOException(e.getMessage(), e);
     }
-    Double before = quotas.remove(through.topicIngest.ownCluster());
-    through.topicIngest.slowProducers(quota);
-    quotas.put(through.topicIngest.ownCluster(), quota);
-    if (quota < NO_QUOTA) {
+    var before = quotas.remove(through.topicIngest.ownCluster());
+    through.topicIngest.quotas().set(byTopic);
+    quotas.put(through.topicIngest.ownCluster(), byTopic);
+    if (!byTopic.isEmpty()) {
       LOG.warn(
-          "A job's backlog is over its bound: Kafka producers are slowed to {} KiB/s a broker",
-          (long) quota >> 10);
+          "A job's backlog is over its bound: Kafka producers are slowed, in KiB/s a broker: {}",
+          byTopic.entrySet().stream()
+              .map(each -> (each.getKey() + " " + (each.getValue().longValue() >> 10)).strip())
+              .toList());
     } else if (before != null) {
       LOG.info("Every backlog is within its bound: Kafka producers are no longer slowed");
     }
@@ -332,8 +350,8 @@ final class Backpressure implements AutoCloseable {
         groupsOf(deleted),
         () -> {
           if (leaving.contains(deleted)) {
-            if (quotas.getOrDefault(deleted.topicIngest.ownCluster(), NO_QUOTA) < NO_QUOTA) {
-              slow(deleted, NO_QUOTA);
+            if (!quotas.getOrDefault(deleted.topicIngest.ownCluster(), Map.of()).isEmpty()) {
+              slow(deleted, Map.of());
             }
             if (freedAmong(Set.of(deleted.job().id())).isEmpty()) {
               deleted.topicIngest.forgetAllButTheHold();

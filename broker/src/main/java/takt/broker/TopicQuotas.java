@@ -1,0 +1,49 @@
+package takt.broker;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.network.Session;
+import org.apache.kafka.server.quota.ClientQuotaManager;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * Gives topics quotas of their own, which Kafka has only for users and clients. A write to a topic
+ * also counts against the quota of the user {@code takt-topic-NAME}, if it has one. See {@link
+ * Patches}.
+ */
+public final class TopicQuotas {
+  private static final String USER_PREFIX = "takt-topic-";
+
+  private TopicQuotas() {}
+
+  /** Replaces {@link ClientQuotaManager#maybeRecordAndGetThrottleTimeMs} for a write. */
+  public static int throttleMs(
+      ClientQuotaManager quotas,
+      Session session,
+      String client,
+      double bytes,
+      long nowMs,
+      scala.collection.Map<TopicIdPartition, ?> written) {
+    int longestMs = quotas.maybeRecordAndGetThrottleTimeMs(session, client, bytes, nowMs);
+    if (!quotas.quotasEnabled()) {
+      return longestMs;
+    }
+    Set<String> topics = new HashSet<>();
+    CollectionConverters.asJava(written).keySet().forEach(each -> topics.add(each.topic()));
+    for (String topic : topics) {
+      // A user without a quota of its own gets an operator's default, which has been counted.
+      if (!quotas.quota(userOf(topic), client).equals(quotas.quota(userOf(""), client))) {
+        var its = new Session(userOf(topic), session.clientAddress);
+        longestMs =
+            Math.max(longestMs, quotas.recordAndGetThrottleTimeMs(its, client, bytes, nowMs));
+      }
+    }
+    return longestMs;
+  }
+
+  private static KafkaPrincipal userOf(String topic) {
+    return new KafkaPrincipal(KafkaPrincipal.USER_TYPE, USER_PREFIX + topic);
+  }
+}
