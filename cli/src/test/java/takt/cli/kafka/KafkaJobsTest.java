@@ -42,6 +42,7 @@ import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 import takt.kafka.KafkaAddress;
 import takt.kafka.Topics;
+import takt.kafka.source.ProducerQuotas;
 import takt.kafka.source.TopicIngest;
 import takt.server.node.Role;
 import takt.tools.bench.BenchCluster;
@@ -178,7 +179,8 @@ class KafkaJobsTest {
     JobRecord job = cluster.client.catalog().latestJob("quota").orElseThrow();
     try (TopicIngest former = new TopicIngest(job.spec().source().pinned(), "quota", job.id())) {
       for (int times = 0; times < 3; times++) {
-        former.slowProducers(128 << (10 + times));
+        double rate = 128 << (10 + times);
+        former.quotas().set(Map.of(ProducerQuotas.EVERY_TOPIC, rate, "quota-in", rate));
         BenchCluster.await("the quota's end", () -> !hasQuotas());
       }
     }
@@ -434,8 +436,9 @@ class KafkaJobsTest {
       assertThat(refused.statusCode()).isEqualTo(429);
       assertThat(refused.headers().firstValue("Retry-After")).hasValue("1");
       BenchCluster.await("a quota", KafkaJobsTest::hasQuotas);
-      assertThat(isThrottled("plain")).isTrue();
-      assertThat(isThrottled("takt")).as("publishers must go on").isFalse();
+      assertThat(isThrottled("plain", "h-in")).isTrue();
+      assertThat(isThrottled("plain", "other")).as("a topic that no job reads").isFalse();
+      assertThat(isThrottled("takt", "h-in")).as("publishers must go on").isFalse();
     } finally {
       workers.forEach(cluster.local::resume);
     }
@@ -544,12 +547,12 @@ class KafkaJobsTest {
     return !quotas.toCompletionStage().toCompletableFuture().join().isEmpty();
   }
 
-  /** Sends a burst to a topic that no job reads. */
-  private static boolean isThrottled(String clientId) throws Exception {
+  /** Sends a burst. */
+  private static boolean isThrottled(String clientId, String topic) throws Exception {
     Map<String, Object> settings = Map.of("client.id", clientId, "compression.type", "none");
     try (Producer<byte[], byte[]> producer =
         cluster.topics.connection().producer(settings, Map.of())) {
-      producer.send(new ProducerRecord<>("other", new byte[900_000])).get();
+      producer.send(new ProducerRecord<>(topic, new byte[900_000])).get();
       return producer.metrics().entrySet().stream()
           .filter(metric -> metric.getKey().name().equals("produce-throttle-time-max"))
           .anyMatch(metric -> (double) metric.getValue().metricValue() > 0);
