@@ -19,7 +19,7 @@ A broker that hears no quorum does not fetch. Five brokers with TLS and 40 idle 
 | now | 1.5 | 0.75 | 34 | 2 kB |
 
 A longer `replica.fetch.backoff.ms` would slow every change of leader. A broker that held new connections back would keep clients from trying another.
-Brokers that are starved by something else can still lose their quorum.
+Brokers that are starved by something else needed [a fix of their own](R4-N58-starved-brokers-lost-their-quorum.md).
 
 The scene `changes` was run again with the fix, with the same seed and twins on, on three shared cores at a load of about 220. No broker turned clients away, and five drills were kept.
 `rivals_from_one_export` **broke P37**: its two jobs published nothing for 200 s, though the sink's leader never changed. Their workers did not get the sink open, said that

@@ -17,6 +17,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -48,6 +49,19 @@ final class Bytecode {
     for (AbstractInsnNode step : method.instructions.toArray()) {
       if (step.getOpcode() >= Opcodes.IRETURN && step.getOpcode() <= Opcodes.RETURN) {
         method.instructions.insertBefore(step, code(steps));
+      }
+    }
+  }
+
+  /** Passes a field's value through a hook, wherever its class reads it. */
+  static void afterReads(ClassNode owner, String field, MethodInsnNode hook) {
+    var unused =
+        only(owner.fields.stream().filter(each -> each.name.equals(field)), "'" + field + "'");
+    for (MethodNode method : owner.methods) {
+      for (AbstractInsnNode step : method.instructions.toArray()) {
+        if (step.getOpcode() == Opcodes.GETFIELD && ((FieldInsnNode) step).name.equals(field)) {
+          method.instructions.insert(step, code(hook));
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package takt.broker;
 
+import static takt.broker.Bytecode.afterReads;
 import static takt.broker.Bytecode.alwaysReturn;
 import static takt.broker.Bytecode.beforeReturns;
 import static takt.broker.Bytecode.call;
@@ -14,6 +15,7 @@ import static takt.broker.Bytecode.redirect;
 import static takt.broker.Bytecode.step;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -41,6 +43,7 @@ final class Patches {
   /** Must come before the first use of Kafka's server in this process. */
   static synchronized void apply() {
     if (!applied) {
+      bearStalls();
       define("kafka.network.", "Processor", "ConnectionQuotas", Patches::watchConnections);
       define("kafka.network.", "Acceptor", "ConnectionQuotas", Patches::watchArrivals);
       define(
@@ -133,6 +136,29 @@ final class Patches {
           Patches::showSubscriptions);
       applied = true;
     }
+  }
+
+  /** Comes first, since other changed classes extend one of these. */
+  private static void bearStalls() {
+    String quorum = "org.apache.kafka.raft.";
+    define(
+        "org.apache.kafka.server.util.",
+        "InterBrokerSendThread",
+        "Scheduler",
+        stretch("requestTimeoutMs"));
+    define(quorum, "RequestManager$ConnectionState", "Isolation", stretch("requestTimeoutMs"));
+    define(quorum, "LeaderState", "Isolation", stretch("checkQuorumTimeoutMs"));
+    define(
+        quorum,
+        "FollowerState",
+        "Isolation",
+        stretch("fetchTimeoutMs")
+            .andThen(follower -> redirect(follower, "/Time", "timer", Stalls.class)));
+    define(quorum, "QuorumState", "Isolation", stretch("electionTimeoutMs"));
+  }
+
+  private static Consumer<ClassNode> stretch(String timeout) {
+    return owner -> afterReads(owner, timeout, call(Stalls.class, "stretch"));
   }
 
   private static void showSubscriptions(ClassNode member) {
