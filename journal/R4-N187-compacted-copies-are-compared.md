@@ -21,9 +21,11 @@
 | Walk forward | It must hold each open transaction's records, and needs a second pass for tombstones. Not built. |
 | **Compare at the start, by the requests that a rebuild uses** | Kept. It needs no new request, and mends a broker before it first serves under this release. |
 
-**A wrong guess.** We first compared from the log's end after its rebuild. But a rebuild had by then added the others' compacted records to an old image, so two old images kept a deleted key. The end before the rebuild counts.
+**Wrong guesses.** We first compared from the log's end after its rebuild. But a rebuild had by then added the others' compacted records to an old image, so two old images kept a deleted key. The end before the rebuild counts.
 
-**Cost.** A start asks the other replicas about each compacted partition, and fetches what they have beyond its end. The first start after the upgrade fetches and reads each compacted log once. Keys take up to a quarter of the heap, and at most 512 MB; beyond 16 million keys a partition is read in several passes. Each partition gets an empty file, which earlier releases ignore.
+We also read a donor only up to the end that it had first named. On real brokers, with transactions and a segment a second, it had compacted by later records meanwhile. Sound copies were replaced in 2 of 4 restarts. Its end is now asked for again, after the rest is fetched.
+
+**Cost.** A start asks the other replicas about each compacted partition, and fetches what they have beyond its end. The first start after the upgrade fetches and reads each compacted log once. With a million keys in 100 MB, such starts took 11 to 41 s on three crowded cores. A log that is compared while it has unacknowledged records of a dead branch is replaced whole. Keys take up to a quarter of the heap, and at most 512 MB; beyond 16 million keys a partition is read in several passes. Each partition gets an empty file, which earlier releases ignore.
 
 **What is left.** With two replicas, old damage is only logged, since neither can be preferred. The same goes for three copies that all differ. A disk without room for the fetched copy is not compared, and says so. A damaged record that a later one has replaced, and that both others have dropped, stays until its own compaction.
 

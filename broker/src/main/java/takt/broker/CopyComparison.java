@@ -90,6 +90,8 @@ final class CopyComparison {
         continue;
       }
       Stretch theirs = fetch(other, firstOf(other.copy()), common).continuedBy(tail);
+      // A broker that serves may have compacted by records that came after it told its end.
+      theirs = theirs.continuedBy(fetch(other, end, other.donor().copy(log, true).end()));
       if (SameContent.holds(ours, theirs)) {
         wasRight = true;
         confirmed = end > common ? Optional.of(other) : confirmed;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.metadata.ConfigRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +94,17 @@ class CopyComparisonTest {
     byte[] current = write(List.of("- - b=1 - c=1", "- - b=1 - c=1")).get(0);
     brokers.catchUp(2);
     assertThat(copies().get(2)).isEqualTo(current);
+  }
+
+  @Test
+  void aDonorMayGoOnAndCompactWhileItIsCompared() throws IOException {
+    write(List.of("- a=2 b=1", "- a=2 b=1 - c=2"));
+    Copy own = brokers.folder(0).copy(LOG, true);
+    var donor = new Rebuild.Source(brokers.folder(1), brokers.folder(1).copy(LOG, true));
+    Histories.write(brokers.folder(1).path(LOG), "- - b=1 - c=2 a=3");
+    brokers.folder(1).distrust(LOG, Set.of());
+    assertThat(CopyComparison.findBetter(brokers.folder(0), LOG, own, own.end(), List.of(donor)))
+        .isEmpty();
   }
 
   private List<byte[]> write(List<String> histories) throws IOException {
