@@ -27,7 +27,7 @@ The wrong guess was that a case is outside the model if one node cannot tell it 
 | --- | --- | --- | --- |
 | W13 | A worker's copy of a file differed beyond the first GiB, with the same size and time, before an earlier release's submit. | The job never had one input, and nothing says which copy was meant. A change after the submit stops the job. | Yes. The model already assumed that the input can be read again. |
 | N616 | A mirror has aborted or repeated records that the submit cannot tell, or does not search for. | The rows are right for the log that the job was given, and the original is gone. | Yes. The model already counted a record that is in the log twice as two, and did not cover the loss of Kafka. |
-| N187, N189 | A broker's log was damaged under an earlier release, which compacted it, or an offset moved within a gap before this release first scanned it. | The folder passes every check that its format allows, so that node lies. | No. One damaged disk is inside the model (P27, P28), and it was Takt's broker that vouched for the damage. Two sound copies remain. They compact at other times, so a comparison is hard, and none was built. |
+| N187, N189 | A broker's log was damaged under an earlier release, which compacted it, or an offset moved within a gap before this release first scanned it. | The folder passes every check that its format allows, so that node lies. | No. One damaged disk is inside the model (P27, P28), and it was Takt's broker that vouched for the damage. Two sound copies remain. They compact at other times, so a comparison is hard. [One was built later](R4-N187-compacted-copies-are-compared.md). |
 | E3 | A range and a live job put a record in different batches, if none had cut it at the range's submit. | No fault is needed. A range's input is the log and the cuts that were stored at its submit. | No. P11 promises that a backfill makes the same batches or is refused, with or without a fault. The range could be refused, or store its cuts. |
 
 N214, N246, C9 and C19 lose nothing and give no wrong row: each stops or delays work. They stay known issues.
