@@ -10,4 +10,4 @@
 
 If the input has several jobs, the new topic stays empty, and the refusal says to resume the job. Their last seals can come only from running readers. Beginning without those would mark the whole input as lost, and fail each job at its `resume`.
 
-**Test.** `DeedLogTest.aJobAtRestFilesItsDeedThoughTheCutsWereDeletedAndThenGoesOn`.
+**Test.** `DeedLogTest.aJobAtRestFilesItsDeedThoughTheCutsWereDeletedAndThenGoesOn`. `soDoesOneThatSharesItsInput` is marked.

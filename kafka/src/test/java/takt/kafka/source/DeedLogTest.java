@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.HeritableCuts.Deed;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** A forebear makes no cut that was decided after its heir's deed. */
 @Timeout(120)
@@ -92,6 +93,18 @@ class DeedLogTest {
       assertThat(cutsOf(run).readFrom(run.originMs).deeds()).containsExactly(deed);
       send(topic, 0, System.currentTimeMillis(), "b");
       assertThat(run.recoverUntil(2).values()).containsExactly("a", "b");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-T36", failsWith = "have yet to be restored")
+  void soDoesOneThatSharesItsInput() throws Exception {
+    String topic = newTopic(1);
+    new ReaderRun(topic, "").close();
+    try (ReaderRun run = new ReaderRun(topic, "").untilNow()) {
+      run.moveToAnotherWorker();
+      SharedBroker.deleteTopic(requireNonNull(PinnedTopic.read(run.pinned).cuts()).topic());
+      assertThat(fence(run)).as("no batch is decided").isNegative();
     }
   }
 
