@@ -10,9 +10,7 @@ import java.io.IOException;
  * <p>Output arrives exactly once if a writer stores its rows and its {@link ShardProgress} in one
  * transaction, and {@link #claim} keeps its contract.
  *
- * <p>Several shards divide a batch by the workers that made its rows. So they keep a key's order
- * only if one keyed step, other than a {@code scan}, made all its rows, and a key may go to another
- * shard in the next batch. Each batch with rows then takes a transaction of its own, which begins
+ * <p>Several shards take whole batches in turn, so each key's rows come in order, and a key may go to another shard in the next batch. Only a job that began to publish before {@link Semantics#V5} divides each batch by the workers that made its rows. Each batch with rows then takes a transaction of its own, which begins
  * once all shards have committed the batches before. So batches show in order, and none waits for a
  * later one's locks.
  *

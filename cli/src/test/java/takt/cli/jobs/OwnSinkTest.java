@@ -235,7 +235,9 @@ class OwnSinkTest {
         .contains("0", "1");
     assertThat(lines.stream().flatMap(line -> Stream.of(line).skip(3)).map(Long::valueOf).toList())
         .hasSizeGreaterThanOrEqualTo(8)
-        .isSorted();
+        .isSorted()
+        .as("batches by commit; one that is divided has its keys' rows in no order")
+        .doesNotHaveDuplicates();
     assertThat(folder.resolve("commits.threw")).exists();
     assertThat(folder.resolve("commits.early"))
         .as("a write that could lock an earlier batch's key")

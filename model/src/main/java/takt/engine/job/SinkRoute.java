@@ -86,6 +86,11 @@ public record SinkRoute(int index, Endpoint.Member sink, List<OutputSchema> outp
     return MetastorePaths.head(jobId) + "/sound-" + index;
   }
 
+  /** An entry that exists if the sink's shards take whole batches in turn. */
+  public String turnsPath(long jobId) {
+    return MetastorePaths.head(jobId) + "/turns-" + index;
+  }
+
   /** Where its {@code SinkWon} is stored. */
   public String wonPath(long jobId) {
     return MetastorePaths.head(jobId) + "/won-" + index;

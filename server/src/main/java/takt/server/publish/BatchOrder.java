@@ -1,5 +1,6 @@
 package takt.server.publish;
 
+import java.util.function.LongPredicate;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -13,8 +14,9 @@ import takt.runtime.RowSorter;
  * Gives a shard its rows of a batch in order, whichever workers and lanes have made them.
  *
  * @param memoryBytes a batch that takes more is sorted on the disk
+ * @param hasPartIn whether the shard writes what it reads of a batch
  */
-record BatchOrder(List<OutputSchema> outputs, Disk disk, long memoryBytes) {
+record BatchOrder(List<OutputSchema> outputs, Disk disk, long memoryBytes, LongPredicate hasPartIn) {
   /** Reads the rest of the reader's current batch. */
   void read(JobReader reader, RowSorter.Taker taker) throws IOException {
     Set<String> names = outputs.stream().map(OutputSchema::name).collect(Collectors.toSet());

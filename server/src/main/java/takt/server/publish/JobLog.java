@@ -107,11 +107,20 @@ final class JobLog {
     if (before != null) {
       return write(MetastoreCalls.put(path, before, bytes));
     }
+    return createOwn(List.of(path), bytes);
+  }
+
+  /** Like {@link #replaceOwn}, for new entries that are made together or not at all. */
+  boolean createOwn(List<String> paths, byte[] bytes) throws IOException {
     String jobPath = MetastorePaths.job(job.spec().name());
     Metastore.Found record = recent(jobPath).orElse(null);
-    return record != null
-        && JobRecord.FORMAT.decode(record.data()).state().isActive()
-        && write(new Metastore.Check(jobPath, record.version()), new Metastore.Create(path, bytes));
+    if (record == null || !JobRecord.FORMAT.decode(record.data()).state().isActive()) {
+      return false;
+    }
+    List<Metastore.Change> changes = new ArrayList<>();
+    changes.add(new Metastore.Check(jobPath, record.version()));
+    paths.forEach(path -> changes.add(new Metastore.Create(path, bytes)));
+    return write(changes.toArray(Metastore.Change[]::new));
   }
 
   private boolean write(Metastore.Change... own) throws IOException {

@@ -1,5 +1,6 @@
 package takt.server.publish;
 
+import java.util.List;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
@@ -37,7 +38,11 @@ final class ShardPermit {
       return ShardBound.FORMAT.decode(found.data()).nextBatch();
     }
     long floor = firstOfThisRelease(log);
-    if (!log.replaceOwn(path, null, ShardBound.FORMAT.encode(new ShardBound(floor)))) {
+    // No shard writes without the floor, so the way to divide batches can still be chosen.
+    boolean isUnwritten =
+        floor == log.job().spec().firstBatch() && log.job().spec().code().semantics().atLeastV5();
+    List<String> paths = isUnwritten ? List.of(path, route.turnsPath(log.job().id())) : List.of(path);
+    if (!log.createOwn(paths, ShardBound.FORMAT.encode(new ShardBound(floor)))) {
       throw notStored();
     }
     return floor;

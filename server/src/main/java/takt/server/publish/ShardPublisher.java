@@ -89,7 +89,11 @@ final class ShardPublisher implements RepeatingTask.Work {
 
   private void fill(ShardWriter writer, SinkTitle title, ShardPermit permit)
       throws IOException, InterruptedException {
-    try (JobReader reader = log.read(from(writer.claimedAt().nextWhole()))) {
+    int shards = sink.shards();
+    // Takt does not know the sink's key, so only an undivided batch keeps each key's order.
+    boolean takesTurns = shards > 1 && log.latest(route.turnsPath(log.job().id())).isPresent();
+    Reading all = from(writer.claimedAt().nextWhole());
+    try (JobReader reader = log.read(takesTurns ? all : all.shard(shard, shards))) {
       LOG.info(
           "Publishing shard {} of job '{}' from batch {}",
           shard,
@@ -97,7 +101,7 @@ final class ShardPublisher implements RepeatingTask.Work {
           writer.claimedAt().nextBatch());
       var order =
           new BatchOrder(
-              route.outputs(), log.disk(), LogFiller.memoryBytes(log.job()) / sink.shards());
+              route.outputs(), log.disk(), LogFiller.memoryBytes(log.job()) / shards, batch -> !takesTurns || batch % shards == shard);
       new ShardPump(reader, order, writer, permit, shard, sink.shards(), this::wholeBefore)
           .run(isFirstOfSeveral() ? title::won : () -> {});
     }
@@ -130,7 +134,6 @@ final class ShardPublisher implements RepeatingTask.Work {
   private Reading from(long batch) {
     return Reading.from(batch)
         .following(true)
-        .shard(shard, sink.shards())
         .noticing(notice -> LOG.warn("Publishing job '{}': {}", log.job().spec().name(), notice));
   }
 

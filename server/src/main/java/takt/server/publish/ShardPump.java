@@ -117,11 +117,11 @@ final class ShardPump {
 
   private void write(Batch batch) throws IOException {
     boolean fresh = batch.number() >= nextBatch;
-    if (fresh) {
+    if (fresh && order.hasPartIn().test(batch.number())) {
       order.read(reader, rows -> write(batch.number(), rows));
     } else {
       while (reader.nextRows() != null) {
-        // The shard has these rows already.
+        // The shard has these rows already, or they are another's.
       }
     }
     // The digest tells of rows in other shards. It is a sum of 64-bit hashes.
