@@ -11,6 +11,9 @@ import takt.api.Headers;
  * and no call waits for the network. What a call throws is reported, and it is made again. A future
  * fails with a {@link LogException}.
  *
+ * <p>After a call or a future that takes 10 s, its thread is interrupted, and the logs are closed
+ * and opened anew. The next call gets twice as long.
+ *
  * <p>Several workers may append to one log at once, and a request may arrive late. They all have
  * the same entry for an index, so {@link #spreadOf} and {@link #logOf} must give the same answers
  * on every machine, for as long as the job lives.

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(Shared.class)
 @Timeout(180)
@@ -147,6 +150,7 @@ class OwnSinkTest {
         void called(String name) {
           try {
             if (Thread.currentThread().getName().contains("loop") || Thread.currentThread().getContextClassLoader() != Lines.class.getClassLoader()) dir.resolve("misplaced").toFile().createNewFile();
+            if (dir.resolve("hang-" + name).toFile().delete()) new java.util.concurrent.Semaphore(0).acquireUninterruptibly();
             if (dir.resolve("threw-" + name).toFile().createNewFile()) throw new Error(name);
           } catch (java.io.IOException e) { throw new java.io.UncheckedIOException(e); }
         }
@@ -205,6 +209,39 @@ class OwnSinkTest {
     assertThat(sink.resolve("threw-append")).exists();
     assertThat(sink.resolve("misplaced")).doesNotExist();
     takt("delete", "--name=logs").ok();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"open", "append"})
+  void aCallOfASinkOfLogsThatNeverReturnsIsNamedAndMadeAgain(String call) throws Exception {
+    Path jar = jar(LOGS, "pipeline.source(Txn.class).outputWithOrigin(\"all\");");
+    Path sink = Files.createDirectory(folder.resolve("sink"));
+    String name = "hang-" + call;
+    for (String file : List.of("0", "1", name)) {
+      Files.createFile(sink.resolve(file));
+    }
+    String source = "--source=synthetic:" + new SampleTraffic(3, 1).profile().strip();
+    var submit =
+        CompletableFuture.supplyAsync(
+            () ->
+                takt(
+                    "submit",
+                    "--name=" + name,
+                    jar.toString(),
+                    source,
+                    "--sink=folder:" + sink,
+                    "--twin=off",
+                    "--wait"));
+    StringBuilder said = new StringBuilder();
+    while (!submit.isDone()) {
+      said.append(takt("status"));
+      Thread.sleep(200);
+    }
+
+    submit.get().ok();
+    assertThat(said).contains("does not answer in UserJob$Lines.called");
+    assertThat(Files.readAllLines(sink.resolve("0"))).isNotEmpty().isEqualTo(byOrigin(name, "all"));
+    takt("delete", "--name=" + name).ok();
   }
 
   @Test

@@ -175,5 +175,14 @@ public final class PublishTuning {
    */
   public static final long SINK_STILL_MS = 4000;
 
+  /** How often the calls of a user's sink are looked at. */
+  public static final long CALL_LOOK_MS = 500;
+
+  /** A call that lasts so many looks is named in the status. */
+  public static final int SLOW_CALL_LOOKS = 4;
+
+  /** After so many it is made again. That is long, since the work on a batch is then lost. */
+  public static final int HUNG_CALL_LOOKS = 20;
+
   private PublishTuning() {}
 }

@@ -266,7 +266,7 @@ final class LogAppender {
           answers -> {
             for (int i = 0; i < answers.size(); i++) {
               Tail tail = tail(appends.get(i).log());
-              OpenLogs.await(
+              openLogs.await(
                   scope,
                   answers.get(i),
                   tip -> confirmed(tail, tip, nowMs, true),

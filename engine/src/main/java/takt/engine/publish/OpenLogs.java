@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +53,10 @@ final class OpenLogs {
   private final JobRecord job;
 
   private final List<SinkThread> threads = new ArrayList<>();
+
+  /** The answers that the logs owe, and who waits for each. For any thread. */
+  private final Map<Object, Scope> awaited = Collections.synchronizedMap(new LinkedHashMap<>());
+
   private int turn;
 
   /** A sink's logs, and what the loop needs to know of them. */
@@ -123,8 +131,11 @@ final class OpenLogs {
   }
 
   /** Passes an answer of the logs, or its failure, to the loop. For any thread. */
-  static <T> void await(
+  <T> void await(
       Scope scope, CompletableFuture<T> answer, Consumer<T> answered, Consumer<Throwable> failed) {
+    Object call = new Object();
+    awaited.put(call, scope);
+    var unusedToo = answer.whenComplete((result, failure) -> awaited.remove(call));
     var unused =
         answer.whenComplete(
             (result, failure) ->
@@ -169,6 +180,27 @@ final class OpenLogs {
     return sizeBytes > mostSplitBytes() / 2
         ? 1
         : (int) Math.max(1, Math.min(parts, threads.size()));
+  }
+
+  /** One object for each answer that the logs owe, and that is still wanted. */
+  List<Object> awaited() {
+    awaited.values().removeIf(scope -> !scope.isOpen());
+    return List.of(awaited.keySet().toArray());
+  }
+
+  List<Strand> strands() {
+    return Stream.concat(threads.stream(), Stream.of(sender)).map(each -> each.strand).toList();
+  }
+
+  /** Closes the logs without waiting for their calls, which that may free. Not so if they are the sink. */
+  void abandon(World world) {
+    pageFiles.close();
+    strands().forEach(Strand::close);
+    if (!(logs instanceof LogSink)) {
+      Strand once = world.strand("close-" + job.spec().name());
+      once.execute(opened::close);
+      once.close();
+    }
   }
 
   SinkThread nextThread() {

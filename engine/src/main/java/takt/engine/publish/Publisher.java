@@ -3,6 +3,7 @@ package takt.engine.publish;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -45,7 +46,9 @@ public final class Publisher {
   private final Scope scope;
 
   /** For the sink's calls that block. */
-  private final Strand strand;
+  private Strand strand;
+
+  private final CallWatch calls = new CallWatch();
 
   private final SinkAccess reach;
   private final Relays relays;
@@ -121,7 +124,47 @@ public final class Publisher {
             strand);
     relays = new Relays(scope, host.messenger());
     audit = new LogAudit(scope, host, job, publisherContext.route(), this::refused);
+    // Kafka's calls have limits of their own, which allow for quotas and slow links.
+    if (!(publisherContext.sink() instanceof HeritableLogs.Origin)) {
+      scope.every(PublishTuning.CALL_LOOK_MS, this::watchCalls);
+    }
     place(place);
+  }
+
+  /** Names a call that lasts, and in the end starts again with new threads and new logs. */
+  private void watchCalls() {
+    OpenLogs open = openLogs;
+    List<Strand> strands = new ArrayList<>(open == null ? List.of() : open.strands());
+    strands.add(strand);
+    String lasting = calls.look(strands, open == null ? List.of() : open.awaited());
+    if (lasting.isEmpty() || isClosed) {
+      host.reasons().clear(job.id(), callsTopic());
+    } else {
+      host.reasons()
+          .waitsFor(job.id(), callsTopic(), lasting, "The call is made again if it lasts.");
+    }
+    if (!calls.givesUp() || isClosed) {
+      return;
+    }
+    LOG.warn("Publishing job '{}' starts again, after waiting for {}", job.spec().name(), lasting);
+    endRun();
+    beginning.close();
+    stopGathering();
+    openLogs = null;
+    isOpening = false;
+    if (open != null) {
+      open.abandon(world);
+    }
+    strand.close();
+    strand = world.strand("sink-" + job.spec().name());
+    reach.moveTo(strand);
+    if (attempt.isOpen()) {
+      startAfter(PublishTuning.RESTART_MS);
+    }
+  }
+
+  private String callsTopic() {
+    return publisherContext.route().about("calls of the sink");
   }
 
   /** Tells this worker's place in a new attempt. */
@@ -242,6 +285,7 @@ public final class Publisher {
   void close(Runnable done) {
     List<LogAppender.End> ends = share == null ? List.of() : share.ownEnds();
     isClosed = true;
+    host.reasons().clear(job.id(), callsTopic());
     halt();
     audit.close();
     host.reasons().clear(job.id(), topic);
@@ -367,11 +411,15 @@ public final class Publisher {
     }
     isOpening = true;
     Scope asking = run;
+    Strand on = strand;
     OpenLogs.run(
         strand,
         scope,
         () -> OpenLogs.Opened.of(publisherContext.sink(), stored.plan(), job.spec().archiving()),
         opened -> {
+          if (!on.equals(strand)) {
+            return; // That call was given up.
+          }
           isOpening = false;
           if (isClosed) {
             strand.execute(opened::close);
@@ -383,7 +431,7 @@ public final class Publisher {
           asking.run(() -> startAt(made, stored));
         },
         cause -> {
-          isOpening = false;
+          isOpening &= !on.equals(strand);
           asking.run(() -> fail(cause));
         });
   }

@@ -37,7 +37,7 @@ final class SinkAccess {
   private final ShardReach.Probe sink;
   private final String topic;
   private final String metastoreTopic;
-  private final Strand strand;
+  private Strand strand;
 
   /** Counts the outages, so that a late answer is not taken for the current one. */
   private long outage;
@@ -141,6 +141,12 @@ final class SinkAccess {
     remedy = nextRemedy;
     unreachable |= outOfReach;
     report();
+  }
+
+  /** Goes on with another strand, since a call hangs on the last. */
+  void moveTo(Strand next) {
+    strand = next;
+    probing = false;
   }
 
   void concerns(int stalledShard) {

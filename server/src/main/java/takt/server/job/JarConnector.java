@@ -50,6 +50,11 @@ record JarConnector(Object own, ClassLoader classes) implements InvocationHandle
     if (type == Sink.class && result instanceof LogSink) {
       type = LogSink.class;
     }
+    if (type == Logs.class && result instanceof LogSink) {
+      // Closing such logs closes the sink too, which a publisher must know.
+      Class<?>[] both = {Logs.class, LogSink.class};
+      return Proxy.newProxyInstance(type.getClassLoader(), both, new JarConnector(result, classes));
+    }
     Object part = around(type, result, classes);
     return part instanceof SourceReader reader
         ? new JarReader(reader, ((ReaderContext) arguments[1]).wake())

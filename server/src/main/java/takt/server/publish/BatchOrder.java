@@ -1,9 +1,9 @@
 package takt.server.publish;
 
-import java.util.function.LongPredicate;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import takt.base.Disk;
 import takt.client.JobReader;
@@ -16,7 +16,8 @@ import takt.runtime.RowSorter;
  * @param memoryBytes a batch that takes more is sorted on the disk
  * @param hasPartIn whether the shard writes what it reads of a batch
  */
-record BatchOrder(List<OutputSchema> outputs, Disk disk, long memoryBytes, LongPredicate hasPartIn) {
+record BatchOrder(
+    List<OutputSchema> outputs, Disk disk, long memoryBytes, LongPredicate hasPartIn) {
   /** Reads the rest of the reader's current batch. */
   void read(JobReader reader, RowSorter.Taker taker) throws IOException {
     Set<String> names = outputs.stream().map(OutputSchema::name).collect(Collectors.toSet());

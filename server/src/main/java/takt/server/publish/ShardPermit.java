@@ -1,7 +1,7 @@
 package takt.server.publish;
 
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.engine.job.SinkRoute;
@@ -41,7 +41,8 @@ final class ShardPermit {
     // No shard writes without the floor, so the way to divide batches can still be chosen.
     boolean isUnwritten =
         floor == log.job().spec().firstBatch() && log.job().spec().code().semantics().atLeastV5();
-    List<String> paths = isUnwritten ? List.of(path, route.turnsPath(log.job().id())) : List.of(path);
+    List<String> paths =
+        isUnwritten ? List.of(path, route.turnsPath(log.job().id())) : List.of(path);
     if (!log.createOwn(paths, ShardBound.FORMAT.encode(new ShardBound(floor)))) {
       throw notStored();
     }

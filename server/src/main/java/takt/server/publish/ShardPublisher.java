@@ -101,7 +101,10 @@ final class ShardPublisher implements RepeatingTask.Work {
           writer.claimedAt().nextBatch());
       var order =
           new BatchOrder(
-              route.outputs(), log.disk(), LogFiller.memoryBytes(log.job()) / shards, batch -> !takesTurns || batch % shards == shard);
+              route.outputs(),
+              log.disk(),
+              LogFiller.memoryBytes(log.job()) / shards,
+              batch -> !takesTurns || batch % shards == shard);
       new ShardPump(reader, order, writer, permit, shard, sink.shards(), this::wholeBefore)
           .run(isFirstOfSeveral() ? title::won : () -> {});
     }
