@@ -184,5 +184,11 @@ public final class PublishTuning {
   /** After so many it is made again. That is long, since the work on a batch is then lost. */
   public static final int HUNG_CALL_LOOKS = 20;
 
+  /** Idle logs that need no order with the others go ahead once those have stood this long. */
+  public static final long STALLED_MS = 1_000;
+
+  /** So many sets of logs can be ahead, each with a publisher's memory. Further ones wait. */
+  public static final int MOST_VANGUARDS = 3;
+
   private PublishTuning() {}
 }

@@ -45,7 +45,11 @@ final class LogAppender {
    *
    * @param notice see {@link ForgottenEntries#noticeNeededFor}
    */
-  private record Due(SizedChunk chunk, long batch, long notice) {}
+  private record Due(long first, SizedChunk chunk, long batch, long notice) {
+    long end() {
+      return first + chunk.count();
+    }
+  }
 
   /** Records that a log has removed, which may have been the job's, of batches up to this one. */
   private record PossibleLoss(Tip ifUnwritten, long lastBatch) {}
@@ -86,10 +90,25 @@ final class LogAppender {
     void dropDurable(long noticeNow) {
       notice = noticeNow;
       while (!pending.isEmpty()
-          && first + pending.getFirst().chunk().count() <= tip.entries()
+          && pending.getFirst().end() <= tip.entries()
           && !mayHaveOthers()) {
-        first += pending.removeFirst().chunk().count();
+        first = pending.removeFirst().end();
       }
+    }
+
+    /** Two passes may cut a batch into other chunks. A write ends where those overlap. */
+    Logs.Append nextAppend() {
+      long start = pending.getFirst().first();
+      long next = start;
+      List<Chunk> chunks = new ArrayList<>();
+      for (Due due : pending) {
+        if (due.first() != next) {
+          break;
+        }
+        chunks.add(due.chunk().chunk());
+        next = due.end();
+      }
+      return new Logs.Append(log, tip, chunks, (int) (tip.entries() - start));
     }
 
     /**
@@ -154,15 +173,25 @@ final class LogAppender {
     schedule();
   }
 
-  /** Lets a log's next entries be written, and returns the index after them. */
-  long release(int log, List<SizedChunk> chunks, CommittedBatch of) {
+  /** Lets a log's entries be written, and returns the index after them. {@link Vanguards} may have released them before. */
+  long release(int log, long first, List<SizedChunk> chunks, CommittedBatch of) {
     Tail tail = tail(log);
     long needed = forgotten.noticeNeededFor(of);
-    chunks.forEach(chunk -> tail.pending.add(new Due(chunk, of.whole().batch(), needed)));
-    tail.end += chunks.stream().mapToLong(SizedChunk::count).sum();
+    if (first > tail.end) {
+      throw new IllegalStateException("entry " + first + " is released before " + tail.end);
+    }
+    long next = first;
+    for (SizedChunk chunk : chunks) {
+      Due due = new Due(next, chunk, of.whole().batch(), needed);
+      next = due.end();
+      if (next > tail.end) {
+        tail.pending.add(due);
+        tail.end = next;
+      }
+    }
     tail.dropDurable(notice.of(log));
     schedule();
-    return tail.end;
+    return next;
   }
 
   /** Notes that all entries of a batch, and of those before it, are released. */
@@ -198,6 +227,11 @@ final class LogAppender {
     }
     schedule();
     return logs;
+  }
+
+  /** Like {@link #has}, for these ends by log. */
+  boolean hasAll(Map<Integer, Long> ends) {
+    return ends.entrySet().stream().allMatch(end -> has(end.getKey(), end.getValue()));
   }
 
   List<End> tips() {
@@ -254,9 +288,7 @@ final class LogAppender {
         notice.give(this::explainedLogs, this::schedule);
       } else if (!tail.pending.isEmpty()) {
         tail.busy = true;
-        int skip = (int) (tail.tip.entries() - tail.first);
-        List<Chunk> chunks = tail.pending.stream().map(due -> due.chunk().chunk()).toList();
-        appends.add(new Logs.Append(tail.log, tail.tip, chunks, skip));
+        appends.add(tail.nextAppend());
       }
     }
     if (!appends.isEmpty()) {

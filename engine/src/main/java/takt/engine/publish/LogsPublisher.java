@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.AuditedLogs;
@@ -77,6 +76,8 @@ final class LogsPublisher {
   private final PreparedAppends steps;
   private final WriterNotice notice;
   private final LogAppender appender;
+  private final ReleasePoint point;
+  private final Vanguards vanguards;
   private final PublisherPeers peers;
   private final AppendProgress from;
   private final FirstWriteClaim firstWrite;
@@ -94,6 +95,7 @@ final class LogsPublisher {
   private Mark mark;
 
   private Mark listed;
+  private long finishedAtMs;
 
   /** Since when the first step has waited only for others; null if it does not. */
   private @Nullable Long awaitsSinceMs;
@@ -124,7 +126,7 @@ final class LogsPublisher {
       ends.add(new LogAppender.End(each, from.tip(each), 0));
     }
     notice =
-        new WriterNotice(scope, host.messenger(), owner::stage, store, from, log::latestAttempt);
+        new WriterNotice(scope, host.messenger(), owner::stage, store, from, () -> latestAttempt(log));
     appender =
         new LogAppender(
             scope,
@@ -138,6 +140,9 @@ final class LogsPublisher {
             owner,
             this::advance,
             this::shrank);
+    point = new ReleasePoint(appender, mark);
+    vanguards = new Vanguards(host, context, job, owner::stage, appender);
+    finishedAtMs = scope.millis();
     peers =
         new PublisherPeers(
             scope,
@@ -180,6 +185,7 @@ final class LogsPublisher {
 
   void heard(Route route, GatherPlan.Sections sections) {
     steps.heard(route, sections);
+    vanguards.heard(route, sections);
   }
 
   LogAppender appender() {
@@ -205,7 +211,17 @@ final class LogsPublisher {
     return shares;
   }
 
+  /** Frees what outlasts its scope. */
+  void close() {
+    vanguards.close();
+  }
+
+  private long latestAttempt(CommittedBatches log) {
+    return Math.max(log.latestAttempt(), vanguards.latestAttempt());
+  }
+
   private void advance() {
+    vanguards.advance();
     do {
       noteListed(); // First, since rows may wait for the listing, and nothing else would wake them.
       release();
@@ -237,10 +253,7 @@ final class LogsPublisher {
       if (openLogs.ordersAcrossLogs && !released.isEmpty() && open.cardinality() > 1) {
         return;
       }
-      Map<Integer, Long> after = new TreeMap<>();
-      for (var each : step.chunks().entrySet()) {
-        after.put(each.getKey(), appender.release(each.getKey(), each.getValue(), step.output()));
-      }
+      Map<Integer, Long> after = point.release(step, slot::owns);
       times.note(SinkMilestone.RELEASED, step.output());
       released.add(new Released(step, logs, after));
     }
@@ -274,13 +287,14 @@ final class LogsPublisher {
     released.removeFirst();
     steps.removeFirst();
     awaitsSinceMs = null;
+    finishedAtMs = scope.millis();
     owner.progressed();
     PreparedAppend step = first.step();
     if (step.endsBatch()) {
       times.note(SinkMilestone.PUBLISHED, step.output());
       mark = mark.after(step);
       if (slot.share() == 0) {
-        appender.release(slot.listLog(), step.output().listing(), step.output());
+        appender.release(slot.listLog(), mark.listed() - 1, step.output().listing(), step.output());
         unlisted.add(mark);
         peers.reached(mark.nextBatch());
         if (!first.logs().isEmpty()) {
@@ -307,8 +321,7 @@ final class LogsPublisher {
   }
 
   private boolean isDurableHere(Released step) {
-    return step.ends().entrySet().stream()
-        .allMatch(end -> appender.has(end.getKey(), end.getValue()));
+    return appender.hasAll(step.ends());
   }
 
   /** The publishers whose word is lacking that the others' rows of a batch are durable. */
@@ -331,6 +344,10 @@ final class LogsPublisher {
   }
 
   private void lookForHoldups() {
+    // An heir relies on it that no row is far ahead of the listing.
+    if (!openLogs.ordersAcrossLogs && mostUnlisted == Long.MAX_VALUE) {
+      vanguards.review(point, steps.lacksRoomFor(released.size()) && scope.millis() - finishedAtMs >= PublishTuning.STALLED_MS);
+    }
     for (int share : awaitedFor(Intervals.QUICK_LOOK_MS)) {
       peers.ask(share);
     }

@@ -81,6 +81,11 @@ final class PreparedAppends {
     return index < Math.min(PublishTuning.MOST_STEPS, slots.size()) ? slots.get(index).step : null;
   }
 
+  /** Whether the step at this distance waits for the room that earlier ones take. */
+  boolean lacksRoomFor(int index) {
+    return index >= PublishTuning.MOST_STEPS || (index < slots.size() && !slots.get(index).begun);
+  }
+
   void removeFirst() {
     Slot first = slots.remove(0);
     gatherers.forgetBefore(first.output.whole().lastBatch() + 1);

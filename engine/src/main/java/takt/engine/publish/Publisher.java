@@ -347,6 +347,9 @@ public final class Publisher {
     if (log != null) {
       log.close();
     }
+    if (share != null) {
+      share.close();
+    }
     log = null;
     slot = null;
     share = null;
@@ -671,6 +674,7 @@ public final class Publisher {
 
     @Override
     public void progressed() {
+      calls.progressed();
       host.reasons().clear(job.id(), topic);
     }
 

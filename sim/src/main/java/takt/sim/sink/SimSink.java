@@ -60,6 +60,7 @@ public final class SimSink {
   private final Set<String> cutOff = new HashSet<>();
   private final Set<String> unheard = new HashSet<>();
   private final List<CommitJudge.Commit> fresh = new ArrayList<>();
+  private final Set<Integer> stalled = new HashSet<>();
   private final SinkCheck check;
   private int width;
   private long appendMs;
@@ -120,6 +121,12 @@ public final class SimSink {
 
   int width() {
     return width;
+  }
+
+  /** Has only these logs refuse all writes. */
+  public void stall(Integer... stalledLogs) {
+    stalled.clear();
+    stalled.addAll(List.of(stalledLogs));
   }
 
   /** Has the brokers take this much longer to replicate each append. */
@@ -439,7 +446,7 @@ public final class SimSink {
         append.at(),
         answer -> {
           int epoch = partition.leaderEpoch();
-          if (!partition.append(append.at().entries(), entries)) {
+          if (stalled.contains(append.log()) || !partition.append(append.at().entries(), entries)) {
             answer.accept(-1);
             return;
           }
