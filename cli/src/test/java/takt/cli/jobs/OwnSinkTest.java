@@ -212,7 +212,7 @@ class OwnSinkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"open", "append"})
+  @ValueSource(strings = {"begin", "append"})
   void aCallOfASinkOfLogsThatNeverReturnsIsNamedAndMadeAgain(String call) throws Exception {
     Path jar = jar(LOGS, "pipeline.source(Txn.class).outputWithOrigin(\"all\");");
     Path sink = Files.createDirectory(folder.resolve("sink"));

@@ -140,8 +140,11 @@ public final class Publisher {
     if (lasting.isEmpty() || isClosed) {
       host.reasons().clear(job.id(), callsTopic());
     } else {
-      host.reasons()
-          .waitsFor(job.id(), callsTopic(), lasting, "The call is made again if it lasts.");
+      String remedy = "The call is made again if it lasts.";
+host.reasons().waitsFor(job.id(), callsTopic(), lasting, remedy);
+// The status shows the oldest reason, so an earlier failure would hide this one.
+host.reasons().clear(job.id(), topic);
+reach.restate(lasting, remedy);
     }
     if (!calls.givesUp() || isClosed) {
       return;

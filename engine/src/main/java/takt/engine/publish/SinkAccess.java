@@ -149,6 +149,13 @@ final class SinkAccess {
     probing = false;
   }
 
+  /** Replaces the words of the reported wait, if there is one. */
+  void restate(String nextWhat, String nextRemedy) {
+    if (!what.isEmpty()) {
+      waitsFor(nextWhat, nextRemedy, false);
+    }
+  }
+
   void concerns(int stalledShard) {
     shard = stalledShard;
   }

@@ -7,6 +7,7 @@ import takt.sim.input.Traffic;
 import takt.sim.sink.SimSink;
 import takt.sim.workload.Fraud;
 import org.junit.jupiter.params.provider.CsvSource;
+import takt.sim.scenario.Runs.Run;
 
 /** A sink that asks for no order across its logs. Its check holds each log's rows and order. */
 class StalledLogTest {
