@@ -9,6 +9,6 @@ of 3 runs, 2 of 9 rounds. With one sink, one job ran on (2 rounds).
 
 **Cause, from reading.** Each sink has its own `FirstWriteClaim`, in no order.
 
-**A fix to consider.** Claim a job's sinks in one fixed order, and go on to the next only after winning the one before. None was tried.
+**A fix to consider.** Claim a job's sinks in one fixed order, and go on to the next only after winning the one before. The earlier sink's `Published` would show the win, for either kind of sink and with no new format. But a first sink that is away would then hold up the others. None was tried.
 
-**Test.** None yet.
+**Test.** `SinkLossTest.aJobThatLosesOneSinkToARivalTakesNoOther`, which is expected to fail.

@@ -1,5 +1,6 @@
 package takt.sim.scenario;
 
+import takt.sim.workload.Enriched;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -147,6 +148,26 @@ class SinkLossTest {
 
     assertThat(waitingFor()).contains("removed unchecked records");
     assertThat(sink.nextListed()).isEqualTo(listed);
+  }
+
+  /** A job that loses one sink must leave the others to the winner. */
+  @Test
+  @KnownBug(id = "R4-T25", failsWith = "batches in the loser's other sink")
+  void aJobThatLosesOneSinkToARivalTakesNoOther() {
+    run = Runs.paced(trial, new Enriched(20, 0), Traffic.steady(8, 1_000, 3), SETTINGS);
+    var layout = new SimSink.Layout(2, true, 1_000, 2, 1 << 20);
+    var sinks = Sinks.addFor(trial, run.owner(), layout, "folded", "priced");
+    pause(Owner.Wish.STOP, JobState.STOPPED);
+    long listed = sinks.get(1).nextListed();
+    sink = sinks.get(0);
+    sink.addRival();
+    setCutOff(true);
+    run.owner().request(Owner.Wish.RUN);
+    trial.sim().runFor(3_000);
+    setCutOff(false);
+
+    assertThatThrownBy(run::finish).hasMessageContaining("failed: A rival came first");
+    assertThat(sinks.get(1).nextListed()).as("batches in the loser's other sink").isEqualTo(listed);
   }
 
   @Test
