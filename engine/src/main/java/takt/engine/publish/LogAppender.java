@@ -89,9 +89,7 @@ final class LogAppender {
 
     void dropDurable(long noticeNow) {
       notice = noticeNow;
-      while (!pending.isEmpty()
-          && pending.getFirst().end() <= tip.entries()
-          && !mayHaveOthers()) {
+      while (!pending.isEmpty() && pending.getFirst().end() <= tip.entries() && !mayHaveOthers()) {
         first = pending.removeFirst().end();
       }
     }
@@ -173,7 +171,10 @@ final class LogAppender {
     schedule();
   }
 
-  /** Lets a log's entries be written, and returns the index after them. {@link Vanguards} may have released them before. */
+  /**
+   * Lets a log's entries be written, and returns the index after them. {@link Vanguards} may have
+   * released them before.
+   */
   long release(int log, long first, List<SizedChunk> chunks, CommittedBatch of) {
     Tail tail = tail(log);
     long needed = forgotten.noticeNeededFor(of);

@@ -126,7 +126,8 @@ final class LogsPublisher {
       ends.add(new LogAppender.End(each, from.tip(each), 0));
     }
     notice =
-        new WriterNotice(scope, host.messenger(), owner::stage, store, from, () -> latestAttempt(log));
+        new WriterNotice(
+            scope, host.messenger(), owner::stage, store, from, () -> latestAttempt(log));
     appender =
         new LogAppender(
             scope,
@@ -346,7 +347,10 @@ final class LogsPublisher {
   private void lookForHoldups() {
     // An heir relies on it that no row is far ahead of the listing.
     if (!openLogs.ordersAcrossLogs && mostUnlisted == Long.MAX_VALUE) {
-      vanguards.review(point, steps.lacksRoomFor(released.size()) && scope.millis() - finishedAtMs >= PublishTuning.STALLED_MS);
+      vanguards.review(
+          point,
+          steps.lacksRoomFor(released.size())
+              && scope.millis() - finishedAtMs >= PublishTuning.STALLED_MS);
     }
     for (int share : awaitedFor(Intervals.QUICK_LOOK_MS)) {
       peers.ask(share);

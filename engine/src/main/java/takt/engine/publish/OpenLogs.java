@@ -192,7 +192,10 @@ final class OpenLogs {
     return Stream.concat(threads.stream(), Stream.of(sender)).map(each -> each.strand).toList();
   }
 
-  /** Closes the logs without waiting for their calls, which that may free. Not so if they are the sink. */
+  /**
+   * Closes the logs without waiting for their calls, which that may free. Not so if they are the
+   * sink.
+   */
   void abandon(World world) {
     pageFiles.close();
     strands().forEach(Strand::close);

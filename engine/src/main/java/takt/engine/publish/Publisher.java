@@ -141,10 +141,10 @@ public final class Publisher {
       host.reasons().clear(job.id(), callsTopic());
     } else {
       String remedy = "The call is made again if it lasts.";
-host.reasons().waitsFor(job.id(), callsTopic(), lasting, remedy);
-// The status shows the oldest reason, so an earlier failure would hide this one.
-host.reasons().clear(job.id(), topic);
-reach.restate(lasting, remedy);
+      host.reasons().waitsFor(job.id(), callsTopic(), lasting, remedy);
+      // The status shows the oldest reason, so an earlier failure would hide this one.
+      host.reasons().clear(job.id(), topic);
+      reach.restate(lasting, remedy);
     }
     if (!calls.givesUp() || isClosed) {
       return;

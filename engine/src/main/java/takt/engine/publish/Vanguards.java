@@ -16,7 +16,10 @@ import takt.engine.publish.AppendProgress.Mark;
 import takt.engine.worker.host.LogFollowers.Host;
 
 /**
- * Keeps a publisher's sound logs going while another takes no writes, in a sink that asks for no order across its logs. The publisher holds each step until its batch is whole, and so runs out of room. A vanguard then passes over the later batches for the logs that are idle, until the publisher has caught up. It lists and stores nothing. Used on the loop.
+ * Keeps a publisher's sound logs going while another takes no writes, in a sink that asks for no
+ * order across its logs. The publisher holds each step until its batch is whole, and so runs out of
+ * room. A vanguard then passes over the later batches for the logs that are idle, until the
+ * publisher has caught up. It lists and stores nothing. Used on the loop.
  */
 final class Vanguards {
   private final class Vanguard {
@@ -34,10 +37,20 @@ final class Vanguards {
     Vanguard(BitSet logs, Mark from) {
       this.logs = logs;
       point = new ReleasePoint(appender, from);
-      var own = new BatchPass.Context(scope, context.blocks(), context.openLogs(), context.failed());
+      var own =
+          new BatchPass.Context(scope, context.blocks(), context.openLogs(), context.failed());
       batches = new CommittedBatches(own, job, from.nextBatch());
-      var gatherers = new Gatherers(scope, host.messenger(), stage, context.openLogs().mostSplitBytes());
-      steps = new PreparedAppends(own, batches, gatherers, new SinkTimes(job, host.clock()), from.nextBatch(), stage.get().slot()::owns, this::advance);
+      var gatherers =
+          new Gatherers(scope, host.messenger(), stage, context.openLogs().mostSplitBytes());
+      steps =
+          new PreparedAppends(
+              own,
+              batches,
+              gatherers,
+              new SinkTimes(job, host.clock()),
+              from.nextBatch(),
+              stage.get().slot()::owns,
+              this::advance);
     }
 
     void advance() {
@@ -71,7 +84,12 @@ final class Vanguards {
   private final List<Vanguard> all = new ArrayList<>();
   private long latestAttempt;
 
-  Vanguards(Host host, BatchPass.Context context, JobRecord job, Supplier<GatherPlan> stage, LogAppender appender) {
+  Vanguards(
+      Host host,
+      BatchPass.Context context,
+      JobRecord job,
+      Supplier<GatherPlan> stage,
+      LogAppender appender) {
     this.host = host;
     this.context = context;
     this.job = job;
@@ -102,10 +120,12 @@ final class Vanguards {
     BitSet unled = new BitSet();
     IntStream.range(0, slot.listLog()).filter(slot::owns).forEach(unled::set);
     for (Vanguard each : List.copyOf(all)) {
-      if (each.logs.isEmpty() || each.point.mark().nextBatch() < publisher.mark().nextBatch() + (isHeldUp ? 0 : 1)) {
+      if (each.logs.isEmpty()
+          || each.point.mark().nextBatch() < publisher.mark().nextBatch() + (isHeldUp ? 0 : 1)) {
         all.remove(each);
         each.close();
-      } else if (each.steps.lacksRoomFor(each.released.size()) && context.scope().millis() - each.movedAtMs >= PublishTuning.STALLED_MS) {
+      } else if (each.steps.lacksRoomFor(each.released.size())
+          && context.scope().millis() - each.movedAtMs >= PublishTuning.STALLED_MS) {
         lead(each.logs, each.point);
       }
     }

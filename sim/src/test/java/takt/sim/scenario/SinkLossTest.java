@@ -1,6 +1,5 @@
 package takt.sim.scenario;
 
-import takt.sim.workload.Enriched;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,6 +13,7 @@ import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
+import takt.sim.workload.Enriched;
 import takt.sim.workload.Fraud;
 
 /** What publishing does when the sink no longer has, or no longer knows, what was written. */

@@ -1,13 +1,14 @@
 package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import takt.engine.job.Settings;
 import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
 import takt.sim.workload.Fraud;
-import org.junit.jupiter.params.provider.CsvSource;
-import takt.sim.scenario.Runs.Run;
 
 /** A sink that asks for no order across its logs. Its check holds each log's rows and order. */
 class StalledLogTest {
