@@ -19,6 +19,7 @@ import takt.engine.worker.host.LogFollowers;
 /** Has a simulated worker publish the jobs that have a {@link SimSink}. */
 public final class SimPublishers implements LogFollowers {
   private final World world;
+  private long lingerMs;
   private final Function<String, List<SimSink>> sinks;
   private final Map<LoadedJob, List<Publisher>> loadings = new HashMap<>();
   private @Nullable Publishing publishing;
@@ -47,6 +48,7 @@ public final class SimPublishers implements LogFollowers {
 
   private Publisher start(JobRecord job, SinkRoute route, Place place) {
     SimSink sink = sinks.apply(job.spec().name()).get(route.index());
+    lingerMs = sink.lingerMs();
     PublisherContext outlet =
         new PublisherContext(
             route,
@@ -59,7 +61,12 @@ public final class SimPublishers implements LogFollowers {
 
   @Override
   public void unfollow(LoadedJob code, Runnable done) {
-    end(Objects.requireNonNullElse(loadings.remove(code), List.of()), done);
+    List<Publisher> leaving = Objects.requireNonNullElse(loadings.remove(code), List.of());
+    if (lingerMs == 0) {
+      end(leaving, done);
+    } else {
+      world.loop().schedule(lingerMs, () -> end(leaving, done));
+    }
   }
 
   private void end(List<Publisher> publishers, Runnable done) {

@@ -72,6 +72,7 @@ public final class SimSink {
   private boolean hasRival;
   private boolean isJudged = true;
   private int generation;
+  private long lingerMs;
   private boolean holdsBackListing;
   private boolean delaysListing;
   private @Nullable Runnable delayed;
@@ -322,6 +323,15 @@ public final class SimSink {
 
   Layout layout() {
     return layout;
+  }
+
+  /** Has publishers go on for this long after their job has left, as if they had not heard. */
+  public void setLingerMs(long millis) {
+    lingerMs = millis;
+  }
+
+  long lingerMs() {
+    return lingerMs;
   }
 
   public SimGaps gaps() {

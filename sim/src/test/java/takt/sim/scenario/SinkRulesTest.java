@@ -26,6 +26,7 @@ class SinkRulesTest {
     var settings = Runs.settings(10, 1_000, Settings.Shuffling.AUTOMATIC);
     Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, 250, 10), settings);
     SimSink sink = Sinks.add(trial, run.owner(), new SimSink.Layout(3, true, 1_000, 2, 1 << 20));
+    sink.setLingerMs(15_000);
     run.until(30);
 
     sleeper.freeze();
