@@ -39,6 +39,7 @@ import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** How a job from an export goes on in the exported job's topics. */
 @Timeout(120)
@@ -351,6 +352,29 @@ class SinkSuccessionTest {
 
   @Test
   void aListingThatTheLoginMayNotSeeDoesNotCountAsAbsent() throws Exception {
+    String pinned = besideAHiddenListing();
+    LogSink next = provider.open(pinned, OpenSink.JOB);
+    ExportedTopics.requireListingsInSight(pinned, "kafka://h:1/unrelated");
+    assertThat(catchThrowable(next::filled)).as("after an export that names other sinks").isNull();
+    assertThat(
+            catchThrowable(
+                () ->
+                    ExportedTopics.requireListingsInSight(pinned, "a=store kafka://h:1/" + topic)))
+        .as("the refusal of a hidden listing")
+        .hasMessageContaining(topic + "._batches");
+  }
+
+  /** Another job from the same export may have filled a sink that the export does not name. */
+  @Test
+  @KnownBug(id = "R4-A19", failsWith = "[the batches that a hidden listing has]")
+  void norDoesOneThatTheExportDoesNotName() throws Exception {
+    LogSink next = provider.open(besideAHiddenListing(), OpenSink.JOB);
+
+    assertThat(next.filled().nextBatch()).as("the batches that a hidden listing has").isEqualTo(4);
+  }
+
+  /** Pins one topic of a filled sink as a sink of its own. */
+  private String besideAHiddenListing() throws Exception {
     LogSink old = provider.open(provider.pin(address(topic, ""), UPGRADED), UPGRADED);
     LogSink.Opening opening = OpenSink.patiently(old::begin);
     try (var sink = new OpenSink("", "", opening, PatientLogs.of(old.open(opening.plan())))) {
@@ -370,14 +394,7 @@ class SinkSuccessionTest {
     while (SharedBroker.ADMIN.listTopics().names().get().contains(listing)) {
       Thread.sleep(10);
     }
-    ExportedTopics.requireListingsInSight(pinned, "kafka://h:1/unrelated");
-    assertThat(next.filled().nextBatch()).as("after an export that names other sinks").isZero();
-    assertThat(
-            catchThrowable(
-                () ->
-                    ExportedTopics.requireListingsInSight(pinned, "a=store kafka://h:1/" + topic)))
-        .as("the refusal of a hidden listing")
-        .hasMessageContaining(listing);
+    return pinned;
   }
 
   @Test
