@@ -15,9 +15,9 @@ public interface SourceReader extends Closeable {
   }
 
   /**
-   * What the reader waits for while {@link #ready} says false, as a noun phrase for the job's
-   * status, such as "partition 3, which has no leader". Empty if it cannot tell. Called from
-   * another thread. Must not block.
+   * What the reader waits for while {@link #ready} says false, or a cut is not yet confirmed, as a
+   * noun phrase for the job's status, such as "partition 3, which has no leader". Empty if it
+   * cannot tell. Called from another thread. Must not block.
    */
   default String waitingFor() {
     return "";

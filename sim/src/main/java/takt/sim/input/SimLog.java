@@ -60,6 +60,7 @@ public final class SimLog {
   private long backlog;
   private long changes;
   private OptionalLong estimate = OptionalLong.empty();
+  private boolean refusesCuts;
   private boolean flaky;
   private int wrongCutOneIn;
   private int timeOutEvery;
@@ -96,6 +97,15 @@ public final class SimLog {
    */
   public void setEarlyCuts(int wrongOneIn) {
     wrongCutOneIn = wrongOneIn;
+  }
+
+  /** From now on, its readers give batches whose cuts are never confirmed. */
+  public void refuseCuts() {
+    refusesCuts = true;
+  }
+
+  boolean refusesCuts() {
+    return refusesCuts;
   }
 
   /** 0 if cuts are final at once. */

@@ -135,6 +135,9 @@ record SimSource(
 
     @Override
     public String waitingFor() {
+      if (log.refusesCuts()) {
+        return "the log, which refuses cuts";
+      }
       return log.isOutOfReach() ? "the log, which is out of reach" : "";
     }
 
@@ -168,6 +171,10 @@ record SimSource(
         return cutEarly(from, end, next, into);
       }
       hand(from, end, into);
+      if (log.refusesCuts()) {
+        return new Cut(
+            source.endOf(batch, from.partition(), end), next, late, new CompletableFuture<>());
+      }
       return new Cut(source.endOf(batch, from.partition(), end), next, late);
     }
 

@@ -39,6 +39,7 @@ public final class ReadWatch {
   /** Call only while {@link #isActive}. */
   public void review(SourceAccess access) {
     noteProgress(access);
+    access.owes(owedForReadBatches());
     if (reviewReplay(access)) {
       return;
     }
@@ -116,6 +117,18 @@ public final class ReadWatch {
     if (context.start.runsNoBatch()) {
       access.isUnused();
     }
+  }
+
+  /** A reader may give batches whose cuts it has yet to store. Their commit then waits for it. */
+  private String owedForReadBatches() {
+    if (laneInputs.stream().anyMatch(laneInput -> laneInput.unreadyBatch() >= 0)) {
+      return "";
+    }
+    return laneInputs.stream()
+        .map(LaneInput::waitingFor)
+        .filter(what -> !what.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   private void noteProgress(SourceAccess access) {

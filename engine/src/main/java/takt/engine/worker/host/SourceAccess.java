@@ -22,6 +22,7 @@ import takt.engine.worker.WorkerContext;
 public final class SourceAccess {
   private static final Logger LOG = LoggerFactory.getLogger(SourceAccess.class);
   private static final String TOPIC = "source";
+  private static final String OWED_TOPIC = "source of read batches";
   private static final String REMEDY =
       "Check that the source runs, and that this worker can reach it.";
 
@@ -54,6 +55,7 @@ public final class SourceAccess {
    * itself.
    */
   public void isUnused() {
+    owes("");
     if (stuck == null) {
       works();
     } else if (!trying) {
@@ -77,6 +79,16 @@ public final class SourceAccess {
    */
   public void isIdle(String what) {
     node.reasons().waitsFor(job, TOPIC, what, REMEDY);
+  }
+
+  /** Reports what readers wait for though they are ready; empty if nothing. */
+  public void owes(String what) {
+    if (what.isEmpty()) {
+      node.reasons().clear(job, OWED_TOPIC);
+    } else {
+      String remedy = "Check that the source runs, and that the job's login may use it.";
+      node.reasons().waitsFor(job, OWED_TOPIC, what, remedy);
+    }
   }
 
   /** Reports a wait that the reader has chosen, though it reaches the source. */
@@ -104,6 +116,7 @@ public final class SourceAccess {
   }
 
   void close() {
+    owes("");
     endTries();
   }
 
