@@ -3,7 +3,11 @@ package takt.runtime.state;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.Lane;
@@ -28,8 +32,6 @@ final class LaneCheckpoint {
   }
 
   private interface Saving {
-    int group();
-
     /** Returns whether more is left. */
     boolean advance(Output output, Lane.ChunkSink into);
 
@@ -49,7 +51,7 @@ final class LaneCheckpoint {
     }
   }
 
-  private record AsRuns(int group, GroupSaver saver) implements Saving {
+  private record AsRuns(GroupSaver saver) implements Saving {
     @Override
     public boolean advance(Output output, Lane.ChunkSink into) {
       return saver.advance(output.runs(), into);
@@ -65,7 +67,9 @@ final class LaneCheckpoint {
   private final Collection<Store> stores;
   private final List<KeyedStore> keyed;
   private final ByteBufAllocator allocator;
-  private final ArrayDeque<Saving> left = new ArrayDeque<>();
+
+  /** By group, in the order of saving. None is empty. */
+  private final Map<Integer, ArrayDeque<Saving>> left = new LinkedHashMap<>();
 
   /** That of the first saving. No other can have begun. */
   private @Nullable Output output;
@@ -86,7 +90,7 @@ final class LaneCheckpoint {
   }
 
   boolean has(int group) {
-    return left.stream().anyMatch(saving -> saving.group() == group);
+    return left.containsKey(group);
   }
 
   /**
@@ -94,13 +98,17 @@ final class LaneCheckpoint {
    */
   void add(int group, long since, long batch, boolean asRuns) {
     if (asRuns) {
-      left.add(new AsRuns(group, new GroupSaver(keyed, lane.cold(), group, since, batch)));
+      add(group, new AsRuns(new GroupSaver(keyed, lane.cold(), group, since, batch)));
     }
     for (Store store : stores) {
       if (!(asRuns && store instanceof KeyedStore its && its.mayGoToDisk())) {
-        left.add(new AsColumns(group, batch, store, store.save(group, since, batch, since >= 0)));
+        add(group, new AsColumns(group, batch, store, store.save(group, since, batch, since >= 0)));
       }
     }
+  }
+
+  private void add(int group, Saving saving) {
+    left.computeIfAbsent(group, unused -> new ArrayDeque<>(stores.size())).add(saving);
   }
 
   /** Does about a millisecond of work, which is the reading or the writing of one run. */
@@ -110,9 +118,14 @@ final class LaneCheckpoint {
         steps < SAVER_STEPS_PER_CALL
             && !left.isEmpty()
             && lane.cold().files.wholeReads() == reads; ) {
-      steps += left.getFirst() instanceof AsRuns ? SAVER_STEPS_PER_CALL / 2 : 1;
-      if (!left.getFirst().advance(firstOutput(), into)) {
-        left.removeFirst();
+      Iterator<ArrayDeque<Saving>> groups = left.values().iterator();
+      ArrayDeque<Saving> first = groups.next();
+      steps += first.getFirst() instanceof AsRuns ? SAVER_STEPS_PER_CALL / 2 : 1;
+      if (!first.getFirst().advance(firstOutput(), into)) {
+        first.removeFirst();
+      }
+      if (first.isEmpty()) {
+        groups.remove();
       }
     }
     output = left.isEmpty() ? null : output;
@@ -125,21 +138,33 @@ final class LaneCheckpoint {
     return output;
   }
 
+  private boolean isFirst(int group) {
+    return left.isEmpty() || left.keySet().iterator().next() == group;
+  }
+
   void finish(int group, Lane.ChunkSink into) {
-    for (Saving saving : left.stream().filter(each -> each.group() == group).toList()) {
-      Output its = saving.equals(left.peek()) ? firstOutput() : new Output();
+    ArrayDeque<Saving> savings = left.get(group);
+    while (savings != null && !savings.isEmpty()) {
+      Output its = isFirst(group) ? firstOutput() : new Output();
       for (boolean more = true; more; ) {
-        more = saving.advance(its, into);
+        more = savings.getFirst().advance(its, into);
       }
-      left.remove(saving);
+      savings.removeFirst();
     }
+    left.remove(group);
   }
 
   void abandon(IntPredicate ofGroup) {
-    if (left.isEmpty() || ofGroup.test(left.getFirst().group())) {
+    output = left.isEmpty() ? null : output;
+    for (int group : left.keySet().stream().filter(ofGroup::test).toList()) {
+      abandonGroup(group);
+    }
+  }
+
+  void abandonGroup(int group) {
+    if (isFirst(group)) {
       output = null;
     }
-    left.stream().filter(saving -> ofGroup.test(saving.group())).forEach(Saving::abandon);
-    left.removeIf(saving -> ofGroup.test(saving.group()));
+    Objects.requireNonNullElse(left.remove(group), List.<Saving>of()).forEach(Saving::abandon);
   }
 }

@@ -385,7 +385,7 @@ public final class LaneState {
   }
 
   public void drop(int group) {
-    checkpoint.abandon(saved -> saved == group);
+    checkpoint.abandonGroup(group);
     stores.values().forEach(store -> store.drop(group));
     heldGroups.clear(group);
   }
