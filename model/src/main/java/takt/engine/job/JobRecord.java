@@ -70,6 +70,9 @@ public record JobRecord(
   /** No request may make a record larger. The metastore takes more, which leaves room to fail. */
   public static final int MAX_BYTES = 600_000;
 
+  /** See {@link #fitsAsARemedy}, which is the one exception. */
+  private static final int REMEDY_BYTES = 50_000;
+
   /**
    * The record travels in every attempt's start, so beyond this size the oldest revisions are left
    * to an archive.
@@ -126,6 +129,13 @@ public record JobRecord(
     return new JobRecord(
         spec, traits, fence, state, "", null, NO_ORIGIN, 0, List.of(), List.of(), null, List.of(),
         List.of(), 0, null, null, false, false, null, 0);
+  }
+
+  /** For an upgrade or a skip. A held job needs one however many values it has had. */
+  public boolean fitsAsARemedy() {
+    int over = sizeBytes() - MAX_BYTES;
+    return over <= 0
+        || (over <= REMEDY_BYTES && withParameters(List.of()).sizeBytes() <= MAX_BYTES);
   }
 
   public int sizeBytes() {

@@ -45,7 +45,8 @@ public record Fraud(int cards) implements Workload {
         String[] weights = json.substring(1, json.length() - 1).split(", ", -1);
         loop.use(
             Weights.DEFAULT.changedFrom(
-                batch, Arrays.stream(weights).mapToLong(Long::parseLong).toArray()));
+                batch,
+                Arrays.stream(weights).map(String::strip).mapToLong(Long::parseLong).toArray()));
       }
       List<Row> rows = new ArrayList<>();
       for (Input record : records) {

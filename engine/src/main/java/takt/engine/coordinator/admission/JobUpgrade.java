@@ -281,7 +281,7 @@ public final class JobUpgrade {
   }
 
   private static boolean hasRoom(JobRecord next) {
-    return next.sizeBytes() <= JobRecord.MAX_BYTES;
+    return next.fitsAsARemedy();
   }
 
   private static void requireRoom(JobRecord next) {

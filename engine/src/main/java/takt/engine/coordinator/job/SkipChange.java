@@ -59,7 +59,7 @@ public record SkipChange(
     JobRecord next = job.withParameters(history);
     if (history.stream().filter(one -> Skip.isParameter(one.name()) && !one.drops()).count()
             > MAX_SKIPS
-        || next.sizeBytes() > JobRecord.MAX_BYTES) {
+        || !next.fitsAsARemedy()) {
       throw new IllegalArgumentException(
           "the job's record is full, with up to %d skips, until retention removes their batches; upgrade to code that rejects such records"
               .formatted(MAX_SKIPS));
