@@ -1,6 +1,6 @@
 # A repair gave way to a backlog for good (N901)
 
-**Found by** [the outside check](N901-a-slow-retirement.md), in which `retire` had not returned after 300 s.
+**Found by** [the outside check](N901-slow-retirement.md), in which `retire` had not returned after 300 s.
 
 **Cause.** While a job is behind, a worker copies 2 MB a second, not 40. That spares a catch-up of seconds. On an overloaded cluster it never ended, so a retirement took twenty times as long, and so did the refilling of a lost disk.
 
