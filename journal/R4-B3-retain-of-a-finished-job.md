@@ -15,3 +15,8 @@
 | Do the same for failed and cancelled jobs. | They can be resumed or exported from their checkpoint. What they keep beyond it is at most one gap between checkpoints. |
 
 **Tests.** In `DiskRoomTest`, `aShorterRetentionFreesAJobThatFinishedBeforeItsFirstCheckpoint` and `aFinishedJobsNewRetentionOutlivesTheLeaderAndAppliesLaterToo`.
+
+**What the independent test of the fix found.** The wish in memory ended only if a review saw the job run. A job that was resumed and finished within a second lost its output by an earlier `retain`.
+The wish now names the attempt after which it came (`aRetentionFromBeforeAShortLastRunLeavesAFinishedJobItsOutput`).
+
+**Open.** One size of twelve still freed nothing. Probably its only page ends with the last batch, and pages go whole. It has no test.

@@ -145,6 +145,22 @@ class DiskRoomTest {
     trial.readAll(run.owner());
   }
 
+  @Test
+  void aRetentionFromBeforeAShortLastRunLeavesAFinishedJobItsOutput() {
+    for (int job = 0; job < 5; job++) {
+      Run run =
+          Runs.paced(trial, new Fraud(50), Traffic.steady(2, 60, 1), Settings.DEFAULT).until(40);
+      String name = run.ledger().record().spec().name();
+      run.owner().request(Owner.Wish.STOP);
+      run.sim().runFor(5_000 + 200 * job);
+      ask(admin -> admin.retain(name, 60_000));
+      run.owner().request(Owner.Wish.RUN);
+      run.finish().sim().runFor(90_000);
+
+      assertThat(run.ledger().head().firstKept()).isZero();
+    }
+  }
+
   private long firstKeptOfAFinishedJobAfterRetain(long checkpointMs) {
     Settings settings = Runs.settings(50, checkpointMs, Settings.Shuffling.DIRECT);
     Run run = Runs.paced(trial, new Fraud(50), Traffic.steady(2, 200, 1), settings).finish();

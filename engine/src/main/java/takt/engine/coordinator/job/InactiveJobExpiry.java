@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
 import takt.base.Metastore;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
@@ -38,7 +39,9 @@ final class InactiveJobExpiry {
   private @Nullable JobRecord seen;
   private @Nullable Scope looking;
   private long dueAtMs;
-  private boolean asked;
+
+  /** The job's last attempt when its retention was set. The wish ends with the next. */
+  private @Nullable Fence askedAfter;
 
   InactiveJobExpiry(LeaderTerm term, Scope scope, Job job) {
     this.term = term;
@@ -50,7 +53,7 @@ final class InactiveJobExpiry {
 
   /** Stands in for {@link JobRecord#expiresOnRequest}, which is stored only from level 5. */
   void ask() {
-    asked = true;
+    askedAfter = job.record().state().isActive() ? null : job.record().lastAttempt();
     seen = null;
   }
 
@@ -60,7 +63,7 @@ final class InactiveJobExpiry {
    * job's output.
    */
   private boolean applies(JobRecord record) {
-    boolean isWanted = asked || record.expiresOnRequest();
+    boolean isWanted = record.lastAttempt().equals(askedAfter) || record.expiresOnRequest();
     return switch (record.state()) {
       case STOPPED, FAILED, CANCELLED -> isWanted || !record.ranLastAsV1();
       case FINISHED -> isWanted;
@@ -84,8 +87,6 @@ final class InactiveJobExpiry {
     if (applies(record)) {
       looking = scope.child();
       look(looking, record);
-    } else {
-      asked = false;
     }
   }
 
