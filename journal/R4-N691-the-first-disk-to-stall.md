@@ -17,3 +17,6 @@
 **Left.** An unpaced job can still leave out a worker that "holds batches up", and a move can still wait for batches under way. Neither was tried again.
 
 **Tests.** `SlowDisksTest.noWorkerIsLeftOut` and `DiskStallsTest`.
+
+**What the independent test of the fix found.** After one stall of 5 s on all disks, a hung disk stopped a job for 23 s, where c9991584 took 4. We had accepted that cost, but it breaks promise 5.
+Past stalls now excuse at most 6 s, unless the worker's jobs are overloaded anyway. Only that tester's script shows the limit.

@@ -103,6 +103,9 @@ public final class FailureTuning {
   /** A past stall excuses no other disk whose own is over this many times as long. */
   public static final int DISK_STALL_TIMES = 5;
 
+  /** Nor one whose own is longer than this, unless its jobs are overloaded anyway. */
+  public static final long DISK_EXCUSED_MS = 6_000;
+
   /**
    * A disk whose writes wait less is well. The gap between the two keeps a worker from coming and
    * going.

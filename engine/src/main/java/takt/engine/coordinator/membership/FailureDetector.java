@@ -451,7 +451,7 @@ final class FailureDetector {
     return inquiry != null && inquiry.rounds > 1;
   }
 
-  private boolean canWaitFor(int seat) {
+  boolean canWaitFor(int seat) {
     List<? extends LedJob> its = jobs.stream().filter(job -> job.mayNeed(seat)).toList();
     return !its.isEmpty() && its.stream().allMatch(job -> job.canWaitFor(seat));
   }

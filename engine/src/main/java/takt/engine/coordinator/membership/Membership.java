@@ -187,7 +187,7 @@ public final class Membership {
       set(seat, self.with(whenWell(seat)), "is back");
     } else if (known.standing() == Standing.UP
         && heartbeat.disk().stalledMs() > FailureTuning.DISK_STALL_MS
-        && isAloneInStalling(heartbeat.disk().stalledMs())) {
+        && isAloneInStalling(seat, heartbeat.disk().stalledMs())) {
       failureDetector.quarantine(seat, FailureTuning.QUARANTINE_MS, "its disk takes no writes");
     } else if (known.standing() == Standing.LEAVING && retirements.hasHandedOver(seat, heartbeat)) {
       set(seat, known.with(Standing.GONE), "has left");
@@ -357,7 +357,9 @@ public final class Membership {
    * Whether at most a third of the disks stall. If more do they share a cause, and doing without
    * one would not help.
    */
-  private boolean isAloneInStalling(long stalledMs) {
+  private boolean isAloneInStalling(int seat, long stalledMs) {
+    boolean pastCounts =
+        stalledMs <= FailureTuning.DISK_EXCUSED_MS || failureDetector.canWaitFor(seat);
     List<Member> up = wanted.stream().filter(member -> member.standing() == Standing.UP).toList();
     long stalling =
         up.stream()
@@ -366,7 +368,9 @@ public final class Membership {
                 h ->
                     h != null
                         && (h.disk().stalledMs() >= FailureTuning.DISK_WELL_MS
-                            || diskStalls.hadTheLike(h.self().id(), stalledMs, scope.millis())))
+                            || (pastCounts
+                                && diskStalls.hadTheLike(
+                                    h.self().id(), stalledMs, scope.millis()))))
             .count();
     return 3 * stalling <= up.size();
   }
