@@ -16,3 +16,5 @@
 So to find the record takes an upgrade to blocks of 1, which the message says.
 
 **Tests.** `ActivityTest`.
+
+**The independent test of the fix** found the same in a join: a hang on a kept record named each sound partner in turn. It now names the pair, which `skip` takes. That costs a small object for each pair, and was not timed.

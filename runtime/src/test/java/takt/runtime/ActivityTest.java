@@ -50,6 +50,28 @@ class ActivityTest {
   }
 
   @Test
+  void noRecordIsBlamedForItsPair() throws IOException {
+    Duration near = Duration.ofSeconds(1);
+    Job job =
+        Lines.job(
+            lines -> {
+              var timed = lines.watermarks(line -> 1, near);
+              var others = timed.filter(line -> line.text().equals("b")).keyBy(line -> 0);
+              return timed
+                  .filter(line -> line.text().equals("a"))
+                  .keyBy(line -> 0)
+                  .connect(others)
+                  .join("j", a -> 1, b -> 1, near, near, Long.class, (a, b) -> telling(1L));
+            });
+    run(job, Map.of());
+    assertThat(told).singleElement().asString().contains("the pair").doesNotContain("offset");
+
+    Skip skip = Skip.parse(told.get(0).replaceAll(".*[(](0/\\w+).*", "$1"));
+    run(job, Map.of(skip.parameter(), Skip.PARAMETER_VALUE));
+    assertThat(told).isEmpty();
+  }
+
+  @Test
   void aWindowHasItsKeyAndTheNameThatSkipsIt() throws IOException {
     Job job =
         Lines.job(

@@ -103,6 +103,7 @@ public final class Pairs {
   /** Tries a pair, and returns false if it is to be tried again. */
   private boolean isSettled(Match match, Object first, Object second, int retries) {
     gate.pass();
+    stage.pair = () -> name(first, second);
     try {
       if (stage.skips.mayHavePairs()) {
         String pair = asJson(join.firstAsJson.apply(first), join.secondAsJson.apply(second));
@@ -121,7 +122,16 @@ public final class Pairs {
       } catch (RuntimeException | Error verdict) {
         throw new FailedRecords.Judged(verdict);
       }
+    } finally {
+      stage.pair = null;
     }
+  }
+
+  /** Its origin is only its later record, which may be sound. */
+  private String name(Object first, Object second) {
+    String pair = asJson(join.firstAsJson.apply(first), join.secondAsJson.apply(second));
+    return "the pair %s (%s for `takt skip`)"
+        .formatted(UserCode.shortened(pair), stage.skips.ofPair(join.name, pair).text());
   }
 
   private boolean reject(Match match, Object first, Object second, Throwable failure, int retries) {

@@ -96,6 +96,9 @@ public final class Stage {
   /** How many records the current call has at once, if it is given a block. */
   int blockRecords;
 
+  /** Names the pair that the current call has, if it has one. */
+  @Nullable Supplier<String> pair;
+
   long records;
   long inputDigest;
   private long firings;
@@ -342,7 +345,10 @@ public final class Stage {
 
   /** Names nothing that an operator could skip in vain. */
   private String subject() {
-    if (blockRecords > 1) {
+    Supplier<String> ofPair = pair;
+    if (ofPair != null) {
+      return ofPair.get();
+    } else if (blockRecords > 1) {
       return "a block of %d records (an upgrade to blocks of 1 shows which is at fault)"
           .formatted(blockRecords);
     } else if (frame.partition() >= 0) {
