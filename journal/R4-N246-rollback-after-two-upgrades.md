@@ -8,3 +8,5 @@
 Once the job has gone on, `rollback` takes the last code that ran, as before.
 
 **Tests.** `HeirsTest.aCancelledJobGoesBackToAnUpgradeThatNeverRan`, on a real cluster. The marked test in `RollbackChoiceTest` builds its record by hand, so it now sets the new field.
+
+**Open.** The independent test of the fix showed that this last step surprises: after a resume, `rollback` passes over the replaced revision, and drops a state that both later ones have.

@@ -6,6 +6,7 @@ import static takt.client.LeaderRequests.jobPath;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,11 @@ public final class TaktClient implements AutoCloseable {
     keys = world.call(() -> new KeyReader(world, messenger));
     blocks = world.call(() -> watchRoster(new BlockClient(world, messenger)));
     picks = world.call(() -> new RowPicks(world, messenger, blocks, () -> roster));
+  }
+
+  /** For the client of a coordinator with this folder, after a change of the cluster's secret. */
+  public void recallKeysFrom(Path dir) {
+    world.recallKeysFrom(dir);
   }
 
   /** Connects to a cluster's folder, or to its metastore's {@code host:port,...} list. */

@@ -152,9 +152,17 @@ public final class RealWorld implements World, AutoCloseable {
 
   /** Lets a coordinator with this folder open jobs' records after the secret has been changed. */
   public void rememberKeysIn(Path dir) {
-    Path file = dir.resolve("job-keys");
-    cipher.recallFrom(file);
-    onceJoined(() -> cipher.rememberIn(file));
+    recallKeysFrom(dir);
+    onceJoined(() -> cipher.rememberIn(keyFileIn(dir)));
+  }
+
+  /** The same for a client in that coordinator's process. */
+  public void recallKeysFrom(Path dir) {
+    cipher.recallFrom(keyFileIn(dir));
+  }
+
+  private static Path keyFileIn(Path dir) {
+    return dir.resolve("job-keys");
   }
 
   /** Ends the process at once, as a crash would: half-changed state must not be acted on. */

@@ -194,6 +194,7 @@ public final class Nodes {
             place.listen.host(),
             place.advertised.host(),
             place.listen.port() + 1);
+    http.client().recallKeysFrom(place.dir);
     CoordinatorConfig config =
         new CoordinatorConfig(place.id, http.url(), place.access.replicas(), hasServed);
     Loader loader = place.loader(Loader.Rehearser.NONE);

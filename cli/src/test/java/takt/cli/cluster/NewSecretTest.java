@@ -1,0 +1,75 @@
+package takt.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import takt.client.TaktClient;
+import takt.console.cluster.LocalCluster;
+import takt.engine.job.Settings;
+import takt.engine.job.Submission;
+import takt.platform.Secret;
+import takt.server.node.Role;
+
+@Timeout(300)
+class NewSecretTest {
+  private static final LocalCluster.Options SHAPE =
+      LocalCluster.Options.workers(1).withReplicas(1).withCores(1).temporary();
+
+  private final HttpClient http = HttpClient.newHttpClient();
+
+  @Test
+  void requestsThatComeBeforeTheJobsAreEncryptedAnewEndNoCoordinator(@TempDir Path dir)
+      throws Exception {
+    LocalCluster cluster = LocalCluster.up(dir.resolve("cluster"), SHAPE);
+    try {
+      String url;
+      try (TaktClient client = new TaktClient(cluster.access())) {
+        String source =
+            "synthetic:{\"seed\": 1, \"partitions\": 1, \"phases\": [{\"seconds\": 1, \"rate\": 10}]}";
+        client.submit(
+            new Submission(
+                "earlier", "fraud", new byte[0], Map.of(), source, "store", Settings.DEFAULT));
+        url = client.status().http();
+      }
+      cluster.down();
+      String secret = Secret.generate().token();
+      Files.writeString(cluster.folder().resolve("secret"), secret);
+      HttpRequest job =
+          HttpRequest.newBuilder(URI.create(url + "/v1/jobs/earlier"))
+              .header("Authorization", "Bearer " + secret)
+              .build();
+
+      var start = CompletableFuture.runAsync(() -> LocalCluster.up(cluster.folder(), SHAPE));
+      while (!start.isDone()) {
+        var unused = answerTo(job);
+        Thread.sleep(20);
+      }
+      start.join();
+
+      assertThat(cluster.nodes(Role.COORDINATOR))
+          .allMatch(node -> cluster.pid(node.id()).isPresent());
+      assertThat(answerTo(job)).contains("earlier");
+    } finally {
+      cluster.down();
+    }
+  }
+
+  private String answerTo(HttpRequest request) throws InterruptedException {
+    try {
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    } catch (IOException notYet) {
+      return "";
+    }
+  }
+}
