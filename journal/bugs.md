@@ -394,15 +394,15 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | D5 | an acknowledged call was never stored | [withdrawn slot used again](R4-D5-withdrawn-slot-used-again.md) |  | fixed |
 | D6 | three disks took an heir's first output | [an heirs import on one side](R4-D6-an-heirs-import-on-one-side.md) |  | fixed |
 | D7 | retention took an iterative job's batch 0 | [load expired before it showed](R4-D7-load-expired-before-it-showed.md) |  | fixed |
-| D8 | a topic's settings become unsafe | [settings become unsafe](R4-D8-settings-become-unsafe.md) | none | open; fixed for the input of new jobs |
-| D9 | a sink publishes behind a gap | [rows behind a gap](R4-D9-rows-behind-a-gap.md) | `SinkOnFailingBrokersTest` | open |
+| D8 | a topic's settings become unsafe | [settings become unsafe](R4-D8-settings-become-unsafe.md) | none | open; fixed in part |
+| D9 | a sink publishes behind a gap | [rows behind a gap](R4-D9-rows-behind-a-gap.md) | `SinkOnFailingBrokersTest` | open; fixed in part |
 | D10 | a read-only folder hides lost disks | [read only folder hides lost disks](R4-D10-read-only-folder-hides-lost-disks.md) |  | fixed |
-| D11 | rows under a raised limit miss their topic |  | `SinkLimitsTest` | open |
+| D11 | rows under a raised limit miss their topic | [raised limit](R4-D11-raised-limit.md) | none | open; fixed in part |
 | D12 | `keep_hours` was confirmed and ignored | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
 | A1 | made-up records changed real rows | [made up records](R4-A1-made-up-records.md) |  | fixed |
 | A2 | a fault moves records to other batches | [guesses closed batches](R4-A2-guesses-closed-batches.md) | `EndProofTest` | open; fixed in part |
 | A3 | idempotency keys were forgotten | [keys forgotten](R4-A3-keys-forgotten.md) | none | open; fixed in part |
-| A4 | a wrong heir wrote rows and answers | [an heir is the same job](R4-A4-an-heir-is-the-same-job.md) | none | open; fixed but for N972 |
+| A4 | a wrong heir wrote rows and answers | [an heir is the same job](R4-A4-an-heir-is-the-same-job.md) | `FingerprintTest` | open; fixed but for N972 |
 | A5 | a confirmed change was not in the archive | [confirmed change not in the archive](R4-A5-confirmed-change-not-in-the-archive.md) |  | fixed |
 | A6 | a follower serves aborted and deleted records | [follower serves deleted records](R4-A6-follower-serves-deleted-records.md) | none | open; fixed in part |
 | A7 | a table job kept the old rules | [trial of known code](R4-A7-trial-of-known-code.md) |  | fixed |
@@ -410,14 +410,14 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | A9 | a skip rejects another window | [skip of another window](R4-A9-skip-of-another-window.md) |  | fixed |
 | A10 | tombstones are misread | [tombstones](R4-A10-tombstones.md) |  | fixed |
 | A11 | a name with `_` misses its key | [leading underscore](R4-A11-leading-underscore.md) |  | fixed |
-| A12 | odd CSV is misread | [csv was guessed at](R4-A12-csv-was-guessed-at.md) |  | fixed |
-| A13 | Avro's numbers and units | [avro units and rounding](R4-A13-avro-units-and-rounding.md) | none | open; fixed in part |
+| A12 | odd CSV is misread | [csv was guessed at](R4-A12-csv-was-guessed-at.md) | `FilesTest` | open; fixed in part |
+| A13 | Avro's numbers and units | [avro units and rounding](R4-A13-avro-units-and-rounding.md) | `SchemaLogTest` | open; fixed in part |
 | A14 | files were skipped or doubled | [listing of files](R4-A14-listing-of-files.md) |  | fixed |
 | A15 | a rollback resets a counter | [rollback reset a counter](R4-A15-rollback-reset-a-counter.md) |  | fixed |
 | A16 | the test kit makes a record late | [test kit made a record late](R4-A16-test-kit-made-a-record-late.md) |  | fixed |
 | A17 | an heir began at the wrong record of a mirror | [place in a mirror](R4-A17-place-in-a-mirror.md) | `MirrorTest` | open; fixed in part |
 | A18 | another schema decodes records | [another schema](R4-A18-another-schema.md) | `SchemaLogTest` | open; fixed in part |
-| A19 | what a login may not see counts as absent | [hidden topics](R4-A19-hidden-topics.md), [unreadable groups](R4-A19-unreadable-groups.md) | `UnknownCutsTest` | open; fixed in part |
+| A19 | what a login may not see counts as absent | [hidden topics](R4-A19-hidden-topics.md), [unreadable groups](R4-A19-unreadable-groups.md) | `SinkSuccessionTest` | open; fixed in part |
 | H1 | requests ended a coordinator | [requests end a coordinator](R4-H1-requests-end-a-coordinator.md) |  | fixed |
 | H2 | expired state stays on disk | [expired state stayed on disk](R4-H2-expired-state-stayed-on-disk.md) |  | fixed |
 | H3 | large values, lists and tables | [large values and long lists](R4-H3-large-values-and-long-lists.md) |  | fixed |
@@ -434,19 +434,19 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | H14 | a slow heir never took over | [slow heir never wins](R4-H14-slow-heir-never-wins.md) |  | fixed |
 | B1 | SIGTERM and rollouts hand nothing over | [sigterm beside an absent sink](R4-B1-sigterm-beside-an-absent-sink.md) |  | fixed |
 | B2 | `reconnect` ignored options | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
-| B3 | `retain` of a finished job | [retain of a finished job](R4-B3-retain-of-a-finished-job.md) |  | fixed |
+| B3 | `retain` of a finished job | [retain of a finished job](R4-B3-retain-of-a-finished-job.md) | none | open; fixed in part |
 | B4 | slow senders, and new tokens | [slow senders and new tokens](R4-B4-slow-senders-and-new-tokens.md) |  | fixed |
 | B5 | metrics in an outage | [metrics in an outage](R4-B5-metrics-in-an-outage.md) |  | fixed |
-| B6 | one partition stops the others |  | none | open |
-| B7 | a parameter cannot grow |  | `JobDriverTest` | open |
-| B8 | a reason changes with the JDK |  | none | open |
+| B6 | one partition stops the others | [one partition stopped the others](R4-B6-one-partition-stopped-the-others.md) | none | open; fixed in part |
+| B7 | a parameter cannot grow | [parameter cannot grow](R4-B7-parameter-cannot-grow.md) |  | fixed |
+| B8 | a reason changes with the JDK | [reason changes with the jdk](R4-B8-reason-changes-with-the-jdk.md) |  | fixed |
 | B9 | a sink's slow start, and a slow stop |  | none | open |
 | B10 | an heir's 410 | [an heirs 410](R4-B10-an-heirs-410.md) |  | fixed |
 | B11 | the status page | [the status page](R4-B11-the-status-page.md) |  | fixed |
 | B12 | short objects were not rewritten | [short objects](R4-B12-short-objects.md) |  | fixed |
-| B13 | a missing ACL is blamed on workers |  | none | open |
+| B13 | a missing ACL is blamed on workers | [workers blamed for an acl](R4-B13-workers-blamed-for-an-acl.md) |  | fixed |
 | B14 | a forgotten option gets its default | [forgotten option](R4-B14-forgotten-option.md) |  | fixed |
-| T1 | new code is tried from empty state | [trial of known code](R4-A7-trial-of-known-code.md) | `TrueCallsTest` | open |
+| T1 | new code is tried from empty state | [trial of known code](R4-A7-trial-of-known-code.md) | `TrueCallsTest` | open; fixed in part |
 | T2 | a transaction shortened a range | [range behind a transaction](R4-T2-range-behind-a-transaction.md) |  | fixed |
 | T3 | a job fed on its sink | [sink that is the input](R4-T3-sink-that-is-the-input.md) |  | fixed |
 | T4 | a data file was taken for a note | [listing of files](R4-A14-listing-of-files.md) |  | fixed |
@@ -459,9 +459,9 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T11 | any mirror passed for an expired partition | [place in a mirror](R4-A17-place-in-a-mirror.md) |  | fixed |
 | T12 | a mirror drops a skip | [place in a mirror](R4-A17-place-in-a-mirror.md) | none | open; fixed in part |
 | T13 | a call before the start is never scored | [call before the start](R4-T13-call-before-the-start.md) |  | fixed |
-| T14 | another cluster at the sink's address | [other kafka at the sinks address](R4-T14-other-kafka-at-the-sinks-address.md) | `SinkHomeTest` | open; fixed in part |
+| T14 | another cluster at the sink's address | [other kafka at the sinks address](R4-T14-other-kafka-at-the-sinks-address.md) |  | fixed |
 | T15 | another cluster at the cuts' address | [other kafka at the cuts address](R4-T15-other-kafka-at-the-cuts-address.md) |  | fixed |
-| T16 | a broker's clock empties the sink | [one brokers clock empties the sink](R4-T16-one-brokers-clock-empties-the-sink.md) | none | open; fixed in part |
+| T16 | a broker's clock empties the sink | [one brokers clock empties the sink](R4-T16-one-brokers-clock-empties-the-sink.md) |  | fixed |
 | T17 | `Gateway` tries only dead connections | [gateway tries only dead connections](R4-T17-gateway-tries-only-dead-connections.md) |  | fixed |
 | T18 | purged keys went unnoticed | [purged keys](R4-T18-purged-keys.md) | `KeyLifetimeTest` | open; fixed in part |
 | T19 | `Gateway` gives up on 429 | [gateway gives up on 429](R4-T19-gateway-gives-up-on-429.md) |  | fixed |
@@ -470,25 +470,40 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T22 | a skip of an iterated aggregate | [skip of an iterated aggregate](R4-T22-skip-of-an-iterated-aggregate.md) |  | fixed |
 | T23 | mini-batches escape the limit on rejects | [mini batches escape the reject limit](R4-T23-mini-batches-escape-the-reject-limit.md) |  | fixed |
 | T24 | an iterative job's state reads as null | [state of an iterative job is null](R4-T24-state-of-an-iterative-job-is-null.md) |  | fixed |
-| T25 | two jobs split the sinks | [two jobs split the sinks](R4-T25-two-jobs-split-the-sinks.md) | none | open |
+| T25 | two jobs split the sinks | [two jobs split the sinks](R4-T25-two-jobs-split-the-sinks.md) | `SinkLossTest` | open |
 | T26 | a restore revives a token | [restore brings a token back](R4-T26-restore-brings-a-token-back.md) | none | open |
 | T27 | a sink gets another registry | [sink reconnects to another registry](R4-T27-sink-reconnects-to-another-registry.md) |  | fixed |
-| T28 | an ended range needs later records | [ended range needs later records](R4-T28-ended-range-needs-later-records.md) | `SealedRangeTest` | open |
+| T28 | an ended range needs later records | [ended range needs later records](R4-T28-ended-range-needs-later-records.md) | `SealedRangeTest` | open; fixed in part |
 | T29 | a stopped job's archive took a wrong heir | [wrong heir of a stopped job](R4-T29-wrong-heir-of-a-stopped-job.md) |  | fixed |
 | T30 | a moved archive held input for ever | [moved archive holds input](R4-T30-moved-archive-holds-input.md) |  | fixed |
 | T31 | a repeated request deleted a later job | [repeated deletion](R4-T31-repeated-deletion.md) |  | fixed |
 | T32 | two long lists failed the job | [two long lists](R4-T32-two-long-lists.md) |  | fixed |
-| T33 | a jar borrows a node's library | [borrowed library](R4-T33-borrowed-library.md) | none | open |
+| T33 | a jar borrows a node's library | [borrowed library](R4-T33-borrowed-library.md) |  | fixed |
 | T34 | a failed restore spoilt an archive | [failed restore spoils an archive](R4-T34-failed-restore-spoils-an-archive.md) | `SameJobTest` | open; fixed in part |
 | T35 | `stop` returns before the archive has it | [stop before the archive](R4-T35-stop-before-the-archive.md) |  | fixed |
-| T36 | no change without the topic of cuts | [no change without cuts](R4-T36-no-change-without-cuts.md) | none | open |
+| T36 | no change without the topic of cuts | [no change without cuts](R4-T36-no-change-without-cuts.md) | `DeedLogTest` | open; fixed in part |
 | T37 | a repeated submit after a deletion | [repeated submit after deletion](R4-T37-repeated-submit-after-deletion.md) |  | fixed |
-| T38 | a slow broker returns and leads | [slow broker returns](R4-T38-slow-broker-returns.md) | none | open |
-| T39 | a new partition has no proof | [added partition has no proof](R4-T39-added-partition-has-no-proof.md) | none | open |
-| T40 | a job's own upgrade rejects sound input | [own upgrade rejects sound input](R4-T40-own-upgrade-rejects-sound-input.md) | none | open; fixed in part |
-| T41 | two stray quotes hide the rows between | [two stray quotes](R4-T41-two-stray-quotes.md) | none | open |
-| T42 | an heir's sink gets another registry | [heir with another registry](R4-T42-heir-with-another-registry.md) | none | open |
-| T43 | `accept_cluster` on a mirror fails the job | [accepted mirror fails the job](R4-T43-accepted-mirror-fails-the-job.md) | none | open |
+| T38 | a slow broker returns and leads | [slow broker returns](R4-T38-slow-broker-returns.md) |  | fixed |
+| T39 | a new partition has no proof | [added partition has no proof](R4-T39-added-partition-has-no-proof.md) | `NewPartitionTest` | open; fixed in part |
+| T40 | a job's own upgrade rejects sound input | [own upgrade rejects sound input](R4-T40-own-upgrade-rejects-sound-input.md) |  | fixed |
+| T41 | two stray quotes hide the rows between | [two stray quotes](R4-T41-two-stray-quotes.md) | none | open; fixed in part |
+| T42 | an heir's sink gets another registry | [heir with another registry](R4-T42-heir-with-another-registry.md) |  | fixed |
+| T43 | `accept_cluster` on a mirror fails the job | [accepted mirror fails the job](R4-T43-accepted-mirror-fails-the-job.md) |  | fixed |
+| T44 | any `accept_gaps` waived old rows | [options accept too much](R4-T44-options-accept-too-much.md) |  | fixed |
+| T45 | one follower out of reach stopped a job | [only follower out of reach](R4-T45-only-follower-out-of-reach.md) |  | fixed |
+| T46 | a job lost the rules that it had kept | [kept rules were lost](R4-T46-kept-rules-were-lost.md) |  | fixed |
+| T47 | a conditional write met its own first try | [a write met itself](R4-T47-a-write-met-itself.md) |  | fixed |
+| T48 | a sound record was blamed for a hang | [a sound record blamed for its block](R4-T48-a-sound-record-blamed-for-its-block.md) | none | open; fixed in part |
+| T49 | a repeat was refused, and its change applied | [a repeat was told unchanged](R4-T49-a-repeat-was-told-unchanged.md) |  | fixed |
+| T50 | keys moved in a topic that was made anew | [keys move in a topic made anew](R4-T50-keys-move-in-a-topic-made-anew.md) |  | fixed |
+| T51 | a job's own upgrade never came | [own upgrade never came](R4-T51-own-upgrade-never-came.md) |  | fixed |
+| T52 | a range read past its end | [range reads past its end](R4-T52-range-reads-past-its-end.md) |  | fixed |
+| T53 | a file with an underscore was skipped | [underscore hid a file](R4-T53-underscore-hid-a-file.md) |  | fixed |
+| T54 | `helm rollback` waits for a broken pod | [helm rollback waits](R4-T54-helm-rollback-waits.md) | none | open |
+| T55 | a record full of values left no remedy | [a full record leaves no remedy](R4-T55-a-full-record-leaves-no-remedy.md) | none | open; fixed in part |
+| T56 | an unopened sink takes another format | [an unopened sink takes another format](R4-T56-an-unopened-sink-takes-another-format.md) | none | open |
+| T57 | many key groups stalled a move | [many key groups stall a move](R4-T57-many-key-groups-stall-a-move.md) |  | fixed |
+| T58 | a new secret ended the coordinators |  | none | open; fixed in part |
 | | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |
 | | a `set` just after a stop was refused | [set after a stop](R4-set-refused-just-after-a-stop.md) | | fixed |
 
@@ -505,18 +520,18 @@ These rows replace the state that the tables above give. U names what only its j
 | K1 | After the upgrade from 721f7938, three lost disks can still destroy a job's state until repair has moved its checkpoints. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
 | N125 | Three lost disks usually make output of 0dc1a56 unreadable for good. | open |
 | E4 | Rows that a Kafka sink loses do not come again once they are past `--retain`, even if the input is whole. | [open](R4-E9-E4-whole-input.md) |
-| U2 | A gap in the middle of a sink's partition is found only by a background reading, while later rows go on being published. | open |
-| L12, K11 | A loss of sink rows that 0dc1a56 wrote, or that an old export does not account for, is missed unless it hits the last record batch. | L12 is open; for K11, [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
+| U2 | A gap in the middle of a sink's partition is found only by a background reading, while later rows go on being published. | open; fixed in part with D9 |
+| L12, K11 | A loss of sink rows that 0dc1a56 wrote, or that an old export does not account for, is missed unless it hits the last record batch. | fixed with T44; where nothing was stored, [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
 | N35 | A sink's partition loses all rows of ef2796fd, and another producer's batch ends at the same offset. | [fixed](R4-N35-rows-that-may-have-expired.md) |
-| N187, N189 | One broker serves a compacted topic that was damaged before the upgrade: wrong values, missing keys, wrong offsets. | open |
+| N187, N189 | One broker serves a compacted topic that was damaged before the upgrade: wrong values, missing keys, wrong offsets. | open; [fixed in part](R4-N187-compacted-copies-are-compared.md) |
 | L7 | Rot in a metastore member's very last record is taken for a torn write and cut. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
-| U3 | A topic's safe settings are checked only at the submit, so a later change lets acknowledged input or rows be lost or repeated unwarned. | open; fixed in part with D8 |
-| U4 | A row over `max.message.bytes` never reaches its topic; only 256 bytes go to the rejects. | open |
-| K4 | An application's group whose name starts with `takt-`, and has no offset yet, can get the job's offsets and so skip its input. | open |
+| U3 | A topic's safe settings are checked only at the submit, so a later change lets acknowledged input or rows be lost or repeated unwarned. | open; [fixed in part](R4-U3-sink-settings-become-unsafe.md) |
+| U4 | A row over `max.message.bytes` never reaches its topic; only 256 bytes go to the rejects. | open for an added output; for a large row, [no fix possible](R4-U4-rows-that-reach-no-topic.md) |
+| K4 | An application's group whose name starts with `takt-`, and has no offset yet, can get the job's offsets and so skip its input. | open; [fixed in part](R4-K4-group-without-an-offset.md) |
 | N214 | After a restore without an archive, some batches are in neither the old nor the new sink. | open |
 | K6, N720 | With the defaults (`LogAppendTime`), records go to other batches than in a calm run, which changes decisions (promise 1). | open; fixed in part with A2 |
-| W16, N242 | The same on a topic with producers' timestamps, which is Kafka's default: a broker's freeze, a job that is down, a stamp from the future, or a new partition's first second. | open |
-| E7 | An idempotent librdkafka producer's records are stored and scored twice after a timeout or refusal, or a change of leader on stock Kafka. | open |
+| W16, N242 | The same on a topic with producers' timestamps, which is Kafka's default: a broker's freeze, a job that is down, a stamp from the future, or a new partition's first second. | [no fix possible](R4-W16-what-no-log-tells.md) |
+| E7 | An idempotent librdkafka producer's records are stored and scored twice after a timeout or refusal, or a change of leader on stock Kafka. | [no fix possible](R4-W16-what-no-log-tells.md) |
 | U5 | A repeat with the same `Idempotency-Key` is scored twice, in silence, once the key is forgotten: after 40 minutes at 1,000 calls a second, and 8 at 20,000. | fixed with A3 |
 | N840 | Keys are also forgotten without notice if both `takt-requests-*` and `takt-keys-*` are deleted, or after a restart if Takt could not create the second. | open |
 | N780 | By default a new Kafka job's functions are called with made-up records. | fixed with A1 |
@@ -524,17 +539,17 @@ These rows replace the state that the tables above give. U names what only its j
 | N970, N971 | Two replicas of an archive each give a running heir. | [N970](R4-N970-the-first-deed-decides.md) and [N971](R4-N971-a-change-counts-with-its-deed.md) are fixed; the rest is U6 |
 | N821 | On a source without stored cuts, an old cluster commits other rows than its heir, and a stale replica can end the running job. | [open](R4-N821-no-fence-without-cuts.md) |
 | U6 | The fence has holes on Kafka too. | open; [fixed in part](R4-U6-holes-in-the-fence.md) |
-| U7 | A deposed broker that still answers for `TOPIC._claims` can hide the heir's claim, so the old job goes on publishing. | open |
-| N616 | A job that goes on in a mirror scores aborted or repeated records if they come after the submit, lie beyond 512 MiB, or cannot be told. | open |
-| K2 | A user's `Sink` with several shards gets one key's rows in different shards, so in no order. | open |
+| U7 | A deposed broker that still answers for `TOPIC._claims` can hide the heir's claim, so the old job goes on publishing. | [fixed](R4-U7-hidden-claim-and-accepted-loss.md) |
+| N616 | A job that goes on in a mirror scores aborted or repeated records if they come after the submit, lie beyond 512 MiB, or cannot be told. | [no fix possible](R4-W16-what-no-log-tells.md) |
+| K2 | A user's `Sink` with several shards gets one key's rows in different shards, so in no order. | open; [fixed in part](R4-K2-shards-take-turns.md) |
 | K10 | Two running copies of one cluster that keep level both fill a user's `Sink`. | open |
-| K3 | Sound records miss their windows if their partition is silent for the idle time (10 s by default) beside a busy one, as with long transactions: 63 of 750 in one run. | open |
-| W9 | Wrong timestamps at the start of old data, or a long run of them, move the watermark for good. | open |
-| K5, N81 | An outage that shows as `IllegalArgumentException` or `NullPointerException` rejects sound records for good, up to 1% of the input. | open |
-| N751 | A tombstone leaves its row in a broadcast table if an earlier release stored the row, or its record had no key or another one. | open |
-| E3 | A range puts a record in another batch than the live job, if no job had cut it at the range's submit. | open |
-| E1 | A backfill makes other batches than the live job, unrefused, once the cuts and the groups `takt-reached-*` are deleted or have expired. | open |
-| K12 | A job from an export of 0dc1a56 or ef2796fd moves keys to other partitions if the sink's topic has grown. | open |
+| K3 | Sound records miss their windows if their partition is silent for the idle time (10 s by default) beside a busy one, as with long transactions: 63 of 750 in one run. | [no fix possible](R4-W16-what-no-log-tells.md) |
+| W9 | Wrong timestamps at the start of old data, or a long run of them, move the watermark for good. | [no fix possible](R4-W16-what-no-log-tells.md) |
+| K5, N81 | An outage that shows as `IllegalArgumentException` or `NullPointerException` rejects sound records for good, up to 1% of the input. | [open](R4-K5-outage-that-looks-like-poison.md) |
+| N751 | A tombstone leaves its row in a broadcast table if an earlier release stored the row, or its record had no key or another one. | [open](R4-N751-tombstone-of-an-unknown-row.md) |
+| E3 | A range puts a record in another batch than the live job, if no job had cut it at the range's submit. | open; [fixed in part](R4-E3-uncut-records-of-a-range.md) |
+| E1 | A backfill makes other batches than the live job, unrefused, once the cuts and the groups `takt-reached-*` are deleted or have expired. | open; [fixed in part](R4-E1-traces-expire.md) |
+| K12 | A job from an export of 0dc1a56 or ef2796fd moves keys to other partitions if the sink's topic has grown. | [fixed](R4-K12-keys-after-an-old-export.md), where the count can be found |
 | N120, N221, W13 | Leftovers of old releases: a first batch comes twice after a backup of 0dc1a56 is restored; a reader gets stale rows if the metastore was restored under ef2796fd; workers read differing copies of a file beyond its first GiB. | open |
 | N370 | A sink's timestamps are out of order across partitions by up to 93 ms, and fall within one after a clock was over a minute ahead. | open |
 | C3, N85 | A job that kills its process without a trace can end every worker. | open |
@@ -544,25 +559,25 @@ These rows replace the state that the tables above give. U names what only its j
 | N904 | An upgrade paused a job with an archive for over nine minutes. | fixed with H5; shown in the simulator |
 | U8 | A job with an archive stands still for as long as the store is away, if that happens at its start or within a change. | open |
 | U9 | If a job was held at a bad record when its cluster was lost, its heir refuses the skip, until `accept=other_answers`. | open |
-| N203 | One bad record that a join has kept, and whose exception holds the batch, stops the job again with each partner. | open |
+| N203 | One bad record that a join has kept, and whose exception holds the batch, stops the job again with each partner. | open; [fixed in part](R4-N203-skip-of-a-kept-record.md) |
 | N901 | `retire` had not returned after 300 s on overloaded workers, in both full runs. | [fixed](R4-N901-repair-gave-way-for-good.md) |
 | N271 | Once any block is lost everywhere, no worker that is down can be retired without `--force`, which checks nothing. | open |
 | N1 | With one of two hosts down, jobs stop after 45 minutes with 24 partitions, and 6 with 300. | open |
 | E18 | A restarted metastore member waits while another of three is down, so nothing commits. | open |
 | P55, L1 | The upgrade from 721f7938 stops all nodes, for the second release in a row. | open |
-| N973 | An overloaded broker without TLS took no new connection for minutes. | open |
-| N58 | Starved brokers can lose their quorum and turn all clients away. | open |
-| N78, N9 | Brokers that need over 2 s for a request other than a fetch, or 5 s for a handshake, count as away. | open |
+| N973 | An overloaded broker without TLS took no new connection for minutes. | open; [its likely cause is fixed](R4-N973-overloaded-broker-took-no-connection.md) |
+| N58 | Starved brokers can lose their quorum and turn all clients away. | open; [fixed in part](R4-N58-starved-brokers-lost-their-quorum.md) |
+| N78, N9 | Brokers that need over 2 s for a request other than a fetch, or 5 s for a handshake, count as away. | [fixed](R4-N78-slow-brokers.md) |
 | U10 | librdkafka 2.0 can stall a partition for minutes after quick changes of leader, or give up for good when brokers crash. | open |
-| N181 | One classic consumer group that never settles stops the trimming of every topic on which it has no offset. | open |
+| N181 | One classic consumer group that never settles stops the trimming of every topic on which it has no offset. | [fixed](R4-N181-unsettled-group-stopped-trimming.md) |
 | N811 | After the topic of cuts is deleted, a job fails if it is over 150 batches behind another, or if that one stays silent. | open |
 | K13, K14 | On Redpanda a job fails at the first transaction's gap, and a sink is refused, until risks are accepted. | open |
 | U11 | Lost output is not made again if a second copy of the state does not fit in 70% of the heaps. | open |
-| C13 | With producers' timestamps, a lone job with a fast clock makes later jobs wait until that time, up to 27 hours. | open |
-| C9 | A call of a user's `LogSink` that never returns holds that sink up for good, and the status does not say why. | open |
-| N246 | `rollback` is refused after two upgrades of a job that does not run. | [fixed](R4-N246-rollback-after-two-upgrades.md) |
+| C13 | With producers' timestamps, a lone job with a fast clock makes later jobs wait until that time, up to 27 hours. | [no fix possible](R4-W16-what-no-log-tells.md) |
+| C9 | A call of a user's `LogSink` that never returns holds that sink up for good, and the status does not say why. | [fixed](R4-C9-a-call-that-never-returns.md) |
+| N246 | `rollback` is refused after two upgrades of a job that does not run. | open; [fixed in part](R4-N246-rollback-after-two-upgrades.md) |
 | U12 | Whoever has the secret runs any code on every node. | open |
-| N310 | A decoder's password that is not marked `secret.`, and has a name such as `pin`, leaves a digest in exports, against which guesses can be tried. | open |
+| N310 | A decoder's password that is not marked `secret.`, and has a name such as `pin`, leaves a digest in exports, against which guesses can be tried. | open; [fixed in part](R4-N310-password-of-any-name.md) |
 | U13 | With your own ZooKeeper, the ACL's password is sent in clear unless you set TLS, and the cluster's secret can never be changed. | open |
 | U14 | Nodes trust any certificate of the cluster's authority, for twenty years. | open |
 | U15 | A coordinator that has lost the metastore goes on serving `/metrics` to a token that has been revoked since (P69). | open |
@@ -584,7 +599,7 @@ These rows replace the state that the tables above give. U names what only its j
 | S3, N575 | Millions of windows that close at once delay a batch by 0.5 s. | open |
 | U20 | 64 workers on 32 cores with `--spread all` are 47 s behind. | open |
 | U21 | Calls for decisions miss their 100 ms beside a million records a second, and a gateway that starts delays calls by 2 s. | open |
-| U22 | One job's backlog slows all producers of Takt's brokers, on every topic, down to 128 KiB/s. | open |
+| U22 | One job's backlog slows all producers of Takt's brokers, on every topic, down to 128 KiB/s. | [fixed](R4-U22-one-backlog-slowed-every-topic.md) |
 | U23 | An iterative job's recovery or upgrade replays its iterations, and each fault begins that anew: 4 to 9.5 minutes were seen, with every stop refused. | open |
 | C4 | With a huge batch, `stop` took 43 and 49 s where its script allows 30. | open |
 | E10 | Kafka consumers can see a batch in part, even within one partition. | open |
