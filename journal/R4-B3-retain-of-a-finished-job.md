@@ -20,3 +20,5 @@
 The wish now names the attempt after which it came (`aRetentionFromBeforeAShortLastRunLeavesAFinishedJobItsOutput`).
 
 **Open.** One size of twelve still freed nothing. Probably its only page ends with the last batch, and pages go whole. It has no test.
+
+**The simulator's judge** forbade trimming any output after the checkpoint, which is just what this fix does. It now lets a finished job do so, and demands that its lineage and last batch stay.

@@ -15,6 +15,7 @@ import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Wire;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
 import takt.engine.log.Head;
 import takt.engine.log.LogSegment;
@@ -289,9 +290,16 @@ public final class CommitJudge {
           hasExpired(gone),
           () -> "batch " + gone.batch() + " was trimmed after only " + ageMs + " ms");
       Violation.unless(
-          gone.batch() <= next.checkpoint().batch(),
+          gone.batch() <= next.checkpoint().batch() || needsOnlyLineage(next),
           () -> "batch " + gone.batch() + " was trimmed, though a recovery needs it");
     }
+  }
+
+  /** A finished job never recovers. It keeps its last batch, and the means to replay the others. */
+  private boolean needsOnlyLineage(Head next) {
+    return Objects.requireNonNull(record).state() == JobState.FINISHED
+        && next.firstKept() <= next.committed()
+        && next.firstLineage() <= next.checkpoint().batch() + 1;
   }
 
   private boolean hasExpired(Manifest manifest) {
