@@ -30,3 +30,10 @@ We also read a donor only up to the end that it had first named. On real brokers
 **What is left.** With two replicas, old damage is only logged, since neither can be preferred. The same goes for three copies that all differ. A disk without room for the fetched copy is not compared, and says so. A damaged record that a later one has replaced, and that both others have dropped, stays until its own compaction.
 
 **Tests.** `CopyComparisonTest` and `SameContentTest`.
+
+## What the independent test of the fix left open
+
+Neither has a test.
+
+- An image from the middle of a transaction that was then aborted and compacted away passes as the same, if the key was committed again later. `SameContent` gives the record the fate of the producer's next marker. A job then commits a row for it.
+- Each replaced partition stays whole in `doubted/`. With room for ten of 16, a broker on an old image filled its disk, and restarted Kafka again and again. The fix stays, since wrong answers were worse.

@@ -27,3 +27,5 @@ Each of three brokers was paused at random for a minute, and ran for 0.2 to 0.6 
 **Cost.** A controller that dies while the others are starved is replaced up to about 25 s later. One thread wakes every 50 ms. A broker that hears nothing for 5 s still turns its clients away until it does. Threads that get little time while a sleeping one is woken promptly are not noticed.
 
 **Tests.** `StarvedBrokersTest` and `StallsTest`.
+
+**Open, from the independent test of the fix.** After one broker was paused twice for 3 s, a kill of the controller stopped writes for 11 s. Probably the paused follower refuses pre-votes until its longer timeout ends. It has no test.
