@@ -23,3 +23,7 @@ FastCSV splits all cells. Finding a record's end stays Takt's own code, since it
 **Cost.** A file is opened once more for each decoder, and an overlong record is read twice.
 
 **Tests.** `FilesTest` and `FormatTest`.
+
+**Beside a lenient column,** `201,1,250,1,N/A,` still gave the amount 1, as the independent test of these fixes showed. `CsvWidth` ruled `N/A` out of a `@Lenient` number's column, and so saw no second reading. Now any text fits there.
+HTTP ingest has no classes, and a new flag would change a stored format. So it takes every optional field for lenient, and answers 400 to a few more rows with a spare cell.
+Tests: `aBadValueOfALenientColumnHidesNoStrayDelimiter` in `FilesTest` and `BodiesTest`.

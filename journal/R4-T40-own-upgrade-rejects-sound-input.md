@@ -20,3 +20,9 @@ The same jar keeps that with other options, in a rollback, and in a job from an 
 A rollback to a jar that has left the job's record counts as a new jar. HTTP ingest judges spare cells strictly for every job, and answers 400.
 
 **Tests.** `SemanticsUpgradeTest.aJarOfEarlierRulesNeverGetsStrictOnes`, and `aJarOfAnEarlierReleaseGoesOnReadingWhatItRead` in `FormatTest` and `MisfitsTest`.
+
+**Extensions whose names clash** still made a job reject 100 of 100 records, as the independent test of these fixes showed: `userId` beside the field `user_id`, or two extensions `fee`. Only a field's exact name hid an extension, so a component seemed to have two columns.
+Now a message's own field wins in any spelling, and among extensions those count that a record sets. Strict rules reject a record that sets two to different values. Tolerant rules read such a value, and any that does not fit, as missing, as c9991584 did.
+To give tolerant rules no extensions at all would have left A18 to every old jar. Tests: `MisfitsTest.extensionsWhoseNamesClashRejectNoRecordWithOneReading` and `onlyStrictRulesRejectARecordForItsExtensions`.
+
+Where input has both `class` and `_class`, a component `_class` still moves to the latter. That is the fix of [A11](R4-A11-leading-underscore.md).

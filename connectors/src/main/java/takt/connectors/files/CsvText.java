@@ -57,7 +57,9 @@ public final class CsvText {
           beforeSplit.accept(row);
           return row;
         };
-    return new CsvWidth(names, fields, columnOf, announced, splitter);
+    // Without the job's classes, any field that is not required may be a lenient one.
+    return new CsvWidth(
+        names, fields, i -> !fields.get(i).mustBePresent(), columnOf, announced, splitter);
   }
 
   /**

@@ -71,9 +71,8 @@ final class AvroReaders {
       case INT ->
           then(strict ? AvroInput::int32 : in -> in.decoder().readInt(), ofWhole(schema, target));
       case LONG -> then(in -> in.decoder().readLong(), ofLong(schema, target));
-      case FLOAT -> then(in -> in.decoder().readFloat(), Conversions.ofFloating(target, semantics));
-      case DOUBLE ->
-          then(in -> in.decoder().readDouble(), Conversions.ofFloating(target, semantics));
+      case FLOAT -> then(in -> in.decoder().readFloat(), Conversions.ofFloating(target));
+      case DOUBLE -> then(in -> in.decoder().readDouble(), Conversions.ofFloating(target));
       case STRING -> then(AvroInput::text, Conversions.ofText(target));
       case ENUM -> {
         Object[] values =
@@ -105,7 +104,7 @@ final class AvroReaders {
   }
 
   private UnaryOperator<Object> ofWhole(Schema schema, ValueType target) throws DecodeException {
-    UnaryOperator<Object> whole = Conversions.ofWhole(target, semantics);
+    UnaryOperator<Object> whole = Conversions.ofWhole(target);
     String unit = strict ? TimeUnits.unitOf(schema, semantics) : null;
     if (unit == null) {
       return whole;

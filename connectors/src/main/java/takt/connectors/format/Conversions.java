@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.Semantics;
 import takt.connectors.format.Scalar.Kind;
 
 /**
@@ -19,8 +18,7 @@ final class Conversions {
   private Conversions() {}
 
   /** From an {@code Integer} or a {@code Long}. */
-  static UnaryOperator<Object> ofWhole(ValueType target, Semantics semantics)
-      throws DecodeException {
+  static UnaryOperator<Object> ofWhole(ValueType target) throws DecodeException {
     if (target instanceof Scalar scalar && scalar.isWhole()) {
       return value -> {
         Object fitted = scalar.whole(((Number) value).longValue());
@@ -30,13 +28,12 @@ final class Conversions {
     Scalar scalar = expect(target, "a whole number", Kind.DECIMAL, Kind.DOUBLE, Kind.FLOAT);
     return scalar.kind() == Kind.DECIMAL
         ? value -> BigDecimal.valueOf(((Number) value).longValue())
-        : ofFloating(scalar, semantics);
+        : ofFloating(scalar);
   }
 
-  static UnaryOperator<Object> ofFloating(ValueType target, Semantics semantics)
-      throws DecodeException {
+  static UnaryOperator<Object> ofFloating(ValueType target) throws DecodeException {
     UnaryOperator<Object> nearest = toNearest(target);
-    return semantics.isStrict()
+    return ((Scalar) target).isStrict()
         ? value -> unlessRounded((Number) value, nearest.apply(value))
         : nearest;
   }

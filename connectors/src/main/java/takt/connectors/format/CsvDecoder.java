@@ -59,7 +59,7 @@ public final class CsvDecoder<T> implements Decoder<T> {
   /** Without a header, a record may leave out optional fields at its end. */
   static <T> CsvDecoder<T> inComponentOrder(Class<T> type, RecordShape shape) {
     int[] columnOf = IntStream.range(0, shape.size()).toArray();
-    CsvWidth width = new CsvWidth(shape.size(), shape.names().fields(), columnOf);
+    CsvWidth width = new CsvWidth(shape.size(), shape.names().fields(), shape::isLenient, columnOf);
     return new CsvDecoder<>(type, shape, ',', shape.size(), 0, width, columnOf);
   }
 
@@ -87,11 +87,12 @@ public final class CsvDecoder<T> implements Decoder<T> {
           delimiter,
           columns,
           0,
-          new CsvWidth(columns, shape.names().fields(), columnOf),
+          new CsvWidth(columns, shape.names().fields(), shape::isLenient, columnOf),
           columnOf);
     }
     int[] columnOf = shape.names().columns(names);
-    CsvWidth width = new CsvWidth(names, shape.names().fields(), columnOf, rows, splitter);
+    CsvWidth width =
+        new CsvWidth(names, shape.names().fields(), shape::isLenient, columnOf, rows, splitter);
     return new CsvDecoder<>(
         type, shape, delimiter, columns, FieldNames.namedWidth(names), width, columnOf);
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.format.CsvSplitter.Cell;
@@ -33,6 +34,9 @@ public final class CsvWidth {
   /** By column, and null where no field reads it. */
   private final @Nullable InputField[] fields;
 
+  /** By column, whether a row is read whatever that cell holds. */
+  private final boolean[] lenient;
+
   /** Each of several first rows has at least so many cells. */
   private int ofAll;
 
@@ -43,20 +47,27 @@ public final class CsvWidth {
    *
    * @param columnOf see {@link FieldNames#columns}
    */
-  CsvWidth(int columns, List<InputField> read, int[] columnOf) {
+  CsvWidth(int columns, List<InputField> read, IntPredicate isLenient, int[] columnOf) {
     fields = new InputField[columns];
+    lenient = new boolean[columns];
     for (int field = 0; field < columnOf.length; field++) {
       if (columnOf[field] != FieldNames.NONE) {
         fields[columnOf[field]] = read.get(field);
+        lenient[columnOf[field]] = isLenient.test(field);
       }
     }
   }
 
   /** For a text with a header. It reads the first rows. */
   public CsvWidth(
-      List<String> header, List<InputField> read, int[] columnOf, Rows rows, CsvSplitter splitter)
+      List<String> header,
+      List<InputField> read,
+      IntPredicate isLenient,
+      int[] columnOf,
+      Rows rows,
+      CsvSplitter splitter)
       throws IOException {
-    this(header.size(), read, columnOf);
+    this(header.size(), read, isLenient, columnOf);
     List<Integer> widths = new ArrayList<>();
     for (int seen = 0; seen < ROWS_SEEN; seen++) {
       byte[] row = rows.next();
@@ -158,7 +169,7 @@ public final class CsvWidth {
   /** False only for what is surely no value of the column. */
   private boolean fits(int column, String text) {
     InputField field = fields[column];
-    if (field == null || takesAnyText(column)) {
+    if (field == null || lenient[column] || takesAnyText(column)) {
       return true;
     }
     return text.isEmpty()

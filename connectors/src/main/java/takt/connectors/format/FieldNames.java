@@ -154,6 +154,12 @@ public final class FieldNames {
     return its.name().equals(name) || (!its.exact() && !match(name).signsDiffer);
   }
 
+  /** The field that reads this name, or {@link #NONE}. */
+  int takerOf(String name) {
+    int field = resembledBy(name);
+    return field != NONE && takes(field, name) ? field : NONE;
+  }
+
   /** For a field that has no value, although a name that it does not take resembles it. */
   DecodeException misspelled(int field, String name) {
     if (!fields.get(field).exact()) {
@@ -177,8 +183,8 @@ public final class FieldNames {
     Arrays.fill(columnOf, NONE);
     for (int column = 0; column < header.size(); column++) {
       String name = header.get(column);
-      int field = resembledBy(name);
-      if (field == NONE || !takes(field, name)) {
+      int field = takerOf(name);
+      if (field == NONE) {
         continue;
       }
       String rival = columnOf[field] == NONE ? null : header.get(columnOf[field]);

@@ -24,13 +24,11 @@ final class ProtobufFields {
     }
   }
 
-  /** A message's own field hides an extension of its name. */
+  /** A message's own fields, and then its extensions. */
   List<FieldDescriptor> of(Descriptor type) {
     return Stream.concat(
             type.getFields().stream(),
-            extensions.stream()
-                .filter(each -> each.getContainingType().equals(type))
-                .filter(each -> type.findFieldByName(each.getName()) == null))
+            extensions.stream().filter(each -> each.getContainingType().equals(type)))
         .toList();
   }
 

@@ -10,8 +10,12 @@ import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +95,18 @@ final class ProtobufReaders {
     }
   }
 
-  private UnaryOperator<Object> record(List<FieldDescriptor> fields, RecordShape shape)
+  private UnaryOperator<Object> record(List<FieldDescriptor> all, RecordShape shape)
       throws DecodeException {
+    Map<Integer, List<FieldDescriptor>> byTaker = new HashMap<>();
+    List<FieldDescriptor> fields = new ArrayList<>();
+    for (FieldDescriptor each : all) {
+      int taker = shape.names().takerOf(each.getName());
+      if (!each.isExtension()
+          || (taker == FieldNames.NONE ? semantics.isStrict() : !byTaker.containsKey(taker))) {
+        fields.add(each);
+      }
+      byTaker.computeIfAbsent(taker, unused -> new ArrayList<>()).add(each);
+    }
     int[] sourceOf = shape.names().columns(fields.stream().map(FieldDescriptor::getName).toList());
     List<Function<Message, @Nullable Object>> readers = new ArrayList<>();
     for (int i = 0; i < sourceOf.length; i++) {
@@ -100,7 +114,7 @@ final class ProtobufReaders {
         readers.add(
             sourceOf[i] == FieldNames.NONE
                 ? message -> null
-                : field(fields.get(sourceOf[i]), shape.field(i).type()));
+                : oneOf(byTaker.getOrDefault(i, List.of()), shape.field(i).type()));
       } catch (DecodeException e) {
         if (!shape.field(i).lenient()) {
           throw e.in(shape.field(i).name());
@@ -115,6 +129,48 @@ final class ProtobufReaders {
       }
       return Conversions.record(shape, values);
     };
+  }
+
+  /**
+   * Reads a component that all these fields are named for. The message's own comes first, and hides
+   * the others. Among extensions, those count that a record sets. Tolerant rules reject no record
+   * for an extension, since their jars have run without seeing any.
+   */
+  private Function<Message, @Nullable Object> oneOf(List<FieldDescriptor> rivals, ValueType target)
+      throws DecodeException {
+    if (!rivals.get(0).isExtension() || (rivals.size() == 1 && semantics.isStrict())) {
+      return field(rivals.get(0), target);
+    }
+    List<Function<Message, @Nullable Object>> readers = new ArrayList<>();
+    for (FieldDescriptor each : rivals) {
+      try {
+        readers.add(field(each, target));
+      } catch (DecodeException e) {
+        readers.add(message -> isSet(message, each) ? e : null);
+      }
+    }
+    DecodeException clash =
+        new DecodeException(
+            "it has different values in the extensions "
+                + FieldNames.shown(rivals.stream().map(FieldDescriptor::getFullName).toList()));
+    return message -> {
+      boolean anyIsSet = rivals.stream().anyMatch(each -> isSet(message, each));
+      Set<@Nullable Object> values = new HashSet<>();
+      for (int i = 0; i < rivals.size(); i++) {
+        if (!anyIsSet || isSet(message, rivals.get(i))) {
+          values.add(readers.get(i).apply(message));
+        }
+      }
+      Object value = values.size() == 1 ? values.iterator().next() : anyIsSet ? clash : null;
+      return value instanceof DecodeException && !semantics.isStrict() ? null : value;
+    };
+  }
+
+  private boolean isSet(Message message, FieldDescriptor field) {
+    return misfits(message, field)
+        || (field.isRepeated()
+            ? message.getRepeatedFieldCount(field) > 0
+            : message.hasField(field));
   }
 
   private Function<Message, @Nullable Object> field(FieldDescriptor field, ValueType target)
@@ -171,20 +227,19 @@ final class ProtobufReaders {
   private UnaryOperator<Object> value(FieldDescriptor field, ValueType target)
       throws DecodeException {
     return switch (field.getType()) {
-      case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 ->
-          Conversions.ofWhole(target, semantics);
+      case INT32, SINT32, SFIXED32, INT64, SINT64, SFIXED64 -> Conversions.ofWhole(target);
       case UINT32, FIXED32 -> {
-        UnaryOperator<Object> whole = Conversions.ofWhole(target, semantics);
+        UnaryOperator<Object> whole = Conversions.ofWhole(target);
         yield value -> whole.apply(Integer.toUnsignedLong((Integer) value));
       }
       case UINT64, FIXED64 -> {
-        UnaryOperator<Object> whole = Conversions.ofWhole(target, semantics);
+        UnaryOperator<Object> whole = Conversions.ofWhole(target);
         yield value ->
             (Long) value >= 0
                 ? whole.apply(value)
                 : Conversions.parsed((Scalar) target, Long.toUnsignedString((Long) value));
       }
-      case FLOAT, DOUBLE -> Conversions.ofFloating(target, semantics);
+      case FLOAT, DOUBLE -> Conversions.ofFloating(target);
       case BOOL -> {
         Conversions.expect(target, "a boolean", Kind.BOOLEAN);
         yield value -> value;

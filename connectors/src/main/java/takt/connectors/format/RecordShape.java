@@ -47,11 +47,15 @@ final class RecordShape implements ValueType {
   }
 
   RecordShape(Class<?> type, Set<String> optionalFields, Semantics semantics) {
-    this(type, optionalFields, semantics, List.of());
+    this(type, optionalFields, semantics, semantics.isStrict(), List.of());
   }
 
   RecordShape(
-      Class<?> type, Set<String> optionalFields, Semantics semantics, List<Class<?>> enclosing) {
+      Class<?> type,
+      Set<String> optionalFields,
+      Semantics semantics,
+      boolean exact,
+      List<Class<?>> enclosing) {
     if (!type.isRecord()) {
       throw new IllegalArgumentException(
           "input is decoded to a record class, and " + type.getName() + " is not one");
@@ -66,7 +70,7 @@ final class RecordShape implements ValueType {
     path.add(type);
     RecordComponent[] components = type.getRecordComponents();
     fields = new Field[components.length];
-    Arrays.setAll(fields, i -> describe(components[i], optionalFields, path));
+    Arrays.setAll(fields, i -> describe(components[i], optionalFields, exact, path));
     names =
         new FieldNames(
             IntStream.range(0, fields.length)
@@ -87,7 +91,8 @@ final class RecordShape implements ValueType {
             .asType(MethodType.methodType(Object.class, Object[].class));
   }
 
-  private Field describe(RecordComponent component, Set<String> optionals, List<Class<?>> path) {
+  private Field describe(
+      RecordComponent component, Set<String> optionals, boolean exact, List<Class<?>> path) {
     Named named = component.getAnnotation(Named.class);
     // Jackson drops one leading underscore.
     String lead = semantics.isStrict() && component.getName().startsWith("_") ? "_" : "";
@@ -104,12 +109,11 @@ final class RecordShape implements ValueType {
       nullable |= NullableMarks.isInClassFile(component);
     }
     // A lenient number that is refused would read as zero, which is further off than its nearest.
-    Scalar rounding = lenient ? Scalar.of(component.getType(), false) : null;
+    ValueType read =
+        ValueType.of(component.getGenericType(), place, semantics, exact && !lenient, path);
     return new Field(
         name,
-        rounding != null
-            ? rounding
-            : ValueType.of(component.getGenericType(), place, semantics, path),
+        read,
         lenient,
         !optional && !lenient && !nullable,
         Array.get(Array.newInstance(component.getType(), 1), 0));
@@ -159,6 +163,10 @@ final class RecordShape implements ValueType {
 
   Field field(int index) {
     return fields[index];
+  }
+
+  boolean isLenient(int index) {
+    return fields[index].lenient();
   }
 
   /** A field's name, prepared for the parser. The index may be one past the last. */

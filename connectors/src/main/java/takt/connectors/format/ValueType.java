@@ -16,27 +16,31 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, Valu
   /**
    * Describes a component's type.
    *
+   * @param exact whether its numbers, at any depth, refuse {@link Rounding}
    * @param enclosing the records being described, outermost first
    */
-  static ValueType of(Type type, String place, Semantics semantics, List<Class<?>> enclosing) {
+  static ValueType of(
+      Type type, String place, Semantics semantics, boolean exact, List<Class<?>> enclosing) {
     if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
       return new Sequence(
-          List.class, of(generic.getActualTypeArguments()[0], place, semantics, enclosing));
+          List.class, of(generic.getActualTypeArguments()[0], place, semantics, exact, enclosing));
     }
     if (type instanceof ParameterizedType generic
         && generic.getRawType().equals(Map.class)
-        && of(generic.getActualTypeArguments()[0], place, semantics, enclosing)
+        && of(generic.getActualTypeArguments()[0], place, semantics, exact, enclosing)
             instanceof Scalar key) {
-      return new Mapping(key, of(generic.getActualTypeArguments()[1], place, semantics, enclosing));
+      return new Mapping(
+          key, of(generic.getActualTypeArguments()[1], place, semantics, exact, enclosing));
     }
     if (type instanceof Class<?> plain) {
       if (plain.isArray()) {
-        return new Sequence(plain, of(plain.getComponentType(), place, semantics, enclosing));
+        return new Sequence(
+            plain, of(plain.getComponentType(), place, semantics, exact, enclosing));
       }
       if (plain.isRecord()) {
-        return new RecordShape(plain, Set.of(), semantics, enclosing);
+        return new RecordShape(plain, Set.of(), semantics, exact, enclosing);
       }
-      Scalar scalar = Scalar.of(plain, semantics.isStrict());
+      Scalar scalar = Scalar.of(plain, exact);
       if (scalar != null) {
         return scalar;
       }

@@ -24,6 +24,7 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
+import takt.knownbugs.KnownBug;
 
 /** A value that disagrees with its schema is a reject, and is never read as another value. */
 class MisfitsTest {
@@ -417,5 +418,70 @@ class MisfitsTest {
     avro(MICROS.replace("Micro", ""), One.class, "02");
     assertThat(avro(MICROS, One.class, "02").n()).isOne();
     assertThat(avro("\"long\"", Real.class, ODD).n()).isEqualTo(0x1p53);
+  }
+
+  @Test
+  void aLenientNumberIsReadAsTheNearestAtAnyDepth() throws IOException {
+    record Narrow(float n) {}
+    record Score(@Lenient float n) {}
+    record Scores(@Lenient float[] n) {}
+    record Nested(@Lenient Narrow n) {}
+    String wide = HexFormat.of().toHexDigits(Long.reverseBytes(Double.doubleToLongBits(250000.01)));
+    float nearest = (float) 250000.01;
+    String message = "syntax = \"proto3\"; message M { double n = 1; }";
+    String array = "{\"type\":\"array\",\"items\":\"double\"}";
+
+    assertThat(avro("\"double\"", Score.class, wide).n()).isEqualTo(nearest);
+    assertThat(avro("\"long\"", Score.class, ODD).n()).isEqualTo(0x1p53f);
+    assertThat(decode(Format.PROTOBUF, message, Score.class, "0009" + wide).n()).isEqualTo(nearest);
+    assertThat(avro(array, Scores.class, "02" + wide + "00").n()).containsExactly(nearest);
+    assertThat(avro(avroOf("\"double\"").replace("R", "S"), Nested.class, wide).n())
+        .isEqualTo(new Narrow(nearest));
+  }
+
+  record Charged(long userId, @Nullable Long fee) {}
+
+  /** Decodes user 7 and these bytes. The two extensions have the numbers 2 and 3. */
+  private Charged extended(String one, String other, String hex) throws IOException {
+    String schema =
+        """
+        syntax = "proto2"; message M { optional int64 user_id = 1; extensions 2 to 9; }
+        message A { extend M { optional %s = 2; } } message B { extend M { optional %s = 3; } }"""
+            .formatted(one, other);
+    return decode(Format.PROTOBUF, schema, Charged.class, "000807" + hex);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V5", "V5_TOLERANT"})
+  void extensionsWhoseNamesClashRejectNoRecordWithOneReading(Semantics rules) throws IOException {
+    semantics = rules;
+    assertThat(extended("string userId", "int64 fee", "1201611805")).isEqualTo(new Charged(7, 5L));
+    assertThat(extended("int64 fee", "int64 fee", "").fee()).isNull();
+    assertThat(extended("int64 fee", "int64 fee", "1004").fee()).isEqualTo(4);
+    assertThat(extended("string fee", "int64 Fee", "1805").fee()).isEqualTo(5);
+  }
+
+  @Test
+  void onlyStrictRulesRejectARecordForItsExtensions() throws IOException {
+    assertThatThrownBy(() -> extended("int64 fee", "int64 fee", "10041805"))
+        .hasMessageContainingAll("A.fee", "B.fee");
+    assertThatThrownBy(() -> extended("string fee", "int64 fee", "120161"))
+        .hasMessageContaining("the schema has a string");
+    semantics = Semantics.V5_TOLERANT;
+    assertThat(extended("int64 fee", "int64 fee", "10041805").fee()).isNull();
+    assertThat(extended("string fee", "int64 tip", "120161").fee()).isNull();
+  }
+
+  @Test
+  @KnownBug(id = "R4-A13", failsWith = "[the reject by the next jar]")
+  void theNextJarKeepsTheUnitThatItsJobHasRead() throws IOException {
+    met.add(new Registry.Schema("AVRO", avroOf(MICROS.replace("Micro", "")), Map.of()));
+    semantics = Semantics.V5_TOLERANT;
+    assertThat(avro(MICROS, One.class, "02").n()).isOne();
+
+    semantics = Semantics.V5;
+    assertThat(catchThrowable(() -> avro(MICROS, One.class, "02")))
+        .as("the reject by the next jar")
+        .isNull();
   }
 }

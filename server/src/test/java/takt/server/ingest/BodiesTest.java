@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import takt.api.Lenient;
 import takt.api.Named;
 import takt.api.connector.SourceContext;
 import takt.client.Room;
@@ -219,6 +220,15 @@ class BodiesTest {
     Fuzzer.Decoder split =
         bytes -> assertThat(Bodies.split(csv, bytes, topic, fields, Room.UNBOUNDED)).isNotEmpty();
     assertThat(fuzzer.refusals(body.getBytes(UTF_8), Fuzzer.ROUNDS, split)).isPositive();
+  }
+
+  @Test
+  void aBadValueOfALenientColumnHidesNoStrayDelimiter() {
+    record Tipped(long amount, @Lenient long tip, @Nullable String note) {}
+    String body = "amount,tip,note\n80,5,gift\n1,250,N/A,\n";
+
+    assertThatThrownBy(() -> read(true, Format.JSON, body, fields(Tipped.class), Tipped.class))
+        .hasMessageContaining("line 3 has 4 values");
   }
 
   private static void assertRefused(boolean csv, String body, String why) {
