@@ -32,3 +32,7 @@ context's schema. A record holds only the id, so no reader can tell which schema
 The independent test of this fix found two more cases. An extension inside a message read as null, since Wire's encoder writes only those at a file's top. Each message's are now encoded as a file's, and put back in their message, where equal names do not clash (`MisfitsTest`). A job that is submitted between a registry's wipe and the id's reuse kept the old schema too. With `start=latest`, a lost id now begins a new series.
 
 A periodic check was weighed again, and not built. Producers cache their ids, so after a wipe they go on writing the old schema under an id that the registry has given to another. The job is then right, and the check would stop it. Its records and the registry's answers are the same in both cases.
+
+That new series began empty, as the independent test of these fixes showed. After an old version was deleted for good, a job with `start=latest` rejected 100 of 100 records of a producer that still used it, while older jobs read them.
+An id that the registry lacks when its first record comes now gets the schema that any series of that registry stored last (`SchemaLogTest.newJobsReadAStoredSchemaThatTheRegistryHasDeleted`).
+To copy the schemas at submit would bring back the case of the wipe.

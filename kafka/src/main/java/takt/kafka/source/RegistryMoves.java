@@ -85,6 +85,11 @@ final class RegistryMoves {
     }
   }
 
+  /** The address of a series of answers, without the number that {@link #ofNewJob} gave it. */
+  static String firstSeries(String series) {
+    return series.replaceFirst("#[#\\d]+$", "");
+  }
+
   /**
    * @param orFree whether an id that the registry has lost counts, since it may be given out next
    */

@@ -193,9 +193,18 @@ final class SchemaLog implements SchemaRulings, Closeable {
       // after the partition's end has been read, it counts as unknown for all records before that
       // end.
       unknownBefore.put(partition, Math.max(offset + 1, input.endOffset(partition)));
-      schema = registry.byId(id, input.pinned.subject());
+      schema = registry.byId(id, input.pinned.subject()).or(() -> lastInAnySeries(id));
     }
     return new Entry(address, id, schema.orElse(null), schema.isEmpty() ? unknownBefore : Map.of());
+  }
+
+  /** Producers cache an id, and go on writing with it after the registry has deleted its schema. */
+  private Optional<Registry.Schema> lastInAnySeries(int id) {
+    String first = RegistryMoves.firstSeries(address);
+    return settled.stream()
+        .filter(entry -> entry.id == id && RegistryMoves.firstSeries(entry.registry).equals(first))
+        .reduce((earlier, later) -> later)
+        .map(Entry::schema);
   }
 
   /** So the order is the same again after the topic has been deleted. */

@@ -258,6 +258,24 @@ class SchemaLogTest {
     }
   }
 
+  @Test
+  void newJobsReadAStoredSchemaThatTheRegistryHasDeleted() throws Exception {
+    var registry = startRegistry();
+    String topic = newTopic(1);
+    String options =
+        "start=latest&format=avro&registry=http://localhost:" + registry.getAddress().getPort();
+    try {
+      for (int answer : new int[] {200, 404, 404}) {
+        status = answer;
+        try (ReaderRun job = new ReaderRun(topic, options)) {
+          assertThat(decode(job.source, 0).text()).isEqualTo("a");
+        }
+      }
+    } finally {
+      registry.stop(0);
+    }
+  }
+
   record Timed(long text) {}
 
   /** That is how a topic of schemas fills again after it was deleted. */
