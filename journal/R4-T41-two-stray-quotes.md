@@ -19,3 +19,7 @@ A pasted table of the file's width, in a last column and without a last line end
 **Cost.** A sound file with such a cell of over 1 MiB now fails its job. Under 1 MiB, the two quotes make one valid record, as in every CSV reader.
 
 **Test.** `FilesTest.rowsBetweenTwoStrayQuotesDoNotVanishBehindOneReject`.
+
+**Other forms of file** still lost 99,799 rows, as the independent test of these fixes showed: a quoted comma in a column's name, rows that end in two delimiters, or a header that alone ends in one. The check counted the raw delimiters of the first line.
+The header is now found and split as the decoder does it. A line looks like a row if it has all named columns and at most one more value, whatever empty cells follow. That also holds for a file of one column, where any text without delimiters looks like rows.
+Test: `FilesTest.strayQuotesAreNoticedInEveryFormOfHeaderAndRow`.

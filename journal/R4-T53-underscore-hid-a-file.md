@@ -12,3 +12,6 @@ To read them all would add rows for users who hide an old file that way.
 **Cost.** Those users must now give a pattern.
 
 **Test.** `FilesTest.aFileThatAnUnderscoreMayHideIsRefusedUntilThePatternDecides`.
+
+**Names that begin like a marker,** such as `_temp_readings.csv` and `_logs-2027.csv`, were still left out, as the independent test of these fixes showed. The pattern took any suffix.
+Now it takes only those that tools write: `_started_N`, `_committed_N`, `_manifest.json`, `_metadata.json` and `_tmp.*` (`FilesTest.aNameThatOnlyBeginsLikeAMarkerIsNotPassedOver`).

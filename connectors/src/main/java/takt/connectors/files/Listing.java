@@ -33,7 +33,7 @@ final class Listing extends SimpleFileVisitor<Path> {
           "(?is)(\\.|~\\$).*|#.*#|.*(~|\\.(tmp|temp|part|partial|crdownload|inprogress|bak|swp|lock"
               + "|_COPYING_))|thumbs\\.db|desktop\\.ini"
               + "|_+(success|failure|te?mp|temporary|logs|manifest|(common_|spark_)?metadata|delta_log"
-              + "|started|committed|macosx)([._-].*)?");
+              + "|macosx|(started|committed)(_(vacuum)?\\d+)?|(manifest|metadata)\\.json|tmp\\..*)");
 
   /** In a path or a glob, a name that starts with an underscore. Hadoop's tools hide those. */
   private static final Pattern UNDERSCORED = Pattern.compile("(^|/)_");

@@ -1,10 +1,10 @@
 package takt.connectors.files;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import takt.connectors.format.FieldNames;
 
 /** Measures a record that is too long to be held, by the rules of {@link RecordEnds#ofCsv}. */
 final class LongCsvRecord {
@@ -30,21 +30,29 @@ final class LongCsvRecord {
   /**
    * The length of the record with which the text starts, or {@link #BROKEN} or {@link #DOUBTFUL}.
    *
-   * @param ofHeader how many delimiters the header has. A row may have one more.
+   * @param header the columns' names. A row may have one more value, and any number of empty cells.
    */
-  static long lengthBytes(InputStream text, char delimiter, int ofHeader) throws IOException {
+  static long lengthBytes(InputStream text, char delimiter, List<String> header)
+      throws IOException {
     InputStream in = new BufferedInputStream(text);
     Place place = Place.BEFORE_CELL;
     long length = 0;
-    long spare = -ofHeader;
+    int named = FieldNames.namedWidth(header);
+    long cell = 0;
+    long lastFilled = 0;
     long rowsAhead = 0;
     for (int next = in.read(), last = 0; next >= 0; last = next, next = in.read(), length++) {
-      spare += next == delimiter ? 1 : 0;
+      if (next == delimiter) {
+        cell++;
+      } else if (next > ' ' && next != '"') {
+        lastFilled = cell;
+      }
       if (place == Place.IN_QUOTES) {
         place = next == '"' ? Place.AFTER_QUOTE : place;
         if (RecordEnds.isLineEnd((byte) next) && !RecordEnds.isLineEnd((byte) last)) {
-          rowsAhead += spare == 0 || spare == 1 ? 1 : -1;
-          spare = -ofHeader;
+          rowsAhead += cell + 1 >= named && lastFilled <= header.size() ? 1 : -1;
+          cell = 0;
+          lastFilled = 0;
         }
       } else if (RecordEnds.isLineEnd((byte) next)) {
         break;
@@ -60,14 +68,8 @@ final class LongCsvRecord {
         place = Place.IN_BARE_CELL;
       }
     }
-    boolean mayBeRows = ofHeader > 0 && rowsAhead > 1 && (spare == 0 || spare == 1);
+    boolean mayBeRows =
+        named > 0 && rowsAhead > 1 && cell + 1 >= named && lastFilled <= header.size();
     return place == Place.IN_QUOTES ? BROKEN : mayBeRows ? DOUBTFUL : length;
-  }
-
-  /** How many delimiters the first line of a text has that is not blank. */
-  static int delimitersOfHeader(InputStream text, char delimiter) throws IOException {
-    String start = new String(text.readNBytes(RecordScanner.MAX_RECORD_BYTES), ISO_8859_1);
-    String header = start.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
-    return (int) header.chars().filter(each -> each == delimiter).count();
   }
 }

@@ -5,10 +5,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import takt.api.connector.InputLostException;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
 import takt.connectors.format.ByteOrderMark;
+import takt.connectors.format.CsvSplitter;
+import takt.connectors.format.DecodeException;
 
 /**
  * Finds the records in a file's bytes, without decoding them, so that a bad record spoils no other.
@@ -165,11 +168,8 @@ final class RecordScanner implements Closeable {
    */
   private boolean passLongRecord(long offset, RecordSink into) throws IOException {
     long length;
-    try (InputStream ahead = text.from(position());
-        InputStream header = text.from(0)) {
-      length =
-          LongCsvRecord.lengthBytes(
-              ahead, delimiter, LongCsvRecord.delimitersOfHeader(header, delimiter));
+    try (InputStream ahead = text.from(position())) {
+      length = LongCsvRecord.lengthBytes(ahead, delimiter, columnNames());
     }
     if (length == LongCsvRecord.DOUBTFUL) {
       throw new InputLostException(
@@ -186,6 +186,19 @@ final class RecordScanner implements Closeable {
       start = (int) Math.min(limit, end - base);
     } while (position() < end && fill());
     return true;
+  }
+
+  /** None if the header is not CSV. */
+  private List<String> columnNames() throws IOException {
+    FileLayout layout = FileLayout.separatedBy(delimiter);
+    // V4 measures no long record, so an overlong header does not lead back here.
+    try (var head = new RecordScanner(name, text, 0, layout, Semantics.V4, Buffer.small())) {
+      head.skipByteOrderMark();
+      return new CsvSplitter(delimiter)
+          .cellsOf(head.nextCopy()).stream().map(CsvSplitter.Cell::trimmed).toList();
+    } catch (DecodeException reportedByTheDecoder) {
+      return List.of();
+    }
   }
 
   private boolean isFull() {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.Lenient;
 import takt.api.connector.Cut;
 import takt.api.connector.Decoder;
 import takt.api.connector.InputLostException;
@@ -549,5 +550,50 @@ class FilesTest {
     assertThat(records(open("")))
         .as("the rows with a stray delimiter")
         .allMatch(each -> each.contains("4 values"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_temp_readings", "_logs-2027", "_failure", "_started_1", "_logs_1/b"})
+  void aNameThatOnlyBeginsLikeAMarkerIsNotPassedOver(String name) throws IOException {
+    Files.createDirectories(folder.resolve("_logs_1"));
+    for (String each : List.of("a.csv", name + ".csv", "_committed_42", "_started_42")) {
+      write(each, "sale_id,item\n1,a\n");
+    }
+
+    assertThatThrownBy(() -> open("")).hasMessageContaining(name);
+    assertThat(records(open("?include={_**,**}"))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sale_id,item,\"note, if any\"\n%s\n",
+        "\uFEFF\"a, b\",sale_id,item\n%s\n",
+        "sale_id,\"two\nlines\",item\n%s\n",
+        ",\nsale_id,item,note\n%s\n",
+        "sale_id,item,note,,\n%s\n",
+        "sale_id,item,note\n%s,, ,\r\n"
+      })
+  void strayQuotesAreNoticedInEveryFormOfHeaderAndRow(String form) throws IOException {
+    String header = form.substring(0, form.indexOf("%s"));
+    String end = form.substring(header.length() + 2);
+    String rows = ("9,8," + "x".repeat(1000) + end).repeat(1200);
+    write("a.csv", header + rows + "1,8,\"cut off" + end + rows + "2,8,27\"" + end);
+    Source source = open("");
+
+    assertThatThrownBy(() -> records(source)).hasMessageContaining("stray");
+  }
+
+  @Test
+  void aBadValueOfALenientColumnHidesNoStrayDelimiter() throws IOException {
+    record Tipped(long amount, @Lenient long tip, String note) {}
+    write("a.csv", "amount,tip,note\n" + "80,5,gift\n".repeat(20));
+    Decoder<Tipped> decoder =
+        SourceReading.open("files:" + folder, SourceReading.context(Tipped.class, 100))
+            .decoder(0, Tipped.class);
+    byte[] row = "1,250,N/A,".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> decoder.decode(row, 0, row.length))
+        .hasMessageContaining("4 values for 3 columns");
   }
 }
