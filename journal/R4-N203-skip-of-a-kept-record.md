@@ -12,3 +12,7 @@ To remove the record from the state would need its key, and its later pairs woul
 **Left.** A stage after a further shuffle does not know a pair's records. [Sending their hashes along](N252-skip-of-a-sound-partner.md) would make every join pay that cost.
 
 **Tests.** `PoisonedPairsTest.oneSkipPassesAllPairsOfAKeptRecord`. `soItDoesIfALaterStageThrows` is expected to fail.
+
+**An upgrade that added a field ended the skip,** as the independent test of these fixes showed, so the record gave a row or held the job again. The name hashed the record's whole JSON. It now leaves out null fields (`aSkipOutlastsFieldsThatAnUpgradeAdds`).
+An added primitive reads as zero, and still ends the skip, as a dropped field does: `soItDoesIfTheFieldIsAPrimitive` is expected to fail. To leave out zeros too would give a record that throws for a null the name of its sound twin with a zero.
+A full fix must store a name with each kept record.

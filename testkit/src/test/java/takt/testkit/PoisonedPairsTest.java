@@ -14,9 +14,12 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -251,6 +254,59 @@ class PoisonedPairsTest {
     assertThat(catchThrowableOfType(JobDriver.HeldException.class, run::runBatch))
         .as("the next partner's batch")
         .isNull();
+  }
+
+  record Paid(long timeMs) {}
+
+  record Wider(@Nullable String shop, long timeMs, @Nullable Long tip) {}
+
+  record Tipped(long timeMs, long tip) {}
+
+  /** A join that keeps its payments as records of this class, and throws for the one at 1002. */
+  private static <P> Job keeping(Class<P> type, Function<Event, P> make, ToLongFunction<P> time) {
+    Duration near = Duration.ofSeconds(1);
+    return Jobs.job(
+        all -> {
+          Stream<Event> events = all.watermarks(Event::timeMs, near);
+          events
+              .filter(event -> event.timeMs() % 2 == 0)
+              .map(type, make)
+              .keyBy(payment -> 0L)
+              .connect(events.filter(event -> event.timeMs() % 2 != 0).keyBy(refund -> 0L))
+              .join(
+                  "refunds",
+                  time,
+                  Event::timeMs,
+                  near,
+                  near,
+                  Pair.class,
+                  (payment, refund) -> priced(new Pair(time.applyAsLong(payment), refund.timeMs())))
+              .output("pairs");
+        });
+  }
+
+  private static void assertASkipOutlastsTheUpgradeTo(Job next) {
+    JobDriver<Event> run =
+        afterOneSkip(keeping(Paid.class, event -> new Paid(event.timeMs()), Paid::timeMs));
+    run.runBatch().upgrade(next).send(Jobs.at(1007));
+
+    assertThat(catchThrowableOfType(JobDriver.HeldException.class, run::runBatch))
+        .as("the batch after the upgrade")
+        .isNull();
+    assertThat(run.take("pairs", Pair.class)).hasSize(3).allMatch(pair -> pair.paymentMs == 1000);
+  }
+
+  @Test
+  void aSkipOutlastsFieldsThatAnUpgradeAdds() {
+    assertASkipOutlastsTheUpgradeTo(
+        keeping(Wider.class, event -> new Wider(null, event.timeMs(), null), Wider::timeMs));
+  }
+
+  @Test
+  @KnownBug(id = "N203", failsWith = "[the batch after the upgrade]")
+  void soItDoesIfTheFieldIsAPrimitive() {
+    assertASkipOutlastsTheUpgradeTo(
+        keeping(Tipped.class, event -> new Tipped(event.timeMs(), 0), Tipped::timeMs));
   }
 
   private static Pair priced(Pair pair) {

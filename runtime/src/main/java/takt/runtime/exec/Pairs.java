@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.Skip;
@@ -22,6 +23,9 @@ import takt.runtime.codec.Hashes;
 public final class Pairs {
   /** For each key. Beyond it the one that threw longest ago is forgotten, and may count again. */
   private static final int MAX_SUSPECTS = 64;
+
+  /** No part of a skip's name, since an upgrade may add one. Within a text, quotes are escaped. */
+  private static final Pattern NULL_FIELD = Pattern.compile("(?U)\"\\w++\":null,|,?\"\\w++\":null");
 
   /** A record that has come to a join, with the kept ones that it pairs with. */
   public static final class Match {
@@ -156,7 +160,7 @@ public final class Pairs {
   }
 
   private Skip skipOf(int side, String json) {
-    return new Skip.Joined(hash(side, join.name + json));
+    return new Skip.Joined(hash(side, join.name + NULL_FIELD.matcher(json).replaceAll("")));
   }
 
   /** Under earlier semantics, some nodes may not know such a skip. */
