@@ -27,3 +27,13 @@ Each answer also has the broker's last promise. A broker that restarts while the
 **What is left.** One broker has only its own clock. Two cannot tell which is wrong, and take the later, which deletes nothing. Brokers of c9991584 do not answer, so this holds once the first three are upgraded. If most clocks are wrong, the limits of [the proof](R4-proof-closes-a-batch.md) apply as before.
 
 **Tests.** `WrongClocksTest`, `MiddleClockTest` and `StampClockTest`.
+
+## A fault of this fix: half-upgraded brokers
+
+**Found by** the independent test of the source's fixes. Two of three brokers were upgraded, and one of them, a follower, was 2 h ahead. The sound leader stamped 2 h ahead, and 20 of 20 decisions differed from a later job's.
+
+**Cause.** The old broker tells no time, so the other two went by the rule for a cluster of two.
+
+**Fix.** A witness that has not answered yet may have any time. The own clock then lies within the middle's bounds, and is used. The others' promises are ignored meanwhile, or a clock up to 30 s ahead would come in that way. So a slow broker stamps by its own clock until it has heard both others, as in c9991584.
+
+**Test.** `AgreedClockTest`.

@@ -30,6 +30,7 @@ public final class AgreedClock implements AutoCloseable {
     this.peers = peers;
     long others = peers.stream().filter(peer -> peer.index() < MiddleClock.WITNESSES).count();
     middle = new MiddleClock(others < MiddleClock.WITNESSES);
+    peers.forEach(peer -> middle.expect(peer.index()));
   }
 
   /** Replaces {@link Time#milliseconds} where Kafka decides what is old. See {@link Patches}. */
@@ -62,7 +63,7 @@ public final class AgreedClock implements AutoCloseable {
   /**
    * An answer's delay makes its clock seem behind, which is the safe side for expiry.
    *
-   * @return the latest time that another broker has promised, or 0
+   * @return the latest time that another broker has promised, or 0 while each goes by its own
    */
   long ask(long ownMs) {
     List<Long> shifts = new ArrayList<>(List.of(ownMs - steadyMs()));
@@ -82,7 +83,7 @@ public final class AgreedClock implements AutoCloseable {
       shifts.sort(Comparator.reverseOrder());
       shiftMs = OptionalLong.of(shifts.get(majority - 1));
     }
-    return promisedMs;
+    return middle.hasHeardAll() ? promisedMs : 0;
   }
 
   @Override

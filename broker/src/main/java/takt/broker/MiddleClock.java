@@ -27,11 +27,24 @@ final class MiddleClock {
     }
   }
 
+  private static final Shift ANY = new Shift(Long.MIN_VALUE / 2, Long.MAX_VALUE / 2);
+
   private final boolean isWitness;
   private final Map<Integer, Shift> shifts = new HashMap<>();
 
   MiddleClock(boolean isWitness) {
     this.isWitness = isWitness;
+  }
+
+  /** Until it answers, which one of c9991584 never does, this broker may have any time. */
+  synchronized void expect(int broker) {
+    if (broker < WITNESSES) {
+      shifts.put(broker, ANY);
+    }
+  }
+
+  synchronized boolean hasHeardAll() {
+    return !shifts.containsValue(ANY);
   }
 
   /** Takes a broker's time, which it read between two readings of the steady clock. */
