@@ -15,8 +15,18 @@
 | A compacted topic with a key for each job | A submit would read all of its open segment. Here a writer first reads what others wrote, so the last records are enough. |
 | A name that starts with `takt-cuts-` | A deletion by pattern would take it along. |
 
-**Cost.** One more topic of one partition and at most 32 MiB for each input. While a job reads records, a fetch and a small write twice a second, on its coordinator. A submit needs Read on it, which the manual's ACL gives.
+**Cost.** One more topic of one partition and at most 32 MiB for each input. While a job reads records, a fetch and a small write twice a second, on its coordinator. The manual's ACL covers it.
 
 **No fix is possible** once that topic is deleted too, or for a job with `cuts=none` whose groups have expired. The brokers then have the same bytes as if no job had run.
 
 **Tests.** In `UnknownCutsTest`: `aLossShowsAfterTheGroupsHaveExpired`, `aJobThatMayOnlyReadItsInputLeavesATrace` and `theTraceKeepsTheFurthestOffsetsWhileASlowerJobWritesOn`.
+
+## A fault of this fix: a login with rights only on `takt-cuts-*`
+
+**Found by** the independent test of the source's fixes. The refusal of c9991584 asked for just those rights. After the upgrade a range was refused, and a job stood still once its cuts were deleted.
+
+**Cause.** `ReachLog.addTo` threw the brokers' refusal.
+
+**Fix.** Such a login goes by the groups alone, as in c9991584, and so misses a loss once those have expired. One that may read neither trace is refused, with both ACLs named.
+
+**Test.** `UnknownCutsTest.aLoginWithRightsOnlyOnTheCutsGoesByTheGroups`.

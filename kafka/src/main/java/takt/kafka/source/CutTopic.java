@@ -150,7 +150,7 @@ final class CutTopic implements Closeable {
       int logs = found.partitions().size();
       if (!CutRescue.haveBegun(topics, pin.topic(), logs)) {
         Optional<String> why =
-            LostCuts.whyUnknown(input.topics(), input.pinned.topicId(), pin.connection());
+            LostCuts.whyUnknown(input.topics(), input.pinned.topicId(), topics, pin.topic());
         if (why.isPresent()) {
           throw new IOException(why.get());
         }

@@ -48,7 +48,7 @@ final class CutTopicSetup {
       int logs =
           (int) address.number("cut_logs", 1, partitions, CutTopic.usualLogs(topics, partitions));
       TopicDescription cuts = topics.createIfMissing(name, logs, settings);
-      LostCuts.refuseIfUnknown(inputTopics, input.topicId().toString(), connection);
+      LostCuts.refuseIfUnknown(inputTopics, input.topicId().toString(), topics, name);
       new TopicRisks(topics, cuts).asInput(rereadMs).refuseUnless(address.accepted());
       refuseIfUnfit(name, topics.settings(name));
       TopicOrigin offered = origins.choose(firstEntries(topics, wire));

@@ -12,7 +12,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import takt.api.connector.Position;
 import takt.kafka.BrokerRequests;
-import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 
@@ -47,26 +46,28 @@ final class LostCuts {
 
   /**
    * A message for the user if the login may not read earlier jobs' groups, which brokers then leave
-   * out of their lists. A login whose cuts are kept elsewhere need only read the input.
+   * out of their lists. A login whose cuts are kept elsewhere need only read the input, if it may
+   * read the {@link ReachLog} there.
    */
-  static Optional<String> whyUnknown(Topics inputs, String topicId, KafkaConnection toCuts)
+  static Optional<String> whyUnknown(Topics inputs, String topicId, Topics cuts, String topicOfCuts)
       throws IOException {
     try {
-      if (toCuts.equals(inputs.connection())) {
+      if (cuts.connection().equals(inputs.connection())
+          || !ReachLog.addTo(new HashMap<>(), cuts, topicOfCuts)) {
         var unused = Groups.offsets(inputs, DeletedJobs.TRACE_PREFIX + topicId);
       }
       return Optional.empty();
     } catch (KafkaFailure e) {
       Groups.passIfNotAllowed(e);
       return Optional.of(
-          "%s\nTakt's consumer groups tell whether earlier jobs' cuts are lost. Allow it Read on groups that start with %s"
-              .formatted(e.getMessage(), Groups.PREFIX));
+          "%s\nTakt's consumer groups tell whether earlier jobs' cuts are lost. Allow it Read on groups that start with %s. Where other brokers keep the cuts, Create, Read and Write on their topics that start with %s will do"
+              .formatted(e.getMessage(), Groups.PREFIX, DeletedJobs.TRACE_PREFIX));
     }
   }
 
-  static void refuseIfUnknown(Topics inputs, String topicId, KafkaConnection toCuts)
+  static void refuseIfUnknown(Topics inputs, String topicId, Topics cuts, String topicOfCuts)
       throws IOException {
-    Optional<String> why = whyUnknown(inputs, topicId, toCuts);
+    Optional<String> why = whyUnknown(inputs, topicId, cuts, topicOfCuts);
     if (why.isPresent()) {
       throw new IllegalArgumentException(why.get());
     }
@@ -74,7 +75,7 @@ final class LostCuts {
 
   /** Throws a message for the user if a job that begins here would cross lost cuts. */
   static void refuseAt(List<Position> from, InputTopic input, CutTopic cuts) throws IOException {
-    refuseIfUnknown(input.topics(), input.pinned.topicId(), cuts.pin.connection());
+    refuseIfUnknown(input.topics(), input.pinned.topicId(), cuts.links.topics(), cuts.pin.topic());
     OptionalLong home = OptionalLong.of(cuts.pin.home());
     var groups = Groups.all(input.topics());
     var elsewhere = reaches(groups, input.pinned.topic(), its -> !its.equals(home));

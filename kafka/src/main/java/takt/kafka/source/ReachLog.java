@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
@@ -49,14 +51,23 @@ final class ReachLog implements Closeable {
     links = new Links(connection, name);
   }
 
-  /** Raises these offsets, by partition, to the stored ones. */
-  static void addTo(Map<Integer, Long> offsets, Topics topics, String topicOfCuts)
+  /**
+   * Raises these offsets, by partition, to the stored ones. False if the login may not read them.
+   */
+  static boolean addTo(Map<Integer, Long> offsets, Topics topics, String topicOfCuts)
       throws IOException {
     try (ReachLog log = new ReachLog(topics.connection(), topicOfCuts)) {
       if (topics.describeAtOnce(log.name).isPresent()) {
+        if (!topics.lacking(log.name, Set.of(AclOperation.READ)).isEmpty()) {
+          return false;
+        }
         log.readOn(log.tail(topics));
         log.known.forEach((partition, offset) -> offsets.merge(partition, offset, Math::max));
       }
+      return true;
+    } catch (KafkaFailure e) {
+      Groups.passIfNotAllowed(e);
+      return false;
     }
   }
 

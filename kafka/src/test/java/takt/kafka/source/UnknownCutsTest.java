@@ -25,6 +25,8 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import takt.api.connector.Position;
 import takt.api.connector.Source;
 import takt.connectors.Pins;
@@ -106,6 +108,35 @@ class UnknownCutsTest {
         .hasMessageContaining("those cuts are lost");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ALL", "READ"})
+  void aLoginWithRightsOnlyOnTheCutsGoesByTheGroups(AclOperation denied) throws Exception {
+    String topic = newTopic(1);
+    send(topic, 0, System.currentTimeMillis(), "cut");
+    String elsewhere = "cuts=%1$s,%1$s".formatted(TOPICS.connection().bootstrap());
+    try (ReaderRun live = new ReaderRun(topic, elsewhere).until(1).report()) {
+      live.pause();
+      PinnedTopic pinned = PinnedTopic.read(live.pinned);
+      String cuts = requireNonNull(pinned.cuts()).topic();
+      deny(
+          ResourceType.TOPIC, cuts.replace(CutTopicSetup.PREFIX, DeletedJobs.TRACE_PREFIX), denied);
+      while (ReachLog.addTo(new HashMap<>(), TOPICS, cuts)) {
+        Thread.sleep(10);
+      }
+      try (ReaderRun range = new ReaderRun(topic, elsewhere + "&end=latest").untilEnd()) {
+        assertThat(range.records).isEqualTo(live.records);
+      }
+      deleteCuts(pinned);
+      assertThat(live.source.partitions()).isOne();
+      assertThatThrownBy(() -> new ReaderRun(topic, elsewhere).close())
+          .hasMessageContaining("those cuts are lost");
+
+      deny(DeletedJobs.TRACE_PREFIX + pinned.topicId());
+      assertThatThrownBy(() -> new ReaderRun(topic, elsewhere).close())
+          .hasMessageContaining(THE_ACL);
+    }
+  }
+
   /** Brokers drop a group without members after a week. */
   @Test
   void aLossShowsAfterTheGroupsHaveExpired() throws Exception {
@@ -150,10 +181,14 @@ class UnknownCutsTest {
     }
   }
 
-  private static void deny(String group) throws Exception {
-    var resource = new ResourcePattern(ResourceType.GROUP, group, PatternType.LITERAL);
-    var nobody = new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY);
+  private static void deny(ResourceType type, String name, AclOperation what) throws Exception {
+    var resource = new ResourcePattern(type, name, PatternType.LITERAL);
+    var nobody = new AccessControlEntry("User:*", "*", what, AclPermissionType.DENY);
     ADMIN.createAcls(List.of(new AclBinding(resource, nobody))).all().get();
+  }
+
+  private static void deny(String group) throws Exception {
+    deny(ResourceType.GROUP, group, AclOperation.ALL);
     while (catchThrowable(() -> Groups.offsets(TOPICS, group)) == null) {
       Thread.sleep(10);
     }
