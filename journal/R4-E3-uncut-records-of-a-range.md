@@ -19,3 +19,15 @@
 **Left.** A worker that is frozen for over 4 s can still send a seal that it had decided before. That has a marked test. A stamp that is further ahead is believed by a job that first reads it after that time, as in [N242](N242-future-time-while-down.md).
 
 **Tests.** In `SealedRangeTest`: `aRangeWaitsForATimestampThatIsALittleAhead` and `aRangeIsRefusedUntilItAgreesWithAJobThatCutsItsRecordsLater`.
+
+## A gap in this fix: a range from an export
+
+**Found by** the independent test of the source's fixes. With an uncut record 28 s ahead, 40 of 42 decisions differed from the live job's.
+
+**Cause.** `UncutRecords` ran only without an export.
+
+**Fix.** It runs for every range whose end is chosen at this submit. The heir of a range with the same end keeps that range, and is not checked again.
+
+**Test.** `SealedRangeTest.aRangeFromAnExportIsRefusedLikewiseUnlessItKeepsItsEnd`.
+
+**Not looked into.** By reading, the check is also skipped just after a topic has changed to `LogAppendTime`, and `RecordSearch` gives up in silence after 3 s.

@@ -129,9 +129,12 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
         CutTopicSetup.Found found = CutTopicSetup.find(address, topic, origins);
         cuts = found == null ? null : found.pin();
         range = range.following(found == null ? null : found.stored());
-        if (found != null && exported == null && timestamps == Timestamps.PRODUCERS) {
+        TopicFacts same =
+            known != null && known.topicId().equals(topic.topicId().toString()) ? known : null;
+        boolean isNewRange = same == null || !same.endsLike(range);
+        if (found != null && isNewRange && timestamps == Timestamps.PRODUCERS) {
           range =
-              new UncutRecords(beginning, offsets, clockMs)
+              new UncutRecords(beginning, same == null ? offsets : same.firstOffsets(), clockMs)
                   .await(range, () -> requireNonNull(CutTopicSetup.find(address, topic, origins)));
         }
       } else if (exported.isEmpty() && !address.option("cuts").orElse("").equals("none")) {

@@ -54,9 +54,13 @@ record TopicFacts(
     return range == null || range.cuts() != null;
   }
 
+  boolean endsLike(@Nullable TopicRange asked) {
+    return Objects.equals(TopicRange.endOf(range), TopicRange.endOf(asked));
+  }
+
   /** For a job from this one's export, which ends so. The same end stays where it was. */
   TopicFacts ending(@Nullable TopicRange asked) {
-    return Objects.equals(TopicRange.endOf(range), TopicRange.endOf(asked))
+    return endsLike(asked)
         ? this
         : new TopicFacts(
             topicId,

@@ -28,8 +28,10 @@ record UncutRecords(Beginning beginning, List<Long> firstOffsets, LongSupplier c
    * Waits until the range has no such record, and gives it with the cuts that are stored by then.
    */
   TopicRange await(TopicRange asked, Look cuts) throws IOException {
-
     List<Long> uncut = new ArrayList<>(firstOffsets);
+    while (uncut.size() < asked.endOffsets().size()) {
+      uncut.add(0L); // A partition that an export does not know.
+    }
     for (long startNanos = System.nanoTime();
         ;
         Pause.briefly("the range's last records were cut")) {

@@ -166,6 +166,22 @@ class SealedRangeTest {
   }
 
   @Test
+  void aRangeFromAnExportIsRefusedLikewiseUnlessItKeepsItsEnd() throws Exception {
+    String topic = newTopic(1);
+    send(topic, 0, System.currentTimeMillis(), "cut");
+    try (ReaderRun live = new ReaderRun(topic, "").until(1);
+        ReaderRun range = new ReaderRun(topic, "end=latest")) {
+      live.pause();
+      send(topic, 0, System.currentTimeMillis() + 28_000, "in the future");
+      assertThatThrownBy(() -> live.heir("end=latest", true).close())
+          .hasMessageContaining("offset 1 of partition 0 is stamped in the future");
+      try (ReaderRun heir = range.heir("end=latest", true).untilEnd()) {
+        assertThat(heir.values()).containsExactly("cut");
+      }
+    }
+  }
+
+  @Test
   void aRangeThatHasEndedNeedsNoLaterRecord() throws Exception {
     assertNeedsNoLaterRecord(UnaryOperator.identity());
   }
