@@ -210,9 +210,14 @@ final class KafkaSource implements Source {
     try {
       progress.store(positions);
     } finally {
-      if (reach != null) {
-        reach.raiseTo(positions);
-      }
+      reached(positions);
+    }
+  }
+
+  @Override
+  public void reached(List<Position> positions) throws IOException {
+    if (reach != null) {
+      reach.raiseTo(positions);
     }
   }
 

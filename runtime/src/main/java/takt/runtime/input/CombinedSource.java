@@ -203,6 +203,11 @@ public final class CombinedSource implements Source {
   }
 
   @Override
+  public void reached(List<Position> positions) throws IOException {
+    report(positions, Source::reached);
+  }
+
+  @Override
   public void released(List<Position> positions) throws IOException {
     report(positions, Source::released);
   }
