@@ -1,6 +1,6 @@
 # The independent tests of 90a5ac5d, and of the fixes after it
 
-Three tests took the clients, the core and the operator's tools. They found T46 and T48 to T58. Six more read the fixes, and found faults in most groups of them, which are in each bug's file.
+Three tests took the clients, the core and the operator's tools. They found T46 and T48 to T58. Six more read the fixes. They found T59, and faults in every group of fixes, which are in each bug's file.
 
 ## Verdicts at 90a5ac5d
 
@@ -27,7 +27,7 @@ They ran at a3a2564b, on two busy cores each. Those of crashes, guards and laten
 | list | held | the others |
 | --- | --- | --- |
 | K | 12 of 13 | K6 gave no verdict, and held on more cores. |
-| L and W | 52 of 58 | One of L12 is E4. Two of W4 leave out an option, which B14's fix refuses. Two of W13 have a stand-in registry that fails on `?subject=`, which A18's fix sends. W16's found the machine too slow. |
+| L and W | 52 of 58 | One of L12 is E4. Two of W4 leave out an option, which B14's fix refuses. Two of W13 have a stand-in registry that fails on `?subject=`, which A18's fix sends; they held on a copy whose stand-in ignores the query. W16's found the machine too slow, and held on nine cores. |
 
 ## Leads
 

@@ -485,7 +485,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T37 | a repeated submit after a deletion | [repeated submit after deletion](R4-T37-repeated-submit-after-deletion.md) |  | fixed |
 | T38 | a slow broker returns and leads | [slow broker returns](R4-T38-slow-broker-returns.md) |  | fixed |
 | T39 | a new partition has no proof | [added partition has no proof](R4-T39-added-partition-has-no-proof.md) | `NewPartitionTest` | open; fixed in part |
-| T40 | a job's own upgrade rejects sound input | [own upgrade rejects sound input](R4-T40-own-upgrade-rejects-sound-input.md) |  | fixed |
+| T40 | a job's own upgrade rejects sound input | [own upgrade rejects sound input](R4-T40-own-upgrade-rejects-sound-input.md) | `MisfitsTest` | open; fixed in part |
 | T41 | two stray quotes hide the rows between | [two stray quotes](R4-T41-two-stray-quotes.md) | none | open; fixed in part |
 | T42 | an heir's sink gets another registry | [heir with another registry](R4-T42-heir-with-another-registry.md) |  | fixed |
 | T43 | `accept_cluster` on a mirror fails the job | [accepted mirror fails the job](R4-T43-accepted-mirror-fails-the-job.md) |  | fixed |
@@ -504,6 +504,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T56 | an unopened sink takes another format | [an unopened sink takes another format](R4-T56-an-unopened-sink-takes-another-format.md) | none | open |
 | T57 | many key groups stalled a move | [many key groups stall a move](R4-T57-many-key-groups-stall-a-move.md) |  | fixed |
 | T58 | a new secret ended the coordinators |  | none | open; fixed in part |
+| T59 | an absent sink hid lost cuts | [absent sink hides lost cuts](R4-T59-absent-sink-hides-lost-cuts.md) | none | open; fixed in part |
 | | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |
 | | a `set` just after a stop was refused | [set after a stop](R4-set-refused-just-after-a-stop.md) | | fixed |
 
