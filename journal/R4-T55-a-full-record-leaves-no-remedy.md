@@ -12,3 +12,5 @@ An heir's record already had 150 KB to spare.
 **Left.** The limit on values stays, and the manual now names it. To lift it, old values would have to move to blocks, as old code does.
 
 **Test.** `FullHistoryTest`.
+
+**The independent test of the fix** found that a sink's new limits were still refused, so a row that fitted a raised `max.message.bytes` was rejected. They get the same room now. Only that tester's script shows it.

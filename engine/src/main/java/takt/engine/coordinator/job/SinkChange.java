@@ -36,7 +36,7 @@ public record SinkChange(Endpoint.Member sink, Amendment amendment, CompletableF
         parts.indexOf(sink), new Endpoint.Member(sink.name(), sink.scheme(), sink.label(), pinned));
     JobRecord next =
         job.withSpec(spec.with(new JobLoader.Pinned(spec.source(), Endpoint.of(parts))));
-    if (next.sizeBytes() > JobRecord.MAX_BYTES) {
+    if (!next.fitsAsARemedy()) {
       throw new IllegalArgumentException("the job's record is full");
     }
     return amendment.movesRows() ? next.withOtherSinkRules() : next;
