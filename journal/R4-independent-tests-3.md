@@ -49,6 +49,8 @@ These were judged by reading.
 | --- | --- |
 | bb47738d, 43b70cfb, e7b7448c | The old test was wrong or too narrow, and the new one is as strict. |
 | f222983d, 7d63d30d | As strict for new tokens, and together with the new case in `HeirsTest`. |
+| 209530b8 | The old rule was wrong. The new one lacked the demand that `retain` was asked for, and has it now. |
+| dd7829c3, 3dc46ded | As strict, or stricter. |
 | 2ad23a85 | Justified, but slightly weaker: it excuses any reject for rounding. |
 | 48290828 | **Weaker:** it feeds no risky input, and makes no real rollback or export. |
 | 830e8402, 036f6116 | **Weaker:** they no longer cover the wiring. |

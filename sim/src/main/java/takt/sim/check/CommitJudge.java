@@ -298,6 +298,7 @@ public final class CommitJudge {
   /** A finished job never recovers. It keeps its last batch, and the means to replay the others. */
   private boolean needsOnlyLineage(Head next) {
     return Objects.requireNonNull(record).state() == JobState.FINISHED
+        && record.expiresOnRequest()
         && next.firstKept() <= next.committed()
         && next.firstLineage() <= next.checkpoint().batch() + 1;
   }
