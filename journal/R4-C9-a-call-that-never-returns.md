@@ -14,3 +14,18 @@ The Kafka sink keeps its own limits. A time limit around each call would have co
 Logs from an `open` that returns after it was given up are not closed.
 
 **Test.** `OwnSinkTest.aCallOfASinkOfLogsThatNeverReturnsIsNamedAndMadeAgain`. A future that never completes has no test.
+
+## A call of over 10 s stopped the sink for good
+
+**Found by** the independent test of that fix. **State:** fixed.
+
+**How it showed.** Appends of 12 s were given up at 10 s, again and again. A worker that was cut off from a sink with a time limit of 15 s never heard that sink's `UNREACHABLE`, so it was never left out.
+
+**Cause.** Any finished step put the patience back, and a publisher that starts again repeats steps that need no call.
+
+**Fix.** The patience falls only when the sink lists a batch that this publisher has not yet seen listed. So it doubles for as long as the sink stands still.
+A call that is given up could also count as out of reach. By reading, a sink that is slow for all would then have one sound worker after another left out, each new one starting at 10 s.
+
+**Cost.** A worker that is cut off is left out only once the patience has passed the sink's own time limit. For a limit of 15 s, that adds one call of 10 s.
+
+**Test.** The case `slowListing` of the same test.

@@ -152,7 +152,11 @@ class OwnSinkTest {
             if (Thread.currentThread().getName().contains("loop") || Thread.currentThread().getContextClassLoader() != Lines.class.getClassLoader()) dir.resolve("misplaced").toFile().createNewFile();
             if (dir.resolve("hang-" + name).toFile().delete()) new java.util.concurrent.Semaphore(0).acquireUninterruptibly();
             if (dir.resolve("threw-" + name).toFile().createNewFile()) throw new Error(name);
-          } catch (java.io.IOException e) { throw new java.io.UncheckedIOException(e); }
+            if (name.equals("append1") && dir.resolve("hang-slowListing").toFile().exists()) {
+              Thread.sleep(13_000);
+              dir.resolve("hang-slowListing").toFile().delete();
+            }
+          } catch (java.io.IOException | InterruptedException e) { throw new IllegalStateException(e); }
         }
         public Opening begin() { called("begin"); return new Opening("1", 0, java.util.List.of(new Tip(0, 0, 0), new Tip(0, 0, 0))); }
         public takt.api.connector.Logs open(String plan) { called("open"); return this; }
@@ -173,6 +177,7 @@ class OwnSinkTest {
         public java.util.List<java.util.concurrent.CompletableFuture<Tip>> append(java.util.List<Append> appends, long timeMs) {
           called("append");
           for (Append one : appends) {
+            called("append" + one.log());
             var lines = ((Loose) one.chunks().get(0)).entries().stream().skip(one.skip()).map(entry -> new String(entry.value())).toList();
             try {
               if (find(one.log(), one.at()).join().equals(one.at())) java.nio.file.Files.write(dir.resolve("" + one.log()), lines, java.nio.file.StandardOpenOption.APPEND);
@@ -211,8 +216,9 @@ class OwnSinkTest {
     takt("delete", "--name=logs").ok();
   }
 
+  /** With "slowListing", each append to the list takes 13 s, until one is left to end. */
   @ParameterizedTest
-  @ValueSource(strings = {"begin", "append"})
+  @ValueSource(strings = {"begin", "append", "slowListing"})
   void aCallOfASinkOfLogsThatNeverReturnsIsNamedAndMadeAgain(String call) throws Exception {
     Path jar = jar(LOGS, "pipeline.source(Txn.class).outputWithOrigin(\"all\");");
     Path sink = Files.createDirectory(folder.resolve("sink"));

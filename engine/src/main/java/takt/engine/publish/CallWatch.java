@@ -22,6 +22,8 @@ final class CallWatch {
   /** The most looks that a call has lasted which then ended. */
   private long longestEnded;
 
+  private long listedBefore;
+
   /** Returns the call that lasts, as a noun phrase; empty if none does. */
   String look(List<Strand> strands, List<Object> awaited) {
     List<Object> open = new ArrayList<>();
@@ -65,9 +67,15 @@ final class CallWatch {
     return true;
   }
 
-  /** A sink that moves needs only as much patience as its slowest call has shown. */
-  void progressed() {
-    patience = Math.max(PublishTuning.HUNG_CALL_LOOKS, 2 * longestEnded);
+  /**
+   * A sink that moves needs only as much patience as its slowest call has shown. Only a newly
+   * listed batch shows that, since a publisher that starts again repeats its earlier steps.
+   */
+  void listedBefore(long batch) {
+    if (batch > listedBefore) {
+      listedBefore = batch;
+      patience = Math.max(PublishTuning.HUNG_CALL_LOOKS, 2 * longestEnded);
+    }
   }
 
   private long longest() {

@@ -48,6 +48,9 @@ final class LogsPublisher {
 
     void wholeBefore(long batch);
 
+    /** Tells, again and again, the first batch that the sink is not known to list. */
+    void sawListing(long nextBatch);
+
     /** A batch has become whole. */
     void progressed();
 
@@ -315,6 +318,7 @@ final class LogsPublisher {
       peers.listedBefore(listed.nextBatch());
       owner.wholeBefore(listed.nextBatch());
     }
+    owner.sawListing(peers.listedBefore());
     long stride = Math.max(1, mostUnlisted / 2);
     if (peers.listedBefore() / stride > before / stride) {
       peers.tellAll();

@@ -676,8 +676,12 @@ public final class Publisher {
     }
 
     @Override
+    public void sawListing(long nextBatch) {
+      calls.listedBefore(nextBatch);
+    }
+
+    @Override
     public void progressed() {
-      calls.progressed();
       host.reasons().clear(job.id(), topic);
     }
 
