@@ -12,3 +12,31 @@ A sink of c9991584 has no such list. The leader stores the risks that it first f
 **Cost.** A new job's pinned sink has version 5. One more client for each sink. A topic that is made anew with unsafe defaults now holds the sink up until that is mended or accepted.
 
 **Tests.** `SinkReviewTest.aSinkWaitsWhileATopicIsUnsafeUnlessThatIsAccepted` and `anEarlierReleasesSinkKeepsTheRisksThatItHas`.
+
+## A restarted worker listed batches in an unsafe sink
+
+**Found by** the independent test of that fix. **State:** fixed, if Kafka answers the check.
+
+**How it showed.** A sink that waited for an unsafe topic listed its backlog after a worker's restart, and a stop ended.
+
+**Cause.** A new publisher began with no refusal, and first checked 2 s after its first marker.
+
+**Fix.** The look at the end of the list, which comes before any marker, starts the checks and waits for the first.
+
+**Cost,** not timed. The first marker of a publisher waits for one check, and an idle sink is checked too.
+
+**Left.** If that check fails or takes over 5 s, the publisher lists until a later one finds the risk. The check asks the leaders of all partitions, so waiting without a limit would let a broker stop a sink that has no row for it.
+
+**Test.** `SinkReviewTest.aSinkWaitsWhileATopicIsUnsafeUnlessThatIsAccepted`.
+
+## An older sink dropped an accepted risk
+
+**Found by** the same test. **State:** fixed once all nodes are upgraded; before that, the list cannot be stored.
+
+**How it showed.** A `reconnect` with `accept=` of a sink of c9991584 succeeded, and the sink later waited for that very risk.
+
+**Cause.** `Acceptance` ignored the option until the first review had stored a list.
+
+**Fix.** It now makes that list itself, and adds to it.
+
+**Test.** `SinkReviewTest.anEarlierReleasesSinkKeepsARiskThatIsAcceptedBeforeItsFirstReview`.

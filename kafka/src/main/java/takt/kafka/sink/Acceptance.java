@@ -26,6 +26,10 @@ record Acceptance(KafkaAddress address, SinkContext context, Standing job, Topic
     }
     PinnedSink pinned =
         before.with(before.connection(), accepted.equals(Accepted.NOTHING) ? null : accepted);
+    if (pinned.risks() == null && job.isUpgraded() && !address.accepted().isEmpty()) {
+      // As the first review of an earlier release's sink would.
+      pinned = pinned.accepting(SinkRisks.present(topics, pinned));
+    }
     return pinned.risks() == null ? pinned : pinned.accepting(address.accepted());
   }
 

@@ -195,9 +195,15 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
   @Override
   public CompletableFuture<Tip> find(int log, Tip known) {
     LogException lost = gap;
-    return lost != null
-        ? failedFuture(lost)
-        : unlessTakenOver(log, topicOfLog.get(log).find(log, known).thenCompose(this::unlessGap));
+    if (lost != null) {
+      return failedFuture(lost);
+    }
+    CompletableFuture<Tip> tip = topicOfLog.get(log).find(log, known);
+    if (log == topicOfLog.size() - 1) {
+      // Whoever begins to list looks first, and so knows of unsafe settings before it writes.
+      tip = tip.thenCompose(found -> risks.watch().thenApply(worked -> found));
+    }
+    return unlessTakenOver(log, tip.thenCompose(this::unlessGap));
   }
 
   private CompletableFuture<Tip> unlessGap(Tip tip) {
@@ -242,7 +248,7 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
   @Override
   public List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs) {
     if (appends.stream().anyMatch(append -> append.log() == topicOfLog.size() - 1)) {
-      risks.watch();
+      var unused = risks.watch();
     }
     LogException refusal = gap != null ? gap : risks.refusal();
     if (refusal != null) {

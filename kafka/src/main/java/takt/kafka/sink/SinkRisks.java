@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +29,13 @@ final class SinkRisks implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SinkRisks.class);
   private static final long PAUSE_MS = 2_000;
 
+  /** A check asks brokers that the writes may not need, so a silent one holds them up no longer. */
+  private static final long FIRST_CHECK_MS = 5_000;
+
   private final PinnedSink pinned;
   private final SinkHome home;
   private final Thread thread;
+  private final CompletableFuture<Boolean> firstCheck = new CompletableFuture<>();
   private volatile boolean closed;
   private volatile @Nullable LogException refusal;
 
@@ -53,11 +59,18 @@ final class SinkRisks implements AutoCloseable {
     return names;
   }
 
-  /** Begins the checks, unless nothing says which risks are accepted. */
-  synchronized void watch() {
-    if (pinned.risks() != null && thread.getState() == Thread.State.NEW) {
+  /**
+   * Begins the checks, unless nothing says which risks are accepted. Completes once the first has
+   * ended, with whether it worked.
+   */
+  synchronized CompletableFuture<Boolean> watch() {
+    if (pinned.risks() == null || closed) {
+      firstCheck.complete(false);
+    } else if (thread.getState() == Thread.State.NEW) {
+      var unused = firstCheck.completeOnTimeout(false, FIRST_CHECK_MS, TimeUnit.MILLISECONDS);
       thread.start();
     }
+    return firstCheck;
   }
 
   /** As of the last check that worked. */
@@ -82,16 +95,18 @@ final class SinkRisks implements AutoCloseable {
   }
 
   private void run() {
-    while (pause()) {
+    do {
       try (Topics topics = new Topics(pinned.connection())) {
         do {
           home.requireAt(topics);
           refusal = refusalOf(byTopic(topics.tryingOnce(), pinned));
+          firstCheck.complete(true);
         } while (pause());
       } catch (IOException | RuntimeException e) {
         LOG.debug("The settings of the sink '{}' could not be checked", pinned.base(), e);
+        firstCheck.complete(false);
       }
-    }
+    } while (pause());
   }
 
   private boolean pause() {

@@ -65,11 +65,36 @@ class SinkReviewTest {
   }
 
   @Test
+  void aNewPublisherListsNothingWhileATopicIsUnsafe() throws Exception {
+    String setting = "unclean.leader.election.enable";
+    try (OpenSink first = OpenSink.begin(topic, "");
+        OpenSink sink = first.with(provider.completed(first.pinned(), first.address()))) {
+      SinkLimitsTest.set(topic, setting, "true");
+      while (!refusalOfAMarker(sink).contains(setting)) {
+        Thread.sleep(100);
+      }
+      try (OpenSink restarted = sink.with(sink.pinned())) {
+        assertThat(refusalOfAMarker(restarted)).contains(setting);
+      }
+    }
+  }
+
+  @Test
   void anEarlierReleasesSinkKeepsTheRisksThatItHas() throws Exception {
     createTopic(topic, 1, Map.of("flush.messages", "9"));
     try (OpenSink sink = OpenSink.begin(topic, "accept=flush.messages")) {
       String next = sink.review().orElseThrow().dating().pinnedFrom(1);
       assertThat(PinnedSink.read(next).risks()).containsExactly("flush.messages");
+    }
+  }
+
+  @Test
+  void anEarlierReleasesSinkKeepsARiskThatIsAcceptedBeforeItsFirstReview() throws Exception {
+    createTopic(topic, 1, Map.of("flush.messages", "9"));
+    try (OpenSink sink = OpenSink.begin(topic, "accept=flush.messages");
+        OpenSink accepting = sink.reconnect("accept=unclean.leader.election.enable")) {
+      assertThat(PinnedSink.read(accepting.pinned()).risks())
+          .containsExactly("flush.messages", "unclean.leader.election.enable");
     }
   }
 
