@@ -26,3 +26,27 @@ The limit also falls again, down to the plan's. Otherwise a limit that was raise
 **Cost.** A connection and a few requests from the leader every 5 s for each sink, and less often with over 25 jobs. A change pauses the job as a `reconnect` does. Version 5 of the pinned sink and of the job record, and 3 of the facts.
 
 **Tests.** `SinkLimitsTest.aRowReachesItsTopicOnceTheLimitIsRaised`, `SinkReviewTest.eachBatchKeepsTheLimitThatItHadAlsoInAnHeir`, `SinkRulesTest`.
+
+## A resumed job kept the old limit
+
+**Found by** the independent test of that fix. **State:** fixed.
+
+**How it showed.** After a stop, a raise and a resume, 50 of 50 waiting rows went to the rejects. A limit that was lowered during a stop held the sink up.
+
+**Cause.** Only running jobs were reviewed, so the backlog ran before the first review.
+
+**Fix.** A resume reviews the sinks first. Reviews of all jobs at rest would cost requests for as long as those exist, and still miss a change just before the resume.
+
+**Cost.** A resume waits for the review, for at most 3 s. After that the job runs with its old limit until a review ends.
+
+**Test.** `SinkRulesTest.aResumedJobTakesSuchAChangeBeforeItsNextBatch`.
+
+## A limit that falls while large rows flow holds the sink up
+
+**Found by** the same test. **State:** open, and no fix was tried.
+
+**How it showed.** The sink and `stop` waited, by name, until the limit was raised again. No row was lost.
+
+**Cause.** A large row is committed before the next review. Its log is then fixed, since a publisher may have written rows by that count. The manual now says to lower the limit during a stop.
+
+**Test.** `SinkLimitsTest` shows the wait and the limit that it names.

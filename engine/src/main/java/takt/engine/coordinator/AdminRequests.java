@@ -16,6 +16,7 @@ import takt.engine.coordinator.admission.JobAdmission;
 import takt.engine.coordinator.admission.JobUpgrade;
 import takt.engine.coordinator.admission.ParameterChange;
 import takt.engine.coordinator.admission.Reconnection;
+import takt.engine.coordinator.admission.SinkUpkeep;
 import takt.engine.coordinator.admission.SkipRequest;
 import takt.engine.coordinator.archive.ChangeRequests.Kind;
 import takt.engine.coordinator.job.JobSupervisor;
@@ -128,9 +129,12 @@ public final class AdminRequests implements Admin {
   @Override
   public CompletableFuture<Void> resume(String job, boolean acceptReplay) {
     if (!acceptReplay) {
-      return edit(job, record -> resumed(record, UnaryOperator.identity()));
+      return resume(
+          job,
+          (term, its, done) ->
+              its.change(token, record -> resumed(record, UnaryOperator.identity()), done));
     }
-    return change(
+    return resume(
         job,
         deciding(
             (term, its, done) ->
@@ -143,6 +147,14 @@ public final class AdminRequests implements Admin {
                             token,
                             record -> resumed(record, now -> accepting(now, stages)),
                             done))));
+  }
+
+  private CompletableFuture<Void> resume(String job, JobRequest<Void> request) {
+    return change(
+        job,
+        (term, its, done) ->
+            new SinkUpkeep(term, its)
+                .beforeResume(() -> runOrRefuse(() -> request.begin(term, its, done), done)));
   }
 
   /**

@@ -61,6 +61,27 @@ class SinkRulesTest {
     assertThat(run.trial.cluster().job(NAME).sinkRules()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResumedJobTakesSuchAChangeBeforeItsNextBatch(boolean isCancelled) {
+    ArchivedRun run = new ArchivedRun(1);
+    int[] wanted = {0};
+    var cluster = run.trial.cluster();
+    cluster.loader().wantShifts(() -> wanted[0]);
+    run.until(run.trial, 30);
+    run.ask(run.trial, admin -> isCancelled ? admin.cancel(NAME) : admin.stop(NAME));
+    run.await("its end", () -> !cluster.job(NAME).state().isActive());
+    run.runFor(1_000);
+    wanted[0] = 1;
+    long next = cluster.head(NAME).committed() + 1;
+
+    run.ask(run.trial, admin -> admin.resume(NAME));
+
+    assertThat(cluster.job(NAME).spec().sink().pinned()).endsWith("@" + next);
+    assertThat(run.awaitEnd(run.trial)).isEmpty();
+    assertThat(run.sink.nextListed()).isGreaterThan(next);
+  }
+
   /** An heir that did not know of it would write the later rows again. */
   @Test
   void anAcceptedLossTakesEffectOnlyOnceTheArchiveHasIt() {

@@ -17,11 +17,15 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.SinkRoute;
 import takt.engine.meta.Countdown;
+import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 
 /** Stores the changes that a job's {@link TendedSinks} turn out to need. */
 public record SinkUpkeep(LeaderTerm term, JobSupervisor job) {
   private static final Logger LOG = LoggerFactory.getLogger(SinkUpkeep.class);
+  private static final long RESUME_WAIT_MS = 3_000;
+  private static final List<JobState> AT_REST =
+      List.of(JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
 
   /** Goes on for as long as this leader has the job. Its own upgrade gets the first turn. */
   public void begin() {
@@ -29,6 +33,23 @@ public record SinkUpkeep(LeaderTerm term, JobSupervisor job) {
       boolean isLatest = job.record().spec().code().semantics().isLatest();
       reviewAfter(isLatest ? pauseMs() : Intervals.MODERNIZE_AGAIN_MS);
     }
+  }
+
+  /** A job at rest has no reviews, so it gets one now. A silent sink delays it only a little. */
+  public void beforeResume(Runnable resume) {
+    if (tended().isEmpty() || !AT_REST.contains(job.record().state())) {
+      resume.run();
+      return;
+    }
+    Scope waiting = job.scope().child();
+    Runnable once =
+        waiting.guard(
+            () -> {
+              waiting.close();
+              resume.run();
+            });
+    waiting.after(RESUME_WAIT_MS, once);
+    review(once);
   }
 
   /** Asks each sink once. Whatever fails is tried again at the next review. */
