@@ -19,3 +19,18 @@ and passes over those it has. It lists and stores nothing, and ends when the pub
 **Left.** With an archive, no row may be far ahead of the listing, since [an heir](archive.md) relies on that bound. A log that is slow, but finishes a step each second, still sets the pace.
 
 **Test.** `StalledLogTest`.
+
+## Sound partitions still stop now and then
+
+**Found by** the independent test of that fix. **State:** open.
+
+**How it showed.** One broker's death left 8 of 12 partitions short of replicas. They got a row only now and then, and the 4 sound ones stopped until it was back.
+
+It showed in 1 of 5 runs, the only one in which a worker joined the job during the stall.
+
+**Cause,** not confirmed for that run, since one publisher with 8 stalled partitions passed. The simulator shows this one: a stalled log with nothing pending counts as idle, and joins a vanguard. Its next row holds that vanguard up, and the fourth such log meets the limit of three.
+
+**No fix was tried.** A held-up vanguard could be closed when it hands its idle logs on. By reading, its entries would stay in the `LogAppender`, outside any bound on memory,
+and its stalled log would join a new vanguard at the next review. The manual states the limit.
+
+**Test,** marked as a known bug: `StalledLogTest.alsoIfTheOthersStallOneAfterAnother`.

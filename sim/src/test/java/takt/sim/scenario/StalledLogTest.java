@@ -2,9 +2,12 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.engine.job.Settings;
+import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
@@ -18,13 +21,7 @@ class StalledLogTest {
   @ParameterizedTest
   @CsvSource({"3, 1000000", "6, 1000000", "4, 2000"})
   void logsGoOnWhileOthersTakeNoWrites(int workers, long memoryBytes) {
-    Trial trial = Runs.cluster(1, workers);
-    Settings settings = Runs.settings(10, 1_000, Settings.Shuffling.AUTOMATIC);
-    run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 1_400, 8), settings);
-    sink = Sinks.add(trial, run.owner(), new SimSink.Layout(5, true, 1_000, 1, memoryBytes));
-    sink.orderByLog();
-
-    run.until(20);
+    Trial trial = start(workers, 5, memoryBytes);
     sink.stall(1, 4);
     assertMoveAfter(330, 0, 2, 3);
     sink.stall(1, 3);
@@ -41,6 +38,27 @@ class StalledLogTest {
 
     assertThat(sink.nextListed()).isEqualTo(1_400);
     assertThat(sink.encoded() - encoded).as("rows encoded once all is well").isLessThan(5_000);
+  }
+
+  @Test
+  @KnownBug(id = "R4-B6", failsWith = "[log 12 at batch 1250]")
+  void alsoIfTheOthersStallOneAfterAnother() {
+    start(3, 15, 1_000_000);
+    for (int round = 1; round <= 4; round++) {
+      sink.stall(IntStream.range(0, 3 * round).boxed().toArray(Integer[]::new));
+      assertMoveAfter(310 * round, 12);
+    }
+  }
+
+  private Trial start(int workers, int partitions, long memoryBytes) {
+    Trial trial = Runs.cluster(1, workers);
+    Settings settings = Runs.settings(10, 1_000, Settings.Shuffling.AUTOMATIC);
+    run = Runs.paced(trial, new Fraud(500), Traffic.steady(4, 1_400, 8), settings);
+    sink =
+        Sinks.add(trial, run.owner(), new SimSink.Layout(partitions, true, 1_000, 1, memoryBytes));
+    sink.orderByLog();
+    run.until(20);
+    return trial;
   }
 
   private void assertMoveAfter(int batch, int... logs) {
