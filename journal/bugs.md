@@ -437,7 +437,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | B3 | `retain` of a finished job | [retain of a finished job](R4-B3-retain-of-a-finished-job.md) | none | open; fixed in part |
 | B4 | slow senders, and new tokens | [slow senders and new tokens](R4-B4-slow-senders-and-new-tokens.md) |  | fixed |
 | B5 | metrics in an outage | [metrics in an outage](R4-B5-metrics-in-an-outage.md) |  | fixed |
-| B6 | one partition stops the others | [one partition stopped the others](R4-B6-one-partition-stopped-the-others.md) | none | open; fixed in part |
+| B6 | one partition stops the others | [one partition stopped the others](R4-B6-one-partition-stopped-the-others.md) | `StalledLogTest` | open; fixed in part |
 | B7 | a parameter cannot grow | [parameter cannot grow](R4-B7-parameter-cannot-grow.md) |  | fixed |
 | B8 | a reason changes with the JDK | [reason changes with the jdk](R4-B8-reason-changes-with-the-jdk.md) |  | fixed |
 | B9 | a sink's slow start, and a slow stop |  | none | open |
