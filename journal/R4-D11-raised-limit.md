@@ -1,6 +1,6 @@
 # Rows missed their topic though `max.message.bytes` was raised
 
-**Found by** the independent test of Kafka, at c9991584. **State:** fixed.
+**Found by** the independent test of Kafka, at c9991584. **State:** open; fixed in part.
 
 **How it showed.** A reject named the limit, and the operator raised it. Rows of 1.5 MB went on going to the rejects, also after a stop, a reconnect and a resume.
 

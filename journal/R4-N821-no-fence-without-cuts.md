@@ -1,6 +1,6 @@
 # N821, U7 and U9: what an heir cannot know of its forebear
 
-All three are **open**. They were found while [the fence](N723-fence-in-the-cuts.md) and [the archive](archive.md) were built. The remedies below were weighed, and none was built.
+N821 and U9 are **open**, and U7 is fixed. All three were found while [the fence](N723-fence-in-the-cuts.md) and [the archive](archive.md) were built. The remedies below were weighed, and none was built.
 
 ## N821: without stored cuts, an old cluster commits other rows than its heir
 

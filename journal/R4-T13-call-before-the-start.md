@@ -1,6 +1,6 @@
 # A call gets 200 with no row and no reject, and is never scored
 
-**Found by** the independent test of clients and connectors, at c9991584. **State:** fixed.
+**Found by** the independent test of clients and connectors, at c9991584. **State:** open; fixed in part.
 
 **How it showed.** The answer was `{"out":[],"rejects":[]}`, which for a job that emits only alerts means that all is well. Acknowledged input is lost. Seen in 2 of 2
 runs, five payments each; control 0 of 1.

@@ -1,6 +1,6 @@
 # After another Kafka cluster was at `cuts=HOST:PORT`, a backfill makes other batches
 
-**Found by** the independent test of clients and connectors, at c9991584. **State:** fixed.
+**Found by** the independent test of clients and connectors, at c9991584. **State:** open; fixed in part.
 
 **How it showed.** Ten late records were in batch 174 of the live job, and in batch 154 of a backfill, which was not refused. Seen in 2 of 2 runs; control 0 of 1.
 

@@ -1,6 +1,6 @@
 # `reconnect` gives a sink a registry with other ids
 
-**Found by** the independent test of the operator's tools, at c9991584. **State:** fixed.
+**Found by** the independent test of the operator's tools, at c9991584. **State:** open; fixed in part.
 
 **How it showed.** Rows kept the old schema id, which in the new registry is another schema's. Seen in 2 of 2 runs, on a stand-in registry; the control was a true copy.
 The manual demands equal ids, but only a source checks them (`RegistryMoves`).

@@ -1,6 +1,6 @@
 # T28: a range that has ended needed the records after its end
 
-**Found by** the independent test of this round's fixes. c9991584 has it too.
+**Found by** the independent test of the fixes after c9991584. That release has it too.
 
 **How it showed.** A job reads history with `end=TIME` beside a live topic. Once the history's topic had expired, its next `resume` failed with "were trimmed while the job still needed them", for offsets after `end`. Its export was refused for the same ones.
 

@@ -1,6 +1,6 @@
 # A job's own upgrade made it reject all its input
 
-**Found by** the independent test of the decoders' fixes. **State:** fixed.
+**Found by** the independent test of the decoders' fixes. **State:** open; fixed in part.
 
 **How it showed.** Four sound jobs of c9991584 upgraded themselves to V5, rejected 500 of 500 unchanged records, and still ran. They read a double as a `float`, `default` as `_default`, CSV rows with a last delimiter, and Debezium's microseconds.
 

@@ -1,6 +1,6 @@
 # An heir takes a sink over with another registry's ids
 
-**Found by** the independent test of the Kafka sink's fixes. **State:** fixed.
+**Found by** the independent test of the Kafka sink's fixes. **State:** open; fixed in part.
 
 **How it showed.** An heir, and a job from an export, went on in an Avro sink with a registry that `reconnect` refuses. 20 of 30 rows were then wrong by the new registry, and 10 by the old.
 

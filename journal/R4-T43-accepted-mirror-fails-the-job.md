@@ -1,6 +1,6 @@
 # `accept_cluster` on a mirror fails the job
 
-**Found by** the independent test of the Kafka sink's fixes. **State:** fixed.
+**Found by** the independent test of the Kafka sink's fixes. **State:** open; fixed in part.
 
 **How it showed.** The status advised `accept_cluster` for a standby with mirrored topics. The job then failed, with "batches of another job from the same export". Seen in 2 of 2 runs.
 

@@ -1,6 +1,6 @@
 # A sink's settings were checked only at the submit
 
-**Found by** reading; it is what [D8](R4-D8-settings-become-unsafe.md) left. **State:** fixed.
+**Found by** reading; it is what [D8](R4-D8-settings-become-unsafe.md) left. **State:** open; fixed in part.
 
 **How it showed.** A sink's topic got unclean elections after the submit, and the job went on and said nothing. Rows that are lost so cannot come again once they are past the retention.
 

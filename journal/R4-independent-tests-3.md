@@ -4,7 +4,7 @@ Three tests took the clients, the core and the operator's tools. They found T46 
 
 ## Verdicts at 90a5ac5d
 
-The numbers are those of the round's list of 168 promises, whose first 77 are [the checker's](../checker/PROMISES.md). Most rest on one run of real processes on starved cores, so none judges latency at full size.
+The numbers are those of the list of 168 promises that was drawn from the manual, whose first 77 are [the checker's](../checker/PROMISES.md). Most rest on one run of real processes on starved cores, so none judges latency at full size.
 
 | verdict | count | promises |
 | --- | --- | --- |

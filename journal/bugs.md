@@ -2,6 +2,7 @@
 
 L is lost data, W a wrong answer, C a crash or hang, and G a guard. E and P are [promises and their exceptions](../checker/PROMISES.md), and N was found while fixing these.
 A fault that a fix brought in, or another way into a known one, is in that bug's file. What is open or impossible has a test marked `@KnownBug` with its id, unless its row says otherwise. An assumption has one that passes.
+Where [the last table](#what-c9991584-had-admitted) has an id, its state there is the present one.
 
 | id | bug | file | tests | state |
 | --- | --- | --- | --- | --- |
@@ -382,7 +383,7 @@ A fault that a fix brought in, or another way into a known one, is in that bug's
 
 # Bugs found in c9991584
 
-D is lost data, A a wrong answer, H a crash or hang, and B another promise. T was found by the independent tests since. Each id has the prefix `R4-`. A partial fix counts as open.
+D is lost data, A a wrong answer, H a crash or hang, and B another promise. T was found by the independent tests since. Each of those ids has the prefix `R4-`, and P is [a promise](../checker/PROMISES.md). A partial fix counts as open.
 A fix's tests are in its file. The column here has the tests that are expected to fail.
 
 | id | bug | file | marked tests | state |
@@ -396,7 +397,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | D7 | retention took an iterative job's batch 0 | [load expired before it showed](R4-D7-load-expired-before-it-showed.md) |  | fixed |
 | D8 | a topic's settings become unsafe | [settings become unsafe](R4-D8-settings-become-unsafe.md) | none | open; fixed in part |
 | D9 | a sink publishes behind a gap | [rows behind a gap](R4-D9-rows-behind-a-gap.md) | `SinkOnFailingBrokersTest` | open; fixed in part |
-| D10 | a read-only folder hides lost disks | [read only folder hides lost disks](R4-D10-read-only-folder-hides-lost-disks.md) |  | fixed |
+| D10 | a read-only folder hides lost disks | [read only folder hides lost disks](R4-D10-read-only-folder-hides-lost-disks.md) | none | open; fixed in part |
 | D11 | rows under a raised limit miss their topic | [raised limit](R4-D11-raised-limit.md) | none | open; fixed in part |
 | D12 | `keep_hours` was confirmed and ignored | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
 | A1 | made-up records changed real rows | [made up records](R4-A1-made-up-records.md) |  | fixed |
@@ -411,7 +412,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | A10 | tombstones are misread | [tombstones](R4-A10-tombstones.md) |  | fixed |
 | A11 | a name with `_` misses its key | [leading underscore](R4-A11-leading-underscore.md) |  | fixed |
 | A12 | odd CSV is misread | [csv was guessed at](R4-A12-csv-was-guessed-at.md) | `FilesTest` | open; fixed in part |
-| A13 | Avro's numbers and units | [avro units and rounding](R4-A13-avro-units-and-rounding.md) | `SchemaLogTest` | open; fixed in part |
+| A13 | Avro's numbers and units | [avro units and rounding](R4-A13-avro-units-and-rounding.md) | `SchemaLogTest`, `MisfitsTest` | open; fixed in part |
 | A14 | files were skipped or doubled | [listing of files](R4-A14-listing-of-files.md) |  | fixed |
 | A15 | a rollback resets a counter | [rollback reset a counter](R4-A15-rollback-reset-a-counter.md) |  | fixed |
 | A16 | the test kit makes a record late | [test kit made a record late](R4-A16-test-kit-made-a-record-late.md) |  | fixed |
@@ -444,7 +445,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | B10 | an heir's 410 | [an heirs 410](R4-B10-an-heirs-410.md) |  | fixed |
 | B11 | the status page | [the status page](R4-B11-the-status-page.md) |  | fixed |
 | B12 | short objects were not rewritten | [short objects](R4-B12-short-objects.md) |  | fixed |
-| B13 | a missing ACL is blamed on workers | [workers blamed for an acl](R4-B13-workers-blamed-for-an-acl.md) |  | fixed |
+| B13 | a missing ACL is blamed on workers | [workers blamed for an acl](R4-B13-workers-blamed-for-an-acl.md) | none | open; fixed in part |
 | B14 | a forgotten option gets its default | [forgotten option](R4-B14-forgotten-option.md) |  | fixed |
 | T1 | new code is tried from empty state | [trial of known code](R4-A7-trial-of-known-code.md) | `TrueCallsTest` | open; fixed in part |
 | T2 | a transaction shortened a range | [range behind a transaction](R4-T2-range-behind-a-transaction.md) |  | fixed |
@@ -457,10 +458,10 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T9 | an export forgot the sink's key | [old sink taken for new](R4-T8-old-sink-taken-for-new.md) |  | fixed |
 | T10 | a decoder's secret was dropped | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
 | T11 | any mirror passed for an expired partition | [place in a mirror](R4-A17-place-in-a-mirror.md) |  | fixed |
-| T12 | a mirror drops a skip | [place in a mirror](R4-A17-place-in-a-mirror.md) | none | open; fixed in part |
-| T13 | a call before the start is never scored | [call before the start](R4-T13-call-before-the-start.md) |  | fixed |
+| T12 | a mirror drops a skip | [mirror drops a skip](R4-T12-mirror-drops-a-skip.md) | `SkipInMirrorTest` | open; fixed in part |
+| T13 | a call before the start is never scored | [call before the start](R4-T13-call-before-the-start.md) | none | open; fixed in part |
 | T14 | another cluster at the sink's address | [other kafka at the sinks address](R4-T14-other-kafka-at-the-sinks-address.md) |  | fixed |
-| T15 | another cluster at the cuts' address | [other kafka at the cuts address](R4-T15-other-kafka-at-the-cuts-address.md) |  | fixed |
+| T15 | another cluster at the cuts' address | [other kafka at the cuts address](R4-T15-other-kafka-at-the-cuts-address.md) | none | open; fixed in part |
 | T16 | a broker's clock empties the sink | [one brokers clock empties the sink](R4-T16-one-brokers-clock-empties-the-sink.md) |  | fixed |
 | T17 | `Gateway` tries only dead connections | [gateway tries only dead connections](R4-T17-gateway-tries-only-dead-connections.md) |  | fixed |
 | T18 | purged keys went unnoticed | [purged keys](R4-T18-purged-keys.md) | `KeyLifetimeTest` | open; fixed in part |
@@ -472,7 +473,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T24 | an iterative job's state reads as null | [state of an iterative job is null](R4-T24-state-of-an-iterative-job-is-null.md) |  | fixed |
 | T25 | two jobs split the sinks | [two jobs split the sinks](R4-T25-two-jobs-split-the-sinks.md) | `SinkLossTest` | open |
 | T26 | a restore revives a token | [restore brings a token back](R4-T26-restore-brings-a-token-back.md) | none | open |
-| T27 | a sink gets another registry | [sink reconnects to another registry](R4-T27-sink-reconnects-to-another-registry.md) |  | fixed |
+| T27 | a sink gets another registry | [sink reconnects to another registry](R4-T27-sink-reconnects-to-another-registry.md) | none | open; fixed in part |
 | T28 | an ended range needs later records | [ended range needs later records](R4-T28-ended-range-needs-later-records.md) | `SealedRangeTest` | open; fixed in part |
 | T29 | a stopped job's archive took a wrong heir | [wrong heir of a stopped job](R4-T29-wrong-heir-of-a-stopped-job.md) |  | fixed |
 | T30 | a moved archive held input for ever | [moved archive holds input](R4-T30-moved-archive-holds-input.md) |  | fixed |
@@ -485,10 +486,10 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T37 | a repeated submit after a deletion | [repeated submit after deletion](R4-T37-repeated-submit-after-deletion.md) |  | fixed |
 | T38 | a slow broker returns and leads | [slow broker returns](R4-T38-slow-broker-returns.md) |  | fixed |
 | T39 | a new partition has no proof | [added partition has no proof](R4-T39-added-partition-has-no-proof.md) | `NewPartitionTest` | open; fixed in part |
-| T40 | a job's own upgrade rejects sound input | [own upgrade rejects sound input](R4-T40-own-upgrade-rejects-sound-input.md) | `MisfitsTest` | open; fixed in part |
+| T40 | a job's own upgrade rejects sound input | [own upgrade rejects sound input](R4-T40-own-upgrade-rejects-sound-input.md) | `MisfitsTest`, marked as A13 | open; fixed in part |
 | T41 | two stray quotes hide the rows between | [two stray quotes](R4-T41-two-stray-quotes.md) | none | open; fixed in part |
-| T42 | an heir's sink gets another registry | [heir with another registry](R4-T42-heir-with-another-registry.md) |  | fixed |
-| T43 | `accept_cluster` on a mirror fails the job | [accepted mirror fails the job](R4-T43-accepted-mirror-fails-the-job.md) |  | fixed |
+| T42 | an heir's sink gets another registry | [heir with another registry](R4-T42-heir-with-another-registry.md) | none | open; fixed in part |
+| T43 | `accept_cluster` on a mirror fails the job | [accepted mirror fails the job](R4-T43-accepted-mirror-fails-the-job.md) | none | open; fixed in part |
 | T44 | any `accept_gaps` waived old rows | [options accept too much](R4-T44-options-accept-too-much.md) |  | fixed |
 | T45 | one follower out of reach stopped a job | [only follower out of reach](R4-T45-only-follower-out-of-reach.md) |  | fixed |
 | T46 | a job lost the rules that it had kept | [kept rules were lost](R4-T46-kept-rules-were-lost.md) |  | fixed |
@@ -503,8 +504,12 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T55 | a record full of values left no remedy | [a full record leaves no remedy](R4-T55-a-full-record-leaves-no-remedy.md) | none | open; fixed in part |
 | T56 | an unopened sink takes another format | [an unopened sink takes another format](R4-T56-an-unopened-sink-takes-another-format.md) | none | open |
 | T57 | many key groups stalled a move | [many key groups stall a move](R4-T57-many-key-groups-stall-a-move.md) |  | fixed |
-| T58 | a new secret ended the coordinators |  | none | open; fixed in part |
+| T58 | a new secret ended the coordinators | [callers end coordinators](R4-T58-callers-end-coordinators-after-a-new-secret.md) | none | open; fixed in part |
 | T59 | an absent sink hid lost cuts | [absent sink hides lost cuts](R4-T59-absent-sink-hides-lost-cuts.md) | none | open; fixed in part |
+| P32 | a repeated `DELETE` gets 404 | [leads](R4-independent-tests-3.md#leads) | none | open |
+| P33 | `set --from-job` changes a nested `float` by a bit | [leads](R4-independent-tests-3.md#leads) | none | open |
+| P47 | an upgrade of functions alone pauses some jobs | [the manual](../docs/writing-jobs.md#upgrades) | none | open |
+| P51 | a sink on one of Takt's own topics is accepted | [leads](R4-independent-tests-3.md#leads) | none | open |
 | | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |
 | | a `set` just after a stop was refused | [set after a stop](R4-set-refused-just-after-a-stop.md) | | fixed |
 
@@ -526,7 +531,7 @@ These rows replace the state that the tables above give. U names what only its j
 | N35 | A sink's partition loses all rows of ef2796fd, and another producer's batch ends at the same offset. | [fixed](R4-N35-rows-that-may-have-expired.md) |
 | N187, N189 | One broker serves a compacted topic that was damaged before the upgrade: wrong values, missing keys, wrong offsets. | open; [fixed in part](R4-N187-compacted-copies-are-compared.md) |
 | L7 | Rot in a metastore member's very last record is taken for a torn write and cut. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
-| U3 | A topic's safe settings are checked only at the submit, so a later change lets acknowledged input or rows be lost or repeated unwarned. | open; [fixed in part](R4-U3-sink-settings-become-unsafe.md) |
+| U3 | A topic's safe settings were checked only at the submit. A sink still publishes into an unsafe topic if its first check fails or takes over 5 s. | open; [fixed in part](R4-U3-sink-settings-become-unsafe.md) |
 | U4 | A row over `max.message.bytes` never reaches its topic; only 256 bytes go to the rejects. | open for an added output; for a large row, [no fix possible](R4-U4-rows-that-reach-no-topic.md) |
 | K4 | An application's group whose name starts with `takt-`, and has no offset yet, can get the job's offsets and so skip its input. | open; [fixed in part](R4-K4-group-without-an-offset.md) |
 | N214 | After a restore without an archive, some batches are in neither the old nor the new sink. | open |
@@ -598,7 +603,7 @@ These rows replace the state that the tables above give. U names what only its j
 | N691 | A slow disk under state gets workers left out and key groups moved, which costs more (38 s in one run). | open; [fixed in part](R4-N691-the-first-disk-to-stall.md) |
 | N443 | A planned change makes batches late on crowded cores. | open |
 | S3, N575 | Millions of windows that close at once delay a batch by 0.5 s. | open |
-| U20 | 64 workers on 32 cores with `--spread all` are 47 s behind. | open |
+| U20 | 64 workers on 32 cores with `--spread all` are 47 s behind. With the defaults, p99 is 453 ms. | open |
 | U21 | Calls for decisions miss their 100 ms beside a million records a second, and a gateway that starts delays calls by 2 s. | open |
 | U22 | One job's backlog slows all producers of Takt's brokers, on every topic, down to 128 KiB/s. | [fixed](R4-U22-one-backlog-slowed-every-topic.md) |
 | U23 | An iterative job's recovery or upgrade replays its iterations, and each fault begins that anew: 4 to 9.5 minutes were seen, with every stop refused. | open |
@@ -606,7 +611,7 @@ These rows replace the state that the tables above give. U names what only its j
 | E10 | Kafka consumers can see a batch in part, even within one partition. | open |
 | N902 | A starved `takt status` says that a working metastore has no majority. | [fixed](R4-N902-a-starved-status.md) |
 | U24 | The same key and body get 422 from `/v1/decide` after ingest, if the body has spaces around it. | [fixed](R4-U24-spaces-around-a-body.md) |
-| U25 | The unpaced rate is a tenth below the last release's, and 13 to 15% in paired runs. | open |
+| U25 | The unpaced rate is a tenth below that of 721f7938, and 13 to 15% in paired runs. | open |
 | U26 | Up to 270,000 records were late on eight large workers, though brokers stamped them. | suspected; not tried again |
 | U27 | A broker's freeze of 6 s moved 5,059 rows and changed a decision, after W16's fix. | suspected; not tried again |
 | U28 | With twins on few cores, p99 was 56 s before any fault, and catch-ups took 164 s. | suspected; not tried again |

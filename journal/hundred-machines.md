@@ -75,7 +75,7 @@ took about 80 s to catch up. Before the cut, the worst answer of each 5 s took u
 
 ### What they showed
 
-**The answer is no for Kafka,** so 600 machines were not tried. Nothing collapses any more, and the synthetic job keeps its promise at a worker's load of the brief.
+**The answer is no for Kafka,** so 600 machines were not tried. Nothing collapses any more, and the synthetic job keeps its promise at a worker's share of the goal's load.
 
 - **The start is the worst gap.** A Kafka job's first commits are 4 to 6 s late, before any record has come, and its sink needs 20 to 50 s to catch up. A minute in, the compiler still takes 16 to 23% of a reader's or owner's core.
   A strict sink gains only what a round is shorter than a batch, and cold code makes that little. [N248](N248-late-start-of-a-kafka-sink.md) comes first.
@@ -118,7 +118,7 @@ Two losses of power and a freeze made no batch of the last job late. **Ten froze
 
 Brokers now warm themselves, sync no index in a round, and take the cuts in more logs. On one machine that took p99 at 48 and 24 partitions from 1,354 to 354 ms, but there all brokers share one disk and have no network.
 
-**Do the three Kafka jobs now stay under 400 ms?** If so, 600 are worth a run. **And do 8 workers and 8 brokers of 8 cores hold the brief's 4 million a second?** Those are four times the cores of our one machine.
+**Do the three Kafka jobs now stay under 400 ms?** If so, 600 are worth a run. **And do 8 workers and 8 brokers of 8 cores hold the goal's 4 million a second?** Those are four times the cores of our one machine.
 
 ### The runs
 
