@@ -150,7 +150,8 @@ class OwnSinkTest {
         void called(String name) {
           try {
             if (Thread.currentThread().getName().contains("loop") || Thread.currentThread().getContextClassLoader() != Lines.class.getClassLoader()) dir.resolve("misplaced").toFile().createNewFile();
-            if (dir.resolve("hang-" + name).toFile().delete()) new java.util.concurrent.Semaphore(0).acquireUninterruptibly();
+            var hang = dir.resolve("hang-" + name).toFile();
+            if (name.equals("open") ? hang.exists() : hang.delete()) new java.util.concurrent.Semaphore(0).acquireUninterruptibly();
             if (dir.resolve("threw-" + name).toFile().createNewFile()) throw new Error(name);
             if (name.equals("append1") && dir.resolve("hang-slowListing").toFile().exists()) {
               Thread.sleep(13_000);
@@ -216,9 +217,12 @@ class OwnSinkTest {
     takt("delete", "--name=logs").ok();
   }
 
-  /** With "slowListing", each append to the list takes 13 s, until one is left to end. */
+  /**
+   * With "slowListing", each append to the list takes 13 s, until one is left to end. Several
+   * workers open the sink, so every "open" hangs until one is named.
+   */
   @ParameterizedTest
-  @ValueSource(strings = {"begin", "append", "slowListing"})
+  @ValueSource(strings = {"begin", "open", "append", "slowListing"})
   void aCallOfASinkOfLogsThatNeverReturnsIsNamedAndMadeAgain(String call) throws Exception {
     Path jar = jar(LOGS, "pipeline.source(Txn.class).outputWithOrigin(\"all\");");
     Path sink = Files.createDirectory(folder.resolve("sink"));
@@ -241,6 +245,9 @@ class OwnSinkTest {
     StringBuilder said = new StringBuilder();
     while (!submit.isDone()) {
       said.append(takt("status"));
+      if (said.indexOf("does not answer") >= 0) {
+        Files.deleteIfExists(sink.resolve("hang-open"));
+      }
       Thread.sleep(200);
     }
 

@@ -2,9 +2,12 @@ package takt.connectors.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +19,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import takt.api.Lenient;
@@ -26,6 +32,7 @@ import takt.api.connector.Semantics;
 /** Under every semantics, JSON read from its bytes gives what the parser gives. */
 class PlainJsonTest {
   private static final int RECORDS = 5_000;
+  private static final Pattern ROUNDED = Pattern.compile("a (float|double) would round (\\S+) to");
   private static final List<String> ODD_VALUES =
       List.of(
           ("|-|-0|-0.0|007|00.5|+1|1.|.5|1e|1E+2|1e999|1e39|1e-999|128|-129|32768|2147483648|null"
@@ -107,7 +114,12 @@ class PlainJsonTest {
             .as(() -> semantics + ": " + new String(record, UTF_8))
             .isEqualTo(expected);
         // Strict rules reject many of the long numbers, and only the parser words a reject.
-        if (semantics.isStrict() && String.valueOf(expected).contains("would round")) {
+        Matcher rounded = ROUNDED.matcher(String.valueOf(expected));
+        if (semantics.isStrict() && rounded.find()) {
+          assertThat(new String(record, UTF_8)).contains(rounded.group(2));
+          assertThat(losesDigits(rounded.group(2), rounded.group(1).equals("float")))
+              .as("%s", expected)
+              .isTrue();
           rejects += outcome(tolerant, bytes, start, record.length) instanceof Order ? 0 : 1;
           continue;
         }
@@ -125,12 +137,35 @@ class PlainJsonTest {
     record One(double x) {}
     Decoder<One> decoder =
         new JsonDecoder<>(One.class, new RecordShape(One.class, Set.of(), Semantics.V5_TOLERANT));
+    Decoder<One> strict = Format.JSON.decoder(One.class, Set.of());
     for (int i = 0; i < 100_000; i++) {
       String number = decimal();
       byte[] bytes = ("{\"x\":" + number + "}").getBytes(UTF_8);
       assertThat(decoder.decode(bytes, 0, bytes.length))
           .isEqualTo(new One(Double.parseDouble(number)));
+      if (losesDigits(number, false)) {
+        assertThatThrownBy(() -> strict.decode(bytes, 0, bytes.length), number)
+            .hasMessageContaining("would round");
+      } else {
+        assertThat(strict.decode(bytes, 0, bytes.length))
+            .isEqualTo(new One(Double.parseDouble(number)));
+      }
     }
+  }
+
+  /**
+   * Whether a number of up to four decimals prints otherwise once read, with those or the fewest.
+   */
+  private static boolean losesDigits(String number, boolean asFloat) {
+    BigDecimal given = new BigDecimal(number);
+    double read = asFloat ? Float.parseFloat(number) : Double.parseDouble(number);
+    String shortest =
+        asFloat ? NumberOutput.toString((float) read, true) : NumberOutput.toString(read, true);
+    return given.scale() <= 4
+        && given.compareTo(new BigDecimal(shortest)) != 0
+        && Stream.of(RoundingMode.HALF_UP, RoundingMode.HALF_DOWN)
+            .noneMatch(
+                mode -> new BigDecimal(read).setScale(given.scale(), mode).compareTo(given) == 0);
   }
 
   private String order() {

@@ -13,8 +13,9 @@ public final class DeposedLeader extends FakeBrokers {
 
   public DeposedLeader() throws IOException {}
 
+  @Override
   public String topic() {
-    return TOPIC;
+    return "out._claims";
   }
 
   /** The others elect the second. */

@@ -64,6 +64,10 @@ abstract class FakeBrokers implements Closeable {
     return new KafkaConnection("127.0.0.1:" + servers.get(first).getLocalPort(), Map.of());
   }
 
+  String topic() {
+    return TOPIC;
+  }
+
   abstract PartitionData fetch(int id, FetchPartition asked);
 
   ListOffsetsPartitionResponse end(int id, int epoch, boolean ofLog) {
@@ -158,7 +162,7 @@ abstract class FakeBrokers implements Closeable {
       case DESCRIBE_PRODUCERS -> {
         lockLog();
         var part = new DescribeProducersResponseData.PartitionResponse();
-        var topic = new DescribeProducersResponseData.TopicResponse().setName(TOPIC);
+        var topic = new DescribeProducersResponseData.TopicResponse().setName(topic());
         yield new DescribeProducersResponseData()
             .setTopics(List.of(topic.setPartitions(List.of(part))));
       }
@@ -172,7 +176,7 @@ abstract class FakeBrokers implements Closeable {
         var asked = new ListOffsetsRequestData(in, request.apiVersion());
         int epoch = asked.topics().get(0).partitions().get(0).currentLeaderEpoch();
         var part = end(id, epoch, asked.replicaId() == ListOffsetsRequest.DEBUGGING_REPLICA_ID);
-        var topic = new ListOffsetsTopicResponse().setName(TOPIC).setPartitions(List.of(part));
+        var topic = new ListOffsetsTopicResponse().setName(topic()).setPartitions(List.of(part));
         yield new ListOffsetsResponseData().setTopics(List.of(topic));
       }
       default -> throw new AssertionError(request);
@@ -182,7 +186,7 @@ abstract class FakeBrokers implements Closeable {
   private DescribeConfigsResponseData settings() {
     var setting =
         new DescribeConfigsResourceResult().setName(Timestamps.SETTING).setValue(timestamps().name);
-    var result = new DescribeConfigsResult().setResourceName(TOPIC).setConfigs(List.of(setting));
+    var result = new DescribeConfigsResult().setResourceName(topic()).setConfigs(List.of(setting));
     return new DescribeConfigsResponseData().setResults(List.of(result));
   }
 
@@ -209,7 +213,7 @@ abstract class FakeBrokers implements Closeable {
             .setLeaderEpoch(epoch)
             .setReplicaNodes(copies())
             .setIsrNodes(copies().stream().filter(up::contains).toList());
-    var topic = new MetadataResponseTopic().setName(TOPIC).setTopicId(ID);
+    var topic = new MetadataResponseTopic().setName(topic()).setTopicId(ID);
     data.topics().add(topic.setPartitions(List.of(partition)));
     return data;
   }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
 import takt.api.connector.Source;
@@ -50,6 +51,9 @@ public final class SimLoader implements JobLoader {
   private @Nullable IntSupplier shifts;
   private final Map<String, List<SimSink>> sinks = new HashMap<>();
   private BiFunction<JobSpec, Program, Program> wrapper = (spec, program) -> program;
+  private BiFunction<JobSpec, List<LongFunction<Record>>, List<LongFunction<Record>>> decoding =
+      (spec, usual) -> usual;
+  private byte @Nullable [] otherJar;
 
   /** Has each sink want so many changes that give its rows other logs. */
   public void wantShifts(IntSupplier count) {
@@ -158,15 +162,27 @@ public final class SimLoader implements JobLoader {
     return new Export.Connectors(List.of(), List.of());
   }
 
+  /** Lets an upgrade bring this jar, with the same program. */
+  public void allowJar(byte[] jar) {
+    otherJar = jar;
+  }
+
   @Override
   public LoadedJob load(JobSpec spec, byte[] jar) throws IOException {
     SimJob job = Objects.requireNonNull(jobs.get(spec.name()));
-    if (!Arrays.equals(jar, job.jar())) {
+    if (!Arrays.equals(jar, job.jar()) && !Arrays.equals(jar, otherJar)) {
       throw new AssertionError("the jar of " + job.name() + " is not the one that was submitted");
     }
     Simulation.spend(LOAD_NANOS);
     Program program = compile(job);
     return new Loaded(
-        wrapper.apply(spec, program), job.log().open(spec.id(), job.workload().decoders()));
+        wrapper.apply(spec, program),
+        job.log().open(spec.id(), decoding.apply(spec, job.workload().decoders())));
+  }
+
+  /** Replaces the decoders of code that is loaded from now on. */
+  public void setDecoding(
+      BiFunction<JobSpec, List<LongFunction<Record>>, List<LongFunction<Record>>> decoding) {
+    this.decoding = decoding;
   }
 }

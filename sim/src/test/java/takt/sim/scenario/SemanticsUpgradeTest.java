@@ -1,7 +1,11 @@
 package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static takt.sim.scenario.ArchivedRun.NAME;
 
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -9,6 +13,7 @@ import takt.api.connector.Semantics;
 import takt.base.Metastore;
 import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
 import takt.engine.job.Settings;
 import takt.engine.meta.MetastorePaths;
 import takt.sim.input.SimLog;
@@ -36,29 +41,82 @@ class SemanticsUpgradeTest {
         new SimLog(
             trial.sim(), SimLog.Kind.PACED, Traffic.steady(8, 200, 2), settings.intervalMs(), 7);
     Run run = Runs.submit(trial, new Fraud(500), log, settings, 1000).until(30);
-    plant(run, Semantics.V4);
+    plant(trial, run.owner().job().name(), Semantics.V4);
+    trial.cluster().loader().setDecoding(SemanticsUpgradeTest::rejectAllIfStrict);
 
     Code code = run.finish().ledger().record().spec().code();
     assertThat(code.semantics()).isEqualTo(Semantics.V5_TOLERANT);
-    assertThat(code.tolerates(run.owner().job().jar())).as("in a rollback").isTrue();
-    assertThat(code.tolerates(new byte[1000])).as("another jar").isFalse();
+  }
+
+  @Test
+  void norAfterARollbackFromAnotherJar() {
+    ArchivedRun run = archivedUnderTolerantRules();
+    byte[] first = run.jobOn(run.trial).jar();
+    byte[] other = new byte[first.length];
+    run.trial.cluster().loader().allowJar(other);
+
+    assertThat(rulesAfterUpgrade(run, other)).isEqualTo(Semantics.V5);
+    assertThat(rulesAfterUpgrade(run, first)).isEqualTo(Semantics.V5_TOLERANT);
+    assertThat(run.awaitEnd(run.trial)).isEmpty();
+    run.assertSinkIsExact(run.trial);
+  }
+
+  @Test
+  void norInARestoredJob() {
+    ArchivedRun run = archivedUnderTolerantRules();
+    run.trial.cluster().nodes().forEach(node -> node.machine().freeze());
+    run.setUpHeirs(
+        heir -> heir.cluster().loader().setDecoding(SemanticsUpgradeTest::rejectAllIfStrict));
+
+    Trial heir = run.heir();
+
+    assertThat(run.awaitEnd(heir)).isEmpty();
+    assertThat(heir.cluster().job(NAME).spec().code().semantics()).isEqualTo(Semantics.V5_TOLERANT);
+    run.assertSinkIsExact(heir);
+  }
+
+  private static List<LongFunction<Record>> rejectAllIfStrict(
+      JobSpec spec, List<LongFunction<Record>> usual) {
+    LongFunction<Record> strict =
+        bits -> {
+          throw new IllegalArgumentException("it would be rounded");
+        };
+    return spec.code().semantics().isStrict() ? List.of(strict) : usual;
+  }
+
+  private static ArchivedRun archivedUnderTolerantRules() {
+    ArchivedRun run = new ArchivedRun(1);
+    run.until(run.trial, 30);
+    plant(run.trial, NAME, Semantics.V4);
+    run.await(
+        "the job's own upgrade",
+        () -> run.trial.cluster().job(NAME).spec().code().semantics() == Semantics.V5_TOLERANT);
+    run.until(run.trial, run.trial.cluster().head(NAME).committed() + 100);
+    return run;
+  }
+
+  private static Semantics rulesAfterUpgrade(ArchivedRun run, byte[] jar) {
+    run.ask(run.trial, admin -> admin.upgrade(NAME, NAME, jar, Map.of()));
+    run.await("the upgrade", () -> run.trial.cluster().job(NAME).upgrade() == null);
+    return run.trial.cluster().job(NAME).spec().code().semantics();
   }
 
   private static Run submittedUnder(Semantics stored) {
     Trial trial = Runs.cluster(1, 3);
     Run run =
         Runs.paced(trial, new Fraud(500), Traffic.steady(8, 200, 2), Runs.ONE_ATTEMPT).until(30);
-    plant(run, stored);
+    plant(trial, run.owner().job().name(), stored);
     return run;
   }
 
-  private static void plant(Run run, Semantics stored) {
-    run.trial().cluster().leader().machine().kill();
-    String path = MetastorePaths.job(run.owner().job().name());
-    Metastore.Found found = run.sim().metastore().peek(path);
+  private static void plant(Trial trial, String job, Semantics stored) {
+    trial.cluster().leader().machine().kill();
+    String path = MetastorePaths.job(job);
+    Metastore.Found found = trial.sim().metastore().peek(path);
     JobRecord record = JobRecord.FORMAT.decode(found.data());
     JobRecord earlier = record.withSpec(record.spec().with(with(record.spec().code(), stored)));
-    run.sim()
+    trial
+        .sim()
         .metastore()
         .plant(path, new Metastore.Found(JobRecord.FORMAT.encode(earlier), found.version()));
   }
