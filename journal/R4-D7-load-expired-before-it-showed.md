@@ -17,3 +17,6 @@ Stamping the load's pages anew at the first iteration would have done the same w
 **Cost.** A job that is stopped, failed or cancelled within its load keeps the load's rejects and lineage until it goes on, or is deleted.
 
 **Tests.** `LongLoadTest`, both of which fail without the fix.
+
+**The reproduction's mode `stopped` still exits with 1.** Its reads after the commit now get all rows, where c9991584 gives 410. But it also expects followers from before the stop to
+get the rows after the resume. A follower ends with 0 when its job stops, in both releases. To let it wait only within a load would hang a script that stops a job and then waits for its reader.

@@ -16,6 +16,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.Settings;
 import takt.engine.meta.MetastorePaths;
+import takt.sim.cluster.SimJob;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -73,6 +74,25 @@ class SemanticsUpgradeTest {
     assertThat(run.awaitEnd(heir)).isEmpty();
     assertThat(heir.cluster().job(NAME).spec().code().semantics()).isEqualTo(Semantics.V5_TOLERANT);
     run.assertSinkIsExact(heir);
+  }
+
+  @Test
+  void norInAJobThatStartsFromItsStateAndIsNoHeir() {
+    ArchivedRun run = archivedUnderTolerantRules();
+    Trial other = Runs.cluster(2, 3);
+    SimJob old = run.jobOn(other);
+    SimJob next = new SimJob(NAME, old.workload(), old.log(), old.settings(), old.jarBytes());
+    other.cluster().loader().add(next);
+
+    other
+        .cluster()
+        .ask(
+            admin -> admin.submit(next.submission().startingFrom(run.bucket.description(), "")),
+            (none, refusal) -> assertThat(refusal).isNull());
+    other.await(() -> other.cluster().job(NAME) != null, Trial.PATIENCE_MS, () -> "no job");
+
+    assertThat(other.cluster().job(NAME).spec().code().semantics())
+        .isEqualTo(Semantics.V5_TOLERANT);
   }
 
   private static List<LongFunction<Record>> rejectAllIfStrict(
