@@ -145,7 +145,7 @@ final class Listing extends SimpleFileVisitor<Path> {
     Path relative = folder.relativize(entry);
     boolean known = anyExtension || FileLayout.usualFor(relative.toString()) != null;
     if (!asksForUnderscores && UNDERSCORED.matcher(relative.toString()).find()) {
-      if (known && attributes.size() > 0) {
+      if (attributes.size() > 0) {
         perhapsHidden.add(relative.toString());
       }
     } else if (known || attributes.size() > 0) {

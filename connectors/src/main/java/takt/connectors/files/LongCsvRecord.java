@@ -12,8 +12,8 @@ final class LongCsvRecord {
   static final long BROKEN = -1;
 
   /**
-   * The record's last line and most others are as wide as the file's rows. So it may as well be
-   * rows between two stray quotes.
+   * Most of the record's lines are as wide as the file's rows. So it may as well be rows between
+   * two stray quotes.
    */
   static final long DOUBTFUL = -2;
 
@@ -41,6 +41,7 @@ final class LongCsvRecord {
     long cell = 0;
     long lastFilled = 0;
     long rowsAhead = 0;
+    boolean quoteBeginsLine = false;
     for (int next = in.read(), last = 0; next >= 0; last = next, next = in.read(), length++) {
       if (next == delimiter) {
         cell++;
@@ -49,6 +50,7 @@ final class LongCsvRecord {
       }
       if (place == Place.IN_QUOTES) {
         place = next == '"' ? Place.AFTER_QUOTE : place;
+        quoteBeginsLine = RecordEnds.isLineEnd((byte) last);
         if (RecordEnds.isLineEnd((byte) next) && !RecordEnds.isLineEnd((byte) last)) {
           rowsAhead += cell + 1 >= named && lastFilled <= header.size() ? 1 : -1;
           cell = 0;
@@ -68,8 +70,9 @@ final class LongCsvRecord {
         place = Place.IN_BARE_CELL;
       }
     }
-    boolean mayBeRows =
-        named > 0 && rowsAhead > 1 && cell + 1 >= named && lastFilled <= header.size();
+    boolean endsLikePastedText =
+        quoteBeginsLine && (cell + 1 < named || lastFilled > header.size());
+    boolean mayBeRows = named > 0 && rowsAhead > 1 && !endsLikePastedText;
     return place == Place.IN_QUOTES ? BROKEN : mayBeRows ? DOUBTFUL : length;
   }
 }

@@ -584,6 +584,25 @@ class FilesTest {
     assertThatThrownBy(() -> records(source)).hasMessageContaining("stray");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"9,nuts, bolts, 12\",1", "9,12\"", "12\""})
+  void andHoweverWideTheLineOfTheSecondIs(String closing) throws IOException {
+    String rows = ("9,8," + "x".repeat(1000) + "\n").repeat(1200);
+    write("a.csv", "sale_id,item,note\n" + rows + "1,8,\"cut off\n" + rows + closing + "\n");
+    Source source = open("");
+
+    assertThatThrownBy(() -> records(source)).hasMessageContaining("stray");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_b.csv.bz2", "_b.txt"})
+  void anUnderscoreHidesNoFileOfAnUnknownKind(String name) throws IOException {
+    write("a.csv", "sale_id,item,note\n1,2,a\n");
+    write(name, "sale_id,item,note\n3,4,b\n");
+
+    assertThatThrownBy(() -> open("")).hasMessageContaining(name);
+  }
+
   @Test
   void aBadValueOfALenientColumnHidesNoStrayDelimiter() throws IOException {
     record Tipped(long amount, @Lenient long tip, String note) {}
