@@ -114,7 +114,10 @@ final class ProtobufReaders {
         readers.add(
             sourceOf[i] == FieldNames.NONE
                 ? message -> null
-                : oneOf(byTaker.getOrDefault(i, List.of()), shape.field(i).type()));
+                : oneOf(
+                    fields.get(sourceOf[i]),
+                    byTaker.getOrDefault(i, List.of()),
+                    shape.field(i).type()));
       } catch (DecodeException e) {
         if (!shape.field(i).lenient()) {
           throw e.in(shape.field(i).name());
@@ -132,14 +135,15 @@ final class ProtobufReaders {
   }
 
   /**
-   * Reads a component that all these fields are named for. The message's own comes first, and hides
-   * the others. Among extensions, those count that a record sets. Tolerant rules reject no record
-   * for an extension, since their jars have run without seeing any.
+   * Reads a component that all these fields are named for. If the chosen one is the message's own,
+   * it hides the others. Among extensions, those count that a record sets. Tolerant rules reject no
+   * record for an extension, since their jars have run without seeing any.
    */
-  private Function<Message, @Nullable Object> oneOf(List<FieldDescriptor> rivals, ValueType target)
+  private Function<Message, @Nullable Object> oneOf(
+      FieldDescriptor chosen, List<FieldDescriptor> rivals, ValueType target)
       throws DecodeException {
-    if (!rivals.get(0).isExtension() || (rivals.size() == 1 && semantics.isStrict())) {
-      return field(rivals.get(0), target);
+    if (!chosen.isExtension() || (rivals.size() == 1 && semantics.isStrict())) {
+      return field(chosen, target);
     }
     List<Function<Message, @Nullable Object>> readers = new ArrayList<>();
     for (FieldDescriptor each : rivals) {

@@ -461,6 +461,17 @@ class MisfitsTest {
     assertThat(extended("string fee", "int64 Fee", "1805").fee()).isEqualTo(5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"V5", "V5_TOLERANT"})
+  void aComponentReadsTheFieldOfItsVeryNameWhereverThatStands(Semantics rules) throws IOException {
+    record Document(long _id) {}
+    semantics = rules;
+    String schema =
+        "syntax = \"proto2\"; message M { optional int64 id = 1; optional int64 _id = 2; }";
+
+    assertThat(decode(Format.PROTOBUF, schema, Document.class, "0008011002")._id()).isEqualTo(2);
+  }
+
   @Test
   void onlyStrictRulesRejectARecordForItsExtensions() throws IOException {
     assertThatThrownBy(() -> extended("int64 fee", "int64 fee", "10041805"))
