@@ -55,7 +55,10 @@ final class SinkRisks implements AutoCloseable {
   /** The names of the sink's unsafe settings. Blocks. */
   static Set<String> present(Topics topics, PinnedSink pinned) throws IOException {
     Set<String> names = new TreeSet<>();
-    byTopic(topics, pinned).values().forEach(risks -> names.addAll(risks.names()));
+    LeaderSettings brokers = new LeaderSettings(topics);
+    for (String name : pinned.allTopics()) {
+      names.addAll(of(topics, brokers, KafkaSink.describe(topics, name)).names());
+    }
     return names;
   }
 
@@ -84,12 +87,15 @@ final class SinkRisks implements AutoCloseable {
     thread.interrupt();
   }
 
-  private static Map<String, TopicRisks> byTopic(Topics topics, PinnedSink pinned)
-      throws IOException {
+  /** The sink publishes on without a topic that gets no rows, so that must not end the checks. */
+  private Map<String, TopicRisks> ofExistingTopics(Topics topics) throws IOException {
     LeaderSettings brokers = new LeaderSettings(topics);
     Map<String, TopicRisks> all = new LinkedHashMap<>();
     for (String name : pinned.allTopics()) {
-      all.put(name, of(topics, brokers, KafkaSink.describe(topics, name)));
+      TopicDescription topic = topics.describe(name).orElse(null);
+      if (topic != null) {
+        all.put(name, of(topics, brokers, topic));
+      }
     }
     return all;
   }
@@ -99,7 +105,7 @@ final class SinkRisks implements AutoCloseable {
       try (Topics topics = new Topics(pinned.connection())) {
         do {
           home.requireAt(topics);
-          refusal = refusalOf(byTopic(topics.tryingOnce(), pinned));
+          refusal = refusalOf(ofExistingTopics(topics.tryingOnce()));
           firstCheck.complete(true);
         } while (pause());
       } catch (IOException | RuntimeException e) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.Logs;
+import takt.kafka.SharedBroker;
 
 /** Settings of a sink's topics that change while the job runs. */
 @Timeout(180)
@@ -71,6 +72,25 @@ class SinkReviewTest {
         OpenSink sink = first.with(provider.completed(first.pinned(), first.address()))) {
       SinkLimitsTest.set(topic, setting, "true");
       while (!refusalOfAMarker(sink).contains(setting)) {
+        Thread.sleep(100);
+      }
+      try (OpenSink restarted = sink.with(sink.pinned())) {
+        assertThat(refusalOfAMarker(restarted)).contains(setting);
+      }
+    }
+  }
+
+  @Test
+  void norIfAnotherOfItsTopicsHasBeenDeleted() throws Exception {
+    String setting = "unclean.leader.election.enable";
+    try (OpenSink first = OpenSink.begin(topic, "");
+        OpenSink sink = first.with(provider.completed(first.pinned(), first.address()))) {
+      SinkLimitsTest.set(topic, setting, "true");
+      while (!refusalOfAMarker(sink).contains(setting)) {
+        Thread.sleep(100);
+      }
+      SharedBroker.ADMIN.deleteTopics(List.of(topic + ".rejects")).all().get();
+      while (SharedBroker.TOPICS.describe(topic + ".rejects").isPresent()) {
         Thread.sleep(100);
       }
       try (OpenSink restarted = sink.with(sink.pinned())) {
