@@ -56,9 +56,23 @@ public sealed interface Skip {
     }
   }
 
-  /** A record of a join, by its content, in all its pairs from now on. */
+  /**
+   * A record of a join, by its content, in all its pairs from now on. The hash begins with a tag of
+   * the join and the key, so that only that key's records need to be compared.
+   */
   record Joined(long hash) implements Skip {
     private static final Pattern FORM = Pattern.compile("joined/([0-9a-f]{16})");
+    private static final int CONTENT_BITS = 48;
+
+    public static Joined of(int tag, long contentHash) {
+      return new Joined(
+          ((long) tag << CONTENT_BITS) | (contentHash >>> (Long.SIZE - CONTENT_BITS)));
+    }
+
+    /** The first bits of a hash. */
+    public static int tagOf(long hash) {
+      return (int) (hash >>> CONTENT_BITS);
+    }
 
     @Override
     public String text() {

@@ -20,7 +20,9 @@ class ActivityTest {
   private Lane lane;
 
   private <T> T telling(T result) {
-    told.add(lane.activity().what());
+    Activity activity = lane.activity();
+    assertThat(activity.what()).as("what each look pays for").doesNotContain("\"first\"");
+    told.add(activity.what() + activity.detail().get());
     return result;
   }
 
@@ -64,7 +66,11 @@ class ActivityTest {
                   .join("j", a -> 1, b -> 1, near, near, Long.class, (a, b) -> telling(1L));
             });
     run(job, Map.of());
-    assertThat(told).singleElement().asString().contains("the pair").doesNotContain("offset");
+    assertThat(told)
+        .singleElement()
+        .asString()
+        .contains("a pair: {\"first\"")
+        .doesNotContain("offset");
 
     Skip skip = Skip.parse(told.get(0).replaceAll(".*[(](0/\\w+).*", "$1"));
     run(job, Map.of(skip.parameter(), Skip.PARAMETER_VALUE));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -254,6 +255,37 @@ class PoisonedPairsTest {
     assertThat(catchThrowableOfType(JobDriver.HeldException.class, run::runBatch))
         .as("the next partner's batch")
         .isNull();
+  }
+
+  /** Counts how often it is encoded, since nothing else reads that field. */
+  record Watched(long timeMs, long unread) {
+    static final AtomicLong ENCODINGS = new AtomicLong();
+
+    @Override
+    public long unread() {
+      ENCODINGS.incrementAndGet();
+      return unread;
+    }
+  }
+
+  @Test
+  void aSkipCostsThePairsOfOtherKeysNothing() {
+    Job job = keeping(Watched.class, event -> new Watched(event.timeMs(), 0), Watched::timeMs);
+    JobDriver<Event> run = JobDriver.start(job, Event.class);
+    run.skip("joined/0123456789abcdef");
+    run.send(Jobs.at(1000, 1004)).runBatch();
+    long withSkip = encodingsForAPartner(run);
+
+    assertThat(withSkip)
+        .isEqualTo(
+            encodingsForAPartner(
+                JobDriver.start(job, Event.class).send(Jobs.at(1000, 1004)).runBatch()));
+  }
+
+  private static long encodingsForAPartner(JobDriver<Event> run) {
+    long before = Watched.ENCODINGS.get();
+    run.send(Jobs.at(1005)).runBatch();
+    return Watched.ENCODINGS.get() - before;
   }
 
   record Paid(long timeMs) {}

@@ -1,6 +1,5 @@
 package takt.engine.code;
 
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,9 @@ public final class StuckCodeWatchdog {
   /** How many looks the code has to answer an interrupt. */
   private static final int INTERRUPTS = 3;
 
+  /** A detail holds up the caller's loop, so code that is only slow gets none. */
+  private static final int LOOKS_FOR_DETAIL = 5;
+
   private final Strand strand;
   private final Supplier<@Nullable Activity> activity;
   private final AtomicBoolean hasGotOn = new AtomicBoolean();
@@ -26,6 +28,7 @@ public final class StuckCodeWatchdog {
   private @Nullable Activity last;
   private int looks;
   private int interrupts;
+  private String detail = "";
   private String stuckIn = "";
 
   /**
@@ -47,17 +50,29 @@ public final class StuckCodeWatchdog {
     task = now;
     Activity current = now == 0 ? null : activity.get();
     String place = sameTask ? strand.placeInJob() : "";
-    if (sameTask && Objects.equals(current, last) && (current != null || !place.isEmpty())) {
+    if (sameTask && (current != null ? current.isSameAs(last) : last == null && !place.isEmpty())) {
       looks++;
+      if (current != null && looks == LOOKS_FOR_DETAIL) {
+        detail = detailOf(current);
+      }
       stuckIn =
-          (current == null ? "the job's code" : current.what())
+          (current == null ? "the job's code" : current.what() + detail)
               + (place.isEmpty() ? "" : ", in " + place);
     } else {
       looks = 0;
       interrupts = 0;
+      detail = "";
     }
     last = current;
     return looks;
+  }
+
+  private static String detailOf(Activity activity) {
+    try {
+      return activity.detail().get();
+    } catch (RuntimeException hasMovedOn) {
+      return "";
+    }
   }
 
   /** Hears, on any thread, of progress that the activity does not show. */

@@ -55,6 +55,19 @@ class StuckCodeWatchdogTest {
   }
 
   @Test
+  void aCostlyDetailIsMadeOnceAndNotForCodeThatIsOnlySlow() {
+    AtomicLong made = new AtomicLong();
+    StuckCodeWatchdog watchdog =
+        new StuckCodeWatchdog(
+            busy, () -> new Activity(1, "a pair", () -> ": " + made.incrementAndGet()));
+    for (int look = 0; look < 20; look++) {
+      assertThat(watchdog.look()).isEqualTo(look);
+      assertThat(made).hasValue(look < 5 ? 0 : 1);
+    }
+    assertThat(watchdog.stuckIn()).startsWith("a pair: 1, in ");
+  }
+
+  @Test
   void codeThatStandsStillIsInterruptedBeforeItsNodeRestarts() {
     StuckCodeWatchdog watchdog = new StuckCodeWatchdog(busy, () -> new Activity(1, "stage 1"));
     for (int look = 0; look < 5; look++) {

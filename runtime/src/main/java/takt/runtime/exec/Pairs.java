@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +33,23 @@ public final class Pairs {
     private final Object record;
     private final boolean isFirst;
     private final List<?> partners;
+    private final Supplier<String> keyAsJson;
     private long @Nullable [] suspects;
+    private int keyTag = -1;
+
+    /** The name of the record that has come, if any of its key's may be skipped. */
+    private @Nullable Skip ownSkip;
 
     /**
      * @param suspects the hashes of the key's, the latest last
      */
-    public Match(Object record, boolean isFirst, List<?> partners, long @Nullable [] suspects) {
+    public Match(
+        Object record,
+        boolean isFirst,
+        List<?> partners,
+        Supplier<String> keyAsJson,
+        long @Nullable [] suspects) {
+      this.keyAsJson = keyAsJson;
       this.record = record;
       this.isFirst = isFirst;
       this.partners = partners;
@@ -92,6 +104,9 @@ public final class Pairs {
    */
   public void make(Match match) {
     int place = frame.path.size - 1;
+    if (stage.skips.hasJoined() && stage.skips.hasJoined(keyTag(match))) {
+      match.ownSkip = skipOf(match, match.isFirst, match.record);
+    }
     for (Object partner : match.partners) {
       Object first = match.isFirst ? match.record : partner;
       Object second = match.isFirst ? partner : match.record;
@@ -113,9 +128,9 @@ public final class Pairs {
         String pair = asJson(join.firstAsJson.apply(first), join.secondAsJson.apply(second));
         stage.skips.check(stage.skips.ofPair(join.name, pair));
       }
-      if (stage.skips.hasJoined()) {
-        stage.skips.check(skipOf(1, join.firstAsJson.apply(first)));
-        stage.skips.check(skipOf(2, join.secondAsJson.apply(second)));
+      if (match.ownSkip != null) {
+        stage.skips.check(match.ownSkip);
+        stage.skips.check(skipOf(match, !match.isFirst, match.isFirst ? second : first));
       }
       next.accept(UserCode.result(join.result.apply(first, second)));
       return true;
@@ -134,7 +149,7 @@ public final class Pairs {
   /** Its origin is only its later record, which may be sound. */
   private String name(Object first, Object second) {
     String pair = asJson(join.firstAsJson.apply(first), join.secondAsJson.apply(second));
-    return "the pair %s (%s for `takt skip`)"
+    return ": %s (%s for `takt skip`)"
         .formatted(UserCode.shortened(pair), stage.skips.ofPair(join.name, pair).text());
   }
 
@@ -152,22 +167,31 @@ public final class Pairs {
             pair,
             known.length > 0,
             () -> stage.skips.ofPair(join.name, pair),
-            () -> advice(firstJson, secondJson));
+            () -> advice(match, first, second));
     if (outcome != FailedRecords.Outcome.TRY_AGAIN) {
       Arrays.stream(outcome == FailedRecords.Outcome.STRUCK ? both : known).forEach(match::suspect);
     }
     return outcome != FailedRecords.Outcome.TRY_AGAIN;
   }
 
-  private Skip skipOf(int side, String json) {
-    return new Skip.Joined(hash(side, join.name + NULL_FIELD.matcher(json).replaceAll("")));
+  private Skip skipOf(Match match, boolean isFirst, Object record) {
+    String json = (isFirst ? join.firstAsJson : join.secondAsJson).apply(record);
+    return Skip.Joined.of(
+        keyTag(match), hash(isFirst ? 1 : 2, join.name + NULL_FIELD.matcher(json).replaceAll("")));
+  }
+
+  private int keyTag(Match match) {
+    if (match.keyTag < 0) {
+      match.keyTag = Skip.Joined.tagOf(hash(0, join.name + match.keyAsJson.get()));
+    }
+    return match.keyTag;
   }
 
   /** Under earlier semantics, some nodes may not know such a skip. */
-  private String advice(String firstJson, String secondJson) {
+  private String advice(Match match, Object first, Object second) {
     return stage.semantics().atLeastV5()
         ? "(to reject all pairs of its first record, skip %s; of its second, %s) "
-            .formatted(skipOf(1, firstJson).text(), skipOf(2, secondJson).text())
+            .formatted(skipOf(match, true, first).text(), skipOf(match, false, second).text())
         : "";
   }
 

@@ -2,6 +2,7 @@ package takt.runtime.exec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ public final class SkipCheck {
   private long[] offsetBits = {};
   private boolean hasFirings;
   private boolean hasLoaded;
-  private boolean hasJoined;
+  private final BitSet joinedTags = new BitSet();
 
   SkipCheck(Frame frame, Plan plan, int depth, Steps steps) {
     semantics = plan.semantics();
@@ -79,7 +80,9 @@ public final class SkipCheck {
           offsetBits[wordOf(input.offset())] |= 1L << input.offset();
         }
         hasLoaded |= skip instanceof Skip.Loaded;
-        hasJoined |= skip instanceof Skip.Joined;
+        if (skip instanceof Skip.Joined joined) {
+          joinedTags.set(Skip.Joined.tagOf(joined.hash()));
+        }
       }
     }
     hasFirings =
@@ -112,7 +115,11 @@ public final class SkipCheck {
   }
 
   boolean hasJoined() {
-    return hasJoined;
+    return !joinedTags.isEmpty();
+  }
+
+  boolean hasJoined(int keyTag) {
+    return joinedTags.get(keyTag);
   }
 
   void check(Skip name) {

@@ -337,7 +337,11 @@ public final class Stage {
       return null;
     }
     try {
-      return new Activity(serial, "stage %d (%s), on %s".formatted(depth, operator, subject()));
+      Supplier<String> ofPair = pair;
+      String on = "stage %d (%s), on ".formatted(depth, operator);
+      return ofPair == null
+          ? new Activity(serial, on + subject())
+          : new Activity(serial, on + "a pair", ofPair);
     } catch (RuntimeException hasMovedOn) {
       return null;
     }
@@ -345,10 +349,7 @@ public final class Stage {
 
   /** Names nothing that an operator could skip in vain. */
   private String subject() {
-    Supplier<String> ofPair = pair;
-    if (ofPair != null) {
-      return ofPair.get();
-    } else if (blockRecords > 1) {
+    if (blockRecords > 1) {
       return "a block of %d records (an upgrade to blocks of 1 shows which is at fault)"
           .formatted(blockRecords);
     } else if (frame.partition() >= 0) {

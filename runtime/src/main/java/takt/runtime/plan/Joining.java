@@ -137,7 +137,14 @@ final class Joining {
       Object[] newest = (Object[]) value[part == FIRST ? SECOND : FIRST];
       other.forEachBetween(newest, fromMs, time + reachMs, found);
       if (!partners.isEmpty()) {
-        var match = new Pairs.Match(record, part == FIRST, partners, (long[]) value[SUSPECTS]);
+        var match =
+            new Pairs.Match(
+                record,
+                part == FIRST,
+                partners,
+                () ->
+                    WindowedFlow.toJson(stream.keyCodec(), key.key(), stream.input().job.semantics),
+                (long[]) value[SUSPECTS]);
         key.emit(match);
         if (!Arrays.equals(match.suspects(), (long[]) value[SUSPECTS])) {
           value[SUSPECTS] = match.suspects();
