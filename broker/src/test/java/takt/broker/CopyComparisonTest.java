@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import takt.knownbugs.KnownBug;
 
 /** Three brokers start on copies of a compacted log, which are given as {@link Histories}. */
 @Timeout(60)
@@ -105,6 +106,27 @@ class CopyComparisonTest {
     brokers.folder(1).distrust(LOG, Set.of());
     assertThat(CopyComparison.findBetter(brokers.folder(0), LOG, own, own.end(), List.of(donor)))
         .isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "N187", failsWith = "[the copy that is served]")
+  void aWrongCopyIsNotServedBesideOnlyOneOther(@TempDir Path root) throws IOException {
+    try (StoppedBrokers two = new StoppedBrokers(root, 3)) {
+      two.createTopic("input", List.of(0, 1), 0, 1, 2);
+      var policy = new ConfigRecord().setResourceName("input").setName("cleanup.policy");
+      two.commit(2, policy.setValue("compact"), 0, 1, 2);
+      var reach = new RecordedLogEnd(Folders.TOPIC, 0, 3, Histories.EPOCH, 3, Histories.EPOCH);
+      for (int broker = 0; broker < 2; broker++) {
+        Histories.write(two.folder(broker).path(LOG), broker == 0 ? "- a=9 b=1" : "- a=2 b=1");
+        two.folder(broker).ledger().change(LOG, old -> reach);
+      }
+
+      two.catchUp(0);
+
+      assertThat(Folders.bytes(two.folder(0).path(LOG)))
+          .as("the copy that is served")
+          .isEqualTo(Folders.bytes(two.folder(1).path(LOG)));
+    }
   }
 
   private List<byte[]> write(List<String> histories) throws IOException {

@@ -2,6 +2,7 @@ package takt.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.broker.Folders.LOG;
 import static takt.broker.Folders.TOPIC;
 import static takt.broker.Folders.bytes;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import takt.knownbugs.KnownBug;
 
 /** Five brokers, of which the last two do not vote. */
 @Timeout(60)
@@ -298,6 +300,24 @@ class LostMetadataTest {
     Files.createDirectory(unwritable);
     catchUp.attempt();
     assertThat(unwritable).isEmptyDirectory();
+  }
+
+  @Test
+  @KnownBug(id = "R4-D10", failsWith = "[the refusal to serve]")
+  void norIfTheirFolderBecomesWritableAfterTheLoss(@TempDir Path dir) throws IOException {
+    Path unwritable = Files.createFile(dir.resolve("keys"));
+    BrokerOptions options = brokers.options(0).withClusterFolder(Optional.of(unwritable));
+    var unused = acknowledgeWithoutTheThird();
+    new FoundingNote(options).write();
+    for (int broker = 0; broker < 5; broker++) {
+      empty(broker);
+    }
+    Files.delete(unwritable);
+    Files.createDirectory(unwritable);
+
+    assertThat(String.valueOf(catchThrowable(new CatchUp(options, brokers.folder(0))::attempt)))
+        .as("the refusal to serve")
+        .contains("all records of all topics");
   }
 
   /** Broker 0 has gone on alone, in the same epoch as the others. */

@@ -22,7 +22,14 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.Exit;
@@ -118,6 +125,16 @@ public final class SharedBroker {
   public static void deleteTopic(String name) throws Exception {
     ADMIN.deleteTopics(List.of(name)).all().get();
     while (TOPICS.exists(name)) {
+      Thread.sleep(10);
+    }
+  }
+
+  /** Denies every login all rights on a topic, and returns once the broker does so. */
+  public static void hide(String topic) throws Exception {
+    var resource = new ResourcePattern(ResourceType.TOPIC, topic, PatternType.LITERAL);
+    var nobody = new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY);
+    ADMIN.createAcls(List.of(new AclBinding(resource, nobody))).all().get();
+    while (ADMIN.listTopics().names().get().contains(topic)) {
       Thread.sleep(10);
     }
   }

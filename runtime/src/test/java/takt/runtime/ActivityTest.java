@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import takt.api.Aggregator;
 import takt.api.Job;
 import takt.api.Windows;
+import takt.knownbugs.KnownBug;
 
 /** What a lane says of a call that is under way, as the status would if that never returned. */
 class ActivityTest {
@@ -49,6 +50,27 @@ class ActivityTest {
 
     run(blocksOf(1), Map.of());
     assertThat(told).last().asString().contains("partition 0, offset 1");
+  }
+
+  @Test
+  @KnownBug(id = "R4-T48", failsWith = "[the record at which the block stands]")
+  void theRecordAtWhichABlockHangsIsNamed() throws IOException {
+    Job job =
+        Lines.job(
+            lines ->
+                lines.mapBlocks(
+                    2,
+                    Lines.Line.class,
+                    (block, context) ->
+                        block.stream()
+                            .map(line -> line.text().equals("b") ? telling(line) : line)
+                            .toList()));
+    run(job, Map.of());
+
+    assertThat(told).hasSize(1);
+    assertThat(told.get(0))
+        .as("the record at which the block stands")
+        .contains("partition 0, offset 1");
   }
 
   @Test

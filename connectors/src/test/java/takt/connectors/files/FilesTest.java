@@ -530,6 +530,16 @@ class FilesTest {
   }
 
   @Test
+  @KnownBug(id = "R4-T41", failsWith = "[the row between the quotes]")
+  void norDoAFewRowsVanishInOneCell() throws IOException {
+    write("a.csv", "sale_id,item,note\n1,tea,\"cut off\n2,milk,fresh\n3,screen,27\"\n");
+
+    assertThat(records(open("")))
+        .as("the row between the quotes")
+        .anyMatch(each -> each.endsWith("2/milk"));
+  }
+
+  @Test
   void aFileThatAnUnderscoreMayHideIsRefusedUntilThePatternDecides() throws IOException {
     Files.createDirectories(folder.resolve("_day=2"));
     for (String name : List.of("a.csv", "_9fA.csv", "_day=2/b.csv", "_SUCCESS", "_manifest.json")) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.kafka.SharedBroker;
 import takt.kafka.Topics;
+import takt.knownbugs.KnownBug;
 
 /**
  * Kafka shows each partition on its own. Here another producer's open transaction hides the end of
@@ -37,6 +38,19 @@ class PartialBatchTest {
 
       other.commitTransaction();
       assertThat(SharedBroker.values(topic)).containsExactlyInAnyOrder("row", "row", "open");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "E10", failsWith = "[the rows of a batch that is written in part]")
+  void noRowShowsBeforeItsBatchIsWhole() throws Exception {
+    String topic = newTopic(1);
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      sink.append(sink.start(0), "the first of two");
+
+      assertThat(SharedBroker.values(topic))
+          .as("the rows of a batch that is written in part")
+          .isEmpty();
     }
   }
 

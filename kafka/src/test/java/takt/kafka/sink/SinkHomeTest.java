@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** Another cluster at the sink's address is played by a plan that names another than the shared. */
 @Timeout(120)
@@ -110,6 +111,22 @@ class SinkHomeTest {
       from(mirror, "a", 1).reconnect(acceptance() + "&accept_repeats=2").close();
 
       try (OpenSink moved = from(mirror, "a", 2).reconnect(acceptance())) {
+        moved.append(moved.start(0), "c");
+        moved.list(moved.start(moved.listLog()), 1);
+      }
+      assertThat(SharedBroker.values(topic)).containsExactly("a", "b", "c");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-T43", failsWith = "another job from the same export")
+  void alsoIfTheMirrorCopiesAMarkerAfterTheMove() throws Exception {
+    String topic = SharedBroker.newName();
+    try (OpenSink mirror = OpenSink.begin(topic, "")) {
+      mirror.append(mirror.start(0), "a", "b");
+      try (OpenSink moved = from(mirror, "a", 2).reconnect(acceptance());
+          OpenSink lagging = mirror.with(mirror.pinned())) {
+        lagging.list(lagging.start(lagging.listLog()), 0);
         moved.append(moved.start(0), "c");
         moved.list(moved.start(moved.listLog()), 1);
       }

@@ -2,6 +2,7 @@ package takt.kafka.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.SharedBroker.ADMIN;
 import static takt.kafka.SharedBroker.createTopic;
 import static takt.kafka.SharedBroker.newName;
@@ -60,6 +61,38 @@ class SinkLimitsTest {
       assertThat(values(topic)).filteredOn(value -> !value.startsWith("x")).isEqualTo(words);
       assertThatThrownBy(() -> sink.append(end, String.join("", noise(3_000))))
           .hasMessageContaining("no longer takes a row of");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-D11", failsWith = "[the row after the large one]")
+  void aRowThatWasCommittedBeforeTheLimitFellHoldsUpNoOther() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      lowerLimit();
+      publish(sink, 0, List.of(String.join("", noise(3_000)), "next"), 0);
+
+      assertThat(values(topic))
+          .filteredOn("next"::equals)
+          .as("the row after the large one")
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-B13", failsWith = "[the advice]")
+  void theAdviceForAMissingAclIsAboutTheLogin() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "");
+        Logs logs =
+            new KafkaSinkProvider().open(sink.pinned(), OpenSink.JOB).open(sink.opening().plan())) {
+      SharedBroker.hide(topic);
+      LogException trouble;
+      do {
+        trouble =
+            (LogException)
+                catchThrowable(logs.find(0, sink.opening().tips().get(0))::join).getCause();
+      } while (!trouble.getMessage().contains("Not authorized"));
+
+      assertThat(trouble.remedy()).as("the advice").containsAnyOf("ACL", "login");
     }
   }
 

@@ -26,6 +26,7 @@ import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
 import takt.api.connector.WholeBatch;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** A sink that 0dc1a56 has filled in transactions. */
 @Timeout(120)
@@ -71,6 +72,29 @@ class SinkOfVersion1Test {
     }
     try (OpenSink open = begin(sink)) {
       open.append(open.start(0), "unclaimed");
+    }
+
+    OpenSink.assertFailsWith("before a restore", sinkOfVersion1()::begin);
+  }
+
+  @Test
+  @KnownBug(id = "N120", failsWith = "no failure with 'before a restore'")
+  void alsoIfAnotherProducerHasWrittenATransactionSince() throws Exception {
+    LogSink sink = sinkOfVersion1();
+    try (var writer = oldWriter("0")) {
+      oldTransaction(writer, 0, "committed", 5, 5);
+      writer.commitTransaction();
+    }
+    try (OpenSink open = begin(sink);
+        var other = SharedBroker.producer(Map.of("transactional.id", topic))) {
+      open.append(open.start(0), "unclaimed");
+      other.initTransactions();
+      other.beginTransaction();
+      other.send(SharedBroker.record(topic, 0, System.currentTimeMillis(), "other")).get();
+      other.commitTransaction();
+    }
+    while (!SharedBroker.values(topic).contains("other")) {
+      Thread.sleep(10);
     }
 
     OpenSink.assertFailsWith("before a restore", sinkOfVersion1()::begin);

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.Logs;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** Settings of a sink's topics that change while the job runs. */
 @Timeout(180)
@@ -76,6 +77,23 @@ class SinkReviewTest {
       }
       try (OpenSink restarted = sink.with(sink.pinned())) {
         assertThat(refusalOfAMarker(restarted)).contains(setting);
+      }
+    }
+  }
+
+  /** The check fails at the topic of rejects, which no marker needs. */
+  @Test
+  @KnownBug(id = "U3", failsWith = "[the refusal of a marker]")
+  void norIfItsFirstCheckFails() throws Exception {
+    String setting = "unclean.leader.election.enable";
+    try (OpenSink first = OpenSink.begin(topic, "")) {
+      String rejects = PinnedSink.read(first.pinned()).topics().get(1);
+      SharedBroker.set(topic, setting, "true");
+      SharedBroker.hide(rejects);
+      try (OpenSink sink = first.with(provider.completed(first.pinned(), first.address()))) {
+        assertThat(refusalOfAMarker(sink))
+            .as("the refusal of a marker")
+            .containsAnyOf(setting, rejects);
       }
     }
   }

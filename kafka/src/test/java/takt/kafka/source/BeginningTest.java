@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 @Timeout(120)
 class BeginningTest {
@@ -123,6 +124,28 @@ class BeginningTest {
       }
 
       assertThat(run.values()).contains("early0").doesNotContain("early1");
+    }
+  }
+
+  /** The record is stamped after the start, so the job reads it however the transaction ends. */
+  @Test
+  @KnownBug(id = "R4-T13", failsWith = "an open transaction hides where the job begins")
+  void alsoBehindAnOpenTransaction() throws Exception {
+    try (ReaderRun run = new ReaderRun(topic, "start=" + Instant.ofEpochMilli(past + 400));
+        var inlet = new TopicIngest(run.pinned, run.job.jobName(), run.job.jobId());
+        var other =
+            SharedBroker.producer(
+                Map.of("transactional.id", topic, "transaction.timeout.ms", 600_000))) {
+      other.initTransactions();
+      other.beginTransaction();
+      long open =
+          other
+              .send(SharedBroker.record(topic, 1, System.currentTimeMillis(), "open"))
+              .get()
+              .offset();
+      send(topic, 1, System.currentTimeMillis(), "request");
+
+      assertThat(inlet.passesOver(1, open + 1).get()).isFalse();
     }
   }
 

@@ -7,10 +7,12 @@ import static takt.kafka.SharedBroker.newTopic;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.kafka.SharedBroker;
+import takt.knownbugs.KnownBug;
 
 /** Settings that guard a job's input are checked for its whole life, by every process. */
 @Timeout(120)
@@ -42,6 +44,18 @@ class RiskWatchTest {
       }
       run.delete();
       assertThat(Groups.offsets(SharedBroker.TOPICS, group)).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownBug(id = "R4-D8", failsWith = "[the refusal of input]")
+  void norOneThatCameBetweenItsSubmitAndTheUpgrade() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun run = ofVersion4(topic)) {
+      SharedBroker.set(topic, UNCLEAN, "true");
+      try (TopicIngest upgraded = watching(run)) {
+        assertThat(upgraded.whyUnsafe().orElse("")).as("the refusal of input").contains(UNCLEAN);
+      }
     }
   }
 

@@ -33,6 +33,7 @@ import takt.connectors.Pins;
 import takt.kafka.KafkaConnection;
 import takt.kafka.SharedBroker;
 import takt.kafka.Topics;
+import takt.knownbugs.KnownBug;
 
 /** Cuts and traces that a job cannot see do not count as absent. */
 @Timeout(120)
@@ -93,6 +94,27 @@ class UnknownCutsTest {
   }
 
   @Test
+  @KnownBug(id = "R4-T15", failsWith = "[the refusal of the other cluster]")
+  void alsoFromAJobOfTheLastRelease(@TempDir Path dir) throws Exception {
+    try (ReaderRun live = new ReaderRun(newTopic(1), "");
+        PlainKafka other = new PlainKafka(dir);
+        Topics there = new Topics(new KafkaConnection(other.bootstrap, Map.of()))) {
+      String misled =
+          Pins.with(live.pinned, "/cuts", "connection", there.connection())
+              .replace("\"version\":5", "\"version\":4")
+              .replace(",\"accepted\":[]", "");
+      CutTopic.Pin cuts = requireNonNull(PinnedTopic.read(misled).cuts());
+      var unused = there.createIfMissing(cuts.topic(), 1, cuts.settings());
+
+      try (Source source = provider.open(misled, live.job)) {
+        assertThat(String.valueOf(catchThrowable(source::partitions)))
+            .as("the refusal of the other cluster")
+            .contains("another Kafka cluster");
+      }
+    }
+  }
+
+  @Test
   void aJobThatMayOnlyReadItsInputLeavesATrace() throws Exception {
     String topic = newTopic(1);
     send(topic, 0, System.currentTimeMillis(), "cut");
@@ -141,6 +163,56 @@ class UnknownCutsTest {
   @Test
   void aLossShowsAfterTheGroupsHaveExpired() throws Exception {
     String topic = newTopic(1);
+    deleteCuts(readByAJobWhoseGroupsHaveExpired(topic));
+
+    assertThatThrownBy(() -> new ReaderRun(topic, "").close())
+        .hasMessageContaining("those cuts are lost");
+  }
+
+  @Test
+  @KnownBug(id = "E1", failsWith = "[the backfill's refusal]")
+  void alsoIfTheTraceIsDeletedToo() throws Exception {
+    String topic = newTopic(1);
+    PinnedTopic pinned = readByAJobWhoseGroupsHaveExpired(topic);
+    deleteCuts(pinned);
+    SharedBroker.deleteTopic(traceOf(pinned));
+
+    assertNoBackfillOf(topic);
+  }
+
+  /** While a sink is away, the source hears what is reached, and nothing of what is committed. */
+  @Test
+  @KnownBug(id = "R4-T59", failsWith = "[the backfill's refusal]")
+  void aLossShowsThoughTheSinkIsAwayAndTheLoginMayWriteNoTrace() throws Exception {
+    String topic = newTopic(1);
+    send(topic, 0, System.currentTimeMillis(), "cut");
+    PinnedTopic pinned;
+    try (ReaderRun live = new ReaderRun(topic, "").until(1)) {
+      pinned = PinnedTopic.read(live.pinned);
+      deny(ResourceType.TOPIC, traceOf(pinned), AclOperation.ALL);
+      while (ReachLog.addTo(new HashMap<>(), TOPICS, requireNonNull(pinned.cuts()).topic())) {
+        Thread.sleep(10);
+      }
+      var unused = catchThrowable(() -> live.source.reached(live.positions()));
+    }
+    deleteCuts(pinned);
+
+    assertNoBackfillOf(topic);
+  }
+
+  private static void assertNoBackfillOf(String topic) {
+    assertThat(String.valueOf(catchThrowable(() -> new ReaderRun(topic, "").close())))
+        .as("the backfill's refusal")
+        .contains("those cuts are lost");
+  }
+
+  private static String traceOf(PinnedTopic pinned) {
+    return requireNonNull(pinned.cuts())
+        .topic()
+        .replace(CutTopicSetup.PREFIX, DeletedJobs.TRACE_PREFIX);
+  }
+
+  private static PinnedTopic readByAJobWhoseGroupsHaveExpired(String topic) throws Exception {
     send(topic, 0, System.currentTimeMillis(), "cut");
     PinnedTopic pinned;
     try (ReaderRun live = new ReaderRun(topic, "").until(1).report()) {
@@ -151,9 +223,7 @@ class UnknownCutsTest {
         Groups.delete(TOPICS, group.getKey());
       }
     }
-    deleteCuts(pinned);
-    assertThatThrownBy(() -> new ReaderRun(topic, "").close())
-        .hasMessageContaining("those cuts are lost");
+    return pinned;
   }
 
   @Test
