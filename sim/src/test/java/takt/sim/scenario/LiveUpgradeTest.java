@@ -18,6 +18,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
 import takt.engine.protocol.Hold;
+import takt.knownbugs.KnownBug;
 import takt.runtime.Step;
 import takt.sim.cluster.SimJob;
 import takt.sim.input.Traffic;
@@ -47,6 +48,24 @@ class LiveUpgradeTest {
     assertThat(after.twin()).isEqualTo(before.twin());
     assertThat(run.finish().catchUpMs(sinceMs)).isZero();
     assertThat(run.manifests()).allMatch(m -> m.revision() == (m.batch() <= lastOld ? 0 : 1));
+  }
+
+  @Test
+  @KnownBug(id = "P47", failsWith = "[the attempt after the upgrade]")
+  void norDoesThatOfAJobWithAnArchive() {
+    ArchivedRun run = new ArchivedRun(1);
+    var cluster = run.trial.cluster();
+    run.until(run.trial, 60);
+    JobRecord before = cluster.job(ArchivedRun.NAME);
+    var options = before.spec().code().options();
+    byte[] jar = run.jobOn(run.trial).jar();
+
+    run.ask(run.trial, admin -> admin.upgrade(ArchivedRun.NAME, ArchivedRun.NAME, jar, options));
+    run.await("the upgrade", () -> cluster.job(ArchivedRun.NAME).spec().code().revision() == 1);
+
+    assertThat(cluster.job(ArchivedRun.NAME).fence())
+        .as("the attempt after the upgrade")
+        .isEqualTo(before.fence());
   }
 
   @ParameterizedTest
