@@ -1,6 +1,7 @@
 package takt.cli.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static takt.cli.jobs.Shared.client;
 import static takt.cli.jobs.Shared.takt;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import takt.knownbugs.KnownBug;
 
 /** A job from an export gives what the exported job gives, whatever commands that one has had. */
 @ExtendWith(Shared.class)
@@ -125,6 +127,22 @@ class HeirsTest {
     on("resume").ok();
     Shared.awaitBatches(job, 2);
     on("cancel").ok();
+  }
+
+  @Test
+  @KnownBug(id = "N246", failsWith = "[the options after the rollback]")
+  void alsoOnceItHasGoneOnWithTheNext() throws IOException {
+    submit("thrice");
+    on("cancel").ok();
+    upgrade("all", "second");
+    upgrade("all", "third");
+    on("resume").ok();
+    Shared.await("the upgrade", () -> client().catalog().jobOrThrow(job).upgrade() == null);
+    // Only an upgrade that has had to wait is replaced.
+    assumeThat(client().catalog().jobOrThrow(job).earlierCode()).hasSize(1);
+
+    on("rollback").ok();
+    assertThat(options()).as("the options after the rollback").contains("--option=tag=second");
   }
 
   @Test

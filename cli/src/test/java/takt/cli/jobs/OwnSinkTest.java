@@ -1,6 +1,7 @@
 package takt.cli.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static takt.cli.jobs.Shared.takt;
 
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -22,6 +24,12 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.base.Metastore;
+import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
+import takt.engine.publish.ShardBound;
+import takt.knownbugs.KnownBug;
+import takt.platform.RealWorld;
 
 @ExtendWith(Shared.class)
 @Timeout(180)
@@ -105,6 +113,7 @@ class OwnSinkTest {
         }
 
         public takt.api.connector.ShardWriter claim(int shard) throws java.io.IOException {
+          if (new java.io.File(file + ".held").exists()) throw new java.io.IOException("held");
           var at = of(shard);
           var open = new java.util.TreeSet<Long>();
           return new takt.api.connector.ShardWriter() {
@@ -257,8 +266,7 @@ class OwnSinkTest {
     takt("delete", "--name=" + name).ok();
   }
 
-  @Test
-  void shardsShowBatchesInOrderThoughOneIsSlowAndAWriterThrowsAnError() throws IOException {
+  private void submitToShards(String name, Path commits, String... more) throws IOException {
     Path jar =
         jar(
             SHARDS,
@@ -268,16 +276,22 @@ class OwnSinkTest {
       Stream<String> ids = LongStream.range(0, 80_000).mapToObj(Long::toString);
       Files.write(input.resolve(file + ".csv"), Stream.concat(Stream.of("id"), ids).toList());
     }
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--name=" + name,
+                jar.toString(),
+                "--source=files:" + input + "?records=10000",
+                "--sink=folder:" + commits,
+                "--spread=all"));
+    arguments.addAll(List.of(more));
+    takt("submit", arguments.toArray(String[]::new)).ok();
+  }
+
+  @Test
+  void shardsShowBatchesInOrderThoughOneIsSlowAndAWriterThrowsAnError() throws IOException {
     Path commits = Files.createFile(folder.resolve("commits"));
-    takt(
-            "submit",
-            "--name=shards",
-            jar.toString(),
-            "--source=files:" + input + "?records=10000",
-            "--sink=folder:" + commits,
-            "--spread=all",
-            "--wait")
-        .ok();
+    submitToShards("shards", commits, "--wait");
 
     List<String[]> lines = Files.readAllLines(commits).stream().map(l -> l.split(" ")).toList();
     assertThat(lines.stream().filter(line -> line.length > 3).map(line -> line[0]))
@@ -293,6 +307,43 @@ class OwnSinkTest {
         .as("a write that could lock an earlier batch's key")
         .doesNotExist();
     takt("delete", "--name=shards").ok();
+  }
+
+  /** An earlier release has stored the sink's floor without the entry for turns. */
+  @Test
+  @KnownBug(id = "K2", failsWith = "[batches by commit]")
+  void shardsOfAJobOfAnEarlierReleaseDivideNoBatch() throws IOException {
+    Path commits = Files.createFile(folder.resolve("commits"));
+    Path held = Files.createFile(folder.resolve("commits.held"));
+    submitToShards("divided", commits);
+    JobRecord job = Shared.client().catalog().jobOrThrow("divided");
+    removeOnceStored(SinkRoute.of(job).get(0).turnsPath(job.id()));
+    Files.delete(held);
+    Shared.await("its end", () -> !Shared.client().job("divided").state().isActive());
+
+    List<String[]> lines = Files.readAllLines(commits).stream().map(l -> l.split(" ")).toList();
+    takt("delete", "--name=divided").ok();
+    // If one worker has run all batches, each has a single block, which shard 0 takes.
+    assumeThat(lines).anyMatch(line -> line.length > 3 && line[0].equals("1"));
+    assertThat(lines.stream().flatMap(line -> Stream.of(line).skip(3)))
+        .as("batches by commit")
+        .doesNotHaveDuplicates();
+  }
+
+  private static void removeOnceStored(String path) {
+    BooleanSupplier isStored =
+        () -> Shared.client().catalog().readLatest(path, ShardBound.FORMAT).isPresent();
+    Shared.await(path, isStored);
+    try (RealWorld world = RealWorld.client(Shared.cluster().access(), cause -> {})) {
+      while (isStored.getAsBoolean()) {
+        var done = new CompletableFuture<Metastore.Outcome>();
+        world
+            .loop()
+            .execute(
+                () -> world.metastore().write(List.of(new Metastore.Delete(path)), done::complete));
+        done.join();
+      }
+    }
   }
 
   @Test

@@ -18,9 +18,11 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import takt.api.connector.SinkProvider;
 import takt.client.ExportFolder;
+import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
+import takt.knownbugs.KnownBug;
 
 /** A job from an export gets all that the exported job had, or is refused. */
 @ExtendWith(Shared.class)
@@ -108,6 +110,37 @@ class RestoreTest {
 
     Path notes = folder.resolve("" + client().catalog().jobOrThrow(job).id());
     assertThat(Files.readString(notes)).endsWith("[a, b, c, d, rejects]");
+  }
+
+  @Test
+  @KnownBug(id = "R4-D4", failsWith = "[the sink's outputs]")
+  void alsoFromAnExportOfAnEarlierRelease() throws IOException {
+    start("swapped", "--option=outputs=a,b", "--sink=" + sink);
+    takt("upgrade", "--name=swapped", jar, "--option=outputs=b,a").ok();
+    export();
+    forgetOrderOfOutputs(folder.resolve("export").resolve(ExportStore.DESCRIPTION));
+
+    restore("--option=outputs=b,a", "--sink=" + sink).ok();
+    Shared.awaitBatches("swapped-2", 1);
+    takt("stop", "--name=swapped-2").ok();
+    Path notes = folder.resolve("" + client().catalog().jobOrThrow(job).id());
+    assertThat(Files.readString(notes)).as("the sink's outputs").endsWith("[a, b, rejects]");
+  }
+
+  /** Leaves what version 3 of an export has. */
+  private static void forgetOrderOfOutputs(Path description) throws IOException {
+    Export export = Export.FORMAT.decode(Files.readAllBytes(description));
+    Export.CodeNote code = export.code();
+    var earlier =
+        new Export.CodeNote(
+            code.name(),
+            code.jarBytes(),
+            code.jarChecksum(),
+            code.options(),
+            code.shape(),
+            code.dropped(),
+            code.inputFields());
+    Files.write(description, Export.FORMAT.encode(export.withCode(earlier)));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package takt.cli.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static takt.cli.jobs.Shared.client;
 import static takt.cli.jobs.Shared.takt;
 
@@ -21,6 +22,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.ShardBound;
+import takt.knownbugs.KnownBug;
 
 /** A jar's own sink through upgrades and exports. */
 @ExtendWith(Shared.class)
@@ -380,6 +382,71 @@ class SinkAcrossRevisionsTest {
 
     assertThat(client().job("level-heir").failure()).contains("another job", "4711");
     assertThat(progress).hasContent("" + next);
+  }
+
+  /** The copy has the same job, so it commits as the writer that this job was before its stop. */
+  @Test
+  @KnownBug(id = "K10", failsWith = "[the job beside its copy]")
+  void orOnACopyOfThisCluster() throws IOException {
+    JobRecord job = submitStalling("copied");
+    Shared.awaitBatches("copied", 1);
+    takt("stop", "--name=copied").ok();
+    Path progress = folder.resolve("" + job.id());
+    long stopped = numberIn(progress);
+    Path hold = Files.createFile(folder.resolve("hold-copied"));
+    takt("resume", "--name=copied").ok();
+    String bound = SinkRoute.of(job).get(0).boundPath(job.id(), 0);
+    Shared.await("its first try", () -> boundAt(bound).orElseThrow().nextBatch() > stopped);
+
+    long next = boundAt(bound).orElseThrow().nextBatch();
+    Files.copy(Path.of(progress + ".by-" + stopped), Path.of(progress + ".by-" + next));
+    Files.move(
+        Files.writeString(folder.resolve("staged"), "" + next),
+        progress,
+        StandardCopyOption.ATOMIC_MOVE);
+    // The copy's commit has fenced this cluster's writer.
+    Path closed = Path.of(progress + ".closed");
+    Files.deleteIfExists(closed);
+    Shared.await("the writer's end", () -> Files.exists(closed));
+    Files.delete(hold);
+
+    Shared.await(
+        "its next step",
+        () -> numberIn(progress) > next || !client().job("copied").state().isActive());
+    assertThat(client().job("copied").failure())
+        .as("the job beside its copy")
+        .contains("another job");
+  }
+
+  @Test
+  @KnownBug(id = "N214", failsWith = "[the new sink's first batch]")
+  void aNewSinkBeginsWhereOneEndsThatWasAheadOfARestore() throws IOException {
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    String jar = jar("behind", Integer.MAX_VALUE);
+    takt("submit", "--name=behind", jar, source, "--sink=marks:" + folder, "--checkpoint=1s").ok();
+    Shared.awaitBatches("behind", 1);
+    takt("stop", "--name=behind").ok();
+    JobRecord job = client().catalog().jobOrThrow("behind");
+    long oldEnd = client().job("behind").committedBatch() + 4;
+    Path hold = Files.writeString(folder.resolve("hold-behind"), "claims too");
+    Files.writeString(folder.resolve("" + job.id()), "" + oldEnd);
+    takt("resume", "--name=behind").ok();
+    Shared.await("a checkpoint", () -> client().catalog().head(job).checkpoint().batch() > oldEnd);
+    Files.delete(hold);
+    Shared.await("its end", () -> client().job("behind").state() == JobState.FAILED);
+
+    Path export = folder.resolve("export");
+    takt("export", "--name=behind", "--to=" + export).ok();
+    String sink = "--sink=marks:" + Files.createDirectory(folder.resolve("new"));
+    takt("submit", "--name=behind-heir", "--from=" + export, source, sink).ok();
+
+    assertThat(client().catalog().jobOrThrow("behind-heir").spec().firstBatch())
+        .as("the new sink's first batch")
+        .isEqualTo(oldEnd);
+  }
+
+  private static long numberIn(Path file) {
+    return Long.parseLong(contentOf(file.toFile()));
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import takt.cli.Main;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.Tokens;
+import takt.knownbugs.KnownBug;
 
 @ExtendWith(Shared.class)
 @Timeout(180)
@@ -78,6 +79,27 @@ class TokensTest {
       Shared.await("the token", () -> ask(bearer, "GET", url + "/v1/status").statusCode() == 403);
       assertThat(ask(bearer, "POST", url + "/v1/ingest/other").statusCode()).isEqualTo(403);
       assertThat(ask(bearer, "POST", url + "/v1/ingest/absent").statusCode()).isNotIn(401, 403);
+    }
+  }
+
+  @Test
+  @KnownBug(id = "U15", failsWith = "[the answer for the later job]")
+  void andNotThatOfALaterJobOfItsName() {
+    String[] submit = {"--name=namesake", "fraud", "--source=" + new SampleTraffic(3, 600).paced()};
+    Shared.takt("submit", submit).ok();
+    String bearer = "Bearer " + token("create former --send namesake");
+    try {
+      Shared.takt("cancel", "--name=namesake").ok();
+      Shared.takt("delete", "--name=namesake").ok();
+      Shared.takt("submit", submit).ok();
+      String url = urls().get(0);
+      Shared.await("the token", () -> ask(bearer, "GET", url + "/v1/status").statusCode() == 403);
+
+      assertThat(ask(bearer, "POST", url + "/v1/ingest/namesake").statusCode())
+          .as("the answer for the later job")
+          .isEqualTo(403);
+    } finally {
+      client().tokens().revoke("former");
     }
   }
 
