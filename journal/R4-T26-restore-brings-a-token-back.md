@@ -12,4 +12,4 @@ is no fault.
 **A fix to consider.** Have a restore void all tokens, or keep revocations in a second place. At the least, the runbook should say to list the tokens and revoke again.
 None was tried.
 
-**Test.** None yet.
+**Test.** `RestoredTokensTest`, which is expected to fail.
