@@ -85,17 +85,17 @@ class TokensTest {
   @Test
   @KnownBug(id = "U15", failsWith = "[the answer for the later job]")
   void andNotThatOfALaterJobOfItsName() {
-    String[] submit = {"--name=namesake", "fraud", "--source=" + new SampleTraffic(3, 600).paced()};
+    String[] submit = {"--name=homonyms", "fraud", "--source=" + new SampleTraffic(3, 600).paced()};
     Shared.takt("submit", submit).ok();
-    String bearer = "Bearer " + token("create former --send namesake");
+    String bearer = "Bearer " + token("create former --send homonyms");
     try {
-      Shared.takt("cancel", "--name=namesake").ok();
-      Shared.takt("delete", "--name=namesake").ok();
+      Shared.takt("cancel", "--name=homonyms").ok();
+      Shared.takt("delete", "--name=homonyms").ok();
       Shared.takt("submit", submit).ok();
       String url = urls().get(0);
       Shared.await("the token", () -> ask(bearer, "GET", url + "/v1/status").statusCode() == 403);
 
-      assertThat(ask(bearer, "POST", url + "/v1/ingest/namesake").statusCode())
+      assertThat(ask(bearer, "POST", url + "/v1/ingest/homonyms").statusCode())
           .as("the answer for the later job")
           .isEqualTo(403);
     } finally {
