@@ -23,6 +23,7 @@ import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.broker.BestCopy.Claim;
+import takt.broker.CopyComparison.Better;
 import takt.broker.PartitionStates.Partition;
 import takt.broker.Rebuild.Source;
 
@@ -339,10 +340,15 @@ final class CatchUp {
       int rank = plan.rank;
       if (plan.others.isPresent()) {
         long followedTo = plan.survey.isWhole() ? plan.survey.copy().agreement(copy) : 0;
-        Optional<Rebuild> anew = rebuildIfWrong(log, copy, followedTo, plan.others.get());
-        if (anew.isPresent()) {
-          copy = anew.get().run(PartitionStates.idFile(topicId));
-          rank = plan.others.get().choice.rank();
+        Others others = plan.others.get();
+        Optional<Better> better =
+            CopyComparison.findBetter(folder, log, copy, followedTo, others.copies);
+        if (better.isPresent()) {
+          copy =
+              rebuildFrom(better.get().source(), log, copy, others)
+                  .run(PartitionStates.idFile(topicId));
+          CopyComparison.noteTaken(folder.path(log), copy, better.get());
+          rank = others.choice.rank();
         }
       }
       long start = Math.max(copy.start(), copy.first());
@@ -352,24 +358,19 @@ final class CatchUp {
     }
 
     /** A wrong copy supplies only the last records, if no other has those. */
-    private Optional<Rebuild> rebuildIfWrong(String log, Copy ours, long followedTo, Others others)
+    private Rebuild rebuildFrom(Source better, String log, Copy ours, Others others)
         throws IOException {
-      Optional<Source> better =
-          CopyComparison.findBetter(folder, log, ours, followedTo, others.copies);
-      if (better.isEmpty()) {
-        return Optional.empty();
-      }
-      LOG.warn("{} differs from its other copies, and is taken from {}", log, better.get().donor());
+      LOG.warn("{} differs from its other copies, and is taken from {}", log, better.donor());
       List<Source> sources = new ArrayList<>();
       sources.add(new Source(folder, Copy.none(ours.reach())));
-      sources.add(better.get());
+      sources.add(better);
       sources.addAll(others.copies);
       sources.add(new Source(folder, ours));
       Copy best = others.choice.best();
       if (!best.gaps(sources.stream().map(Source::copy).toList()).isEmpty()) {
         throw new IOException("no whole copy of " + log + " has its last records yet");
       }
-      return Optional.of(new Rebuild(folder, log, folder.survey(log, true), sources, best));
+      return new Rebuild(folder, log, folder.survey(log, true), sources, best);
     }
 
     /**

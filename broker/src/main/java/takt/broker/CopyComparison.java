@@ -12,6 +12,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.broker.Rebuild.Source;
+import takt.broker.SameContent.Verdict;
 
 /**
  * Compares a compacted log with the other brokers' copies, before Kafka starts. Such a log can pass
@@ -22,12 +23,20 @@ import takt.broker.Rebuild.Source;
  *
  * <p>Or it comes from an old image, and the others have since dropped tombstones and markers that
  * it never got. So it is compared whenever compaction has taken records beyond its end.
+ *
+ * <p>Once a marker is gone, an aborted record cannot be told from a replaced one. A copy that may
+ * have such a record is replaced by one that agrees with it and has not.
  */
 final class CopyComparison {
   /** An empty file in the folder of a log that was found right. A rebuild drops it. */
   static final String MARK = "compared";
 
   private static final Logger LOG = LoggerFactory.getLogger(CopyComparison.class);
+
+  /**
+   * @param agrees whether it has the content of this broker's copy, so that it needs no comparison
+   */
+  record Better(Source source, boolean agrees) {}
 
   private final LogFolder folder;
   private final String log;
@@ -47,7 +56,7 @@ final class CopyComparison {
    * @param followedTo from where on a rebuild has put the log together, or else its end
    * @param others whole copies on the best one's branch
    */
-  static Optional<Source> findBetter(
+  static Optional<Better> findBetter(
       LogFolder folder, String log, Copy own, long followedTo, List<Source> others)
       throws IOException {
     List<Source> overlapping =
@@ -74,12 +83,21 @@ final class CopyComparison {
     }
   }
 
-  private Optional<Source> findBetter(long followedTo, List<Source> others) throws IOException {
+  /** Marks a log that was taken from a better copy, so that it is not replaced at every start. */
+  static void noteTaken(Path log, Copy made, Better from) throws IOException {
+    if (from.agrees && Stretch.of(log, from.source.copy().end(), made.end()).isDense()) {
+      Files.createFile(log.resolve(MARK));
+    }
+  }
+
+  private Optional<Better> findBetter(long followedTo, List<Source> others) throws IOException {
     Path mark = folder.path(log).resolve(MARK);
     // It is away meanwhile, so that the next start makes up for a comparison that fails.
     boolean wasRight = Files.deleteIfExists(mark) || ours.isDense();
-    Optional<Source> ahead = Optional.empty();
-    Optional<Source> confirmed = Optional.empty();
+    long ownTo = wasRight ? ours.to() : 0;
+    Optional<Better> ahead = Optional.empty();
+    Optional<Better> confirmed = Optional.empty();
+    Optional<Better> surer = Optional.empty();
     List<Stretch> differing = new ArrayList<>();
     for (Source other : others) {
       long end = other.copy().end();
@@ -92,15 +110,19 @@ final class CopyComparison {
       Stretch theirs = fetch(other, firstOf(other.copy()), common).continuedBy(tail);
       // A broker that serves may have compacted by records that came after it told its end.
       theirs = theirs.continuedBy(fetch(other, end, other.donor().copy(log, true).end()));
-      if (SameContent.holds(ours, theirs)) {
-        wasRight = true;
-        confirmed = end > common ? Optional.of(other) : confirmed;
+      Verdict verdict = SameContent.of(ours, ownTo, theirs);
+      Optional<Better> better = Optional.of(new Better(other, verdict != Verdict.DIFFERENT));
+      if (verdict != Verdict.DIFFERENT) {
+        wasRight |= verdict == Verdict.SAME;
+        confirmed = end > common ? better : confirmed;
+        // A shorter copy may have missed a marker itself.
+        surer = verdict == Verdict.SAME_UNLESS_ABORTED && end >= ours.to() ? better : surer;
       } else if (mayHaveMissed) {
-        ahead = Optional.of(other);
+        ahead = better;
       } else {
         for (Stretch earlier : differing) {
-          if (SameContent.holds(earlier, theirs)) {
-            return Optional.of(other);
+          if (SameContent.of(earlier, earlier.to(), theirs) != Verdict.DIFFERENT) {
+            return better;
           }
         }
         differing.add(theirs);
@@ -109,6 +131,9 @@ final class CopyComparison {
     if (ahead.isPresent()) {
       // The copy that differs may be the damaged one. One that agrees is right in either case.
       return confirmed.isPresent() ? confirmed : ahead;
+    }
+    if (surer.isPresent()) {
+      return surer;
     }
     if (wasRight) {
       Files.createFile(mark);

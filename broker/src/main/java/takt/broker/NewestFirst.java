@@ -3,9 +3,11 @@ package takt.broker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.FileRecords;
@@ -25,13 +27,34 @@ final class NewestFirst implements Closeable {
     MARKER
   }
 
-  record Entry(Record record, Fate fate) {}
+  /**
+   * @param isSure false if a foreign gap lies between the record and the marker that gave its fate,
+   *     since its own marker may have been there
+   */
+  record Entry(Record record, Fate fate, boolean isSure) {
+    boolean hasRecordOf(Entry other) {
+      return record.offset() == other.record.offset()
+          && record.timestamp() == other.record.timestamp()
+          && Objects.equals(record.key(), other.record.key())
+          && Objects.equals(record.value(), other.record.value())
+          && Arrays.equals(record.headers(), other.record.headers());
+    }
+  }
+
+  private record Marker(Fate says, long gapsAfter) {}
 
   private final Deque<Stretch.Part> parts;
-  private final Deque<Entry> ready = new ArrayDeque<>();
+  private final Deque<Record> ready = new ArrayDeque<>();
 
-  /** By producer, what its last marker that was read says of the records before. */
-  private final Map<Long, Fate> fates = new HashMap<>();
+  /** Of the records that are ready. */
+  private @Nullable RecordBatch readyBatch;
+
+  /** By producer, its last marker that was read. */
+  private final Map<Long, Marker> markers = new HashMap<>();
+
+  private final long foreignFrom;
+  private long lastOffset;
+  private long gapsPassed;
 
   /** The last of the parts, once it is open. */
   private @Nullable FileRecords file;
@@ -40,6 +63,15 @@ final class NewestFirst implements Closeable {
   private int unread;
 
   NewestFirst(Stretch stretch) {
+    this(stretch, 0);
+  }
+
+  /**
+   * @param foreignFrom from where on another copy's cleaner may have made the gaps. A copy's own
+   *     keeps a marker for as long as any of its transaction's records.
+   */
+  NewestFirst(Stretch stretch, long foreignFrom) {
+    this.foreignFrom = foreignFrom;
     parts = new ArrayDeque<>(stretch.parts());
   }
 
@@ -59,7 +91,7 @@ final class NewestFirst implements Closeable {
         parts.removeLast();
       }
     }
-    return ready.pollLast();
+    return ready.isEmpty() ? null : judge(Objects.requireNonNull(readyBatch), ready.removeLast());
   }
 
   @Override
@@ -73,21 +105,29 @@ final class NewestFirst implements Closeable {
 
   private void take(RecordBatch batch, Stretch.Part part) {
     batch.ensureValid();
+    readyBatch = batch;
     for (Record record : batch) {
       if (part.from() <= record.offset() && record.offset() < part.to()) {
-        ready.add(new Entry(record, fateOf(batch, record)));
+        ready.add(record);
       }
     }
   }
 
-  private Fate fateOf(RecordBatch batch, Record record) {
+  private Entry judge(RecordBatch batch, Record record) {
+    gapsPassed += Math.max(record.offset() + 1, foreignFrom) < lastOffset ? 1 : 0;
+    lastOffset = record.offset();
     if (batch.isControlBatch()) {
       boolean aborts = ControlRecordType.parse(record.key()) == ControlRecordType.ABORT;
-      fates.put(batch.producerId(), aborts ? Fate.ABORTED : Fate.COMMITTED);
-      return Fate.MARKER;
+      markers.put(
+          batch.producerId(), new Marker(aborts ? Fate.ABORTED : Fate.COMMITTED, gapsPassed));
+      return new Entry(record, Fate.MARKER, true);
     }
-    return batch.isTransactional()
-        ? fates.getOrDefault(batch.producerId(), Fate.OPEN)
-        : Fate.COMMITTED;
+    if (!batch.isTransactional()) {
+      return new Entry(record, Fate.COMMITTED, true);
+    }
+    Marker marker = markers.get(batch.producerId());
+    return marker == null
+        ? new Entry(record, Fate.OPEN, true)
+        : new Entry(record, marker.says, marker.gapsAfter == gapsPassed);
   }
 }

@@ -4,10 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.GeneralSecurityException;
-import java.util.Arrays;
-import java.util.Objects;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.OffsetMap;
 import org.apache.kafka.storage.internals.log.SkimpyOffsetMap;
@@ -22,18 +19,20 @@ import takt.broker.NewestFirst.Fate;
  */
 final class SameContent {
   private static final int FIRST_MAP_BYTES = 1 << 20;
-  private static final int MOST_MAP_BYTES =
-      (int) Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 4);
+  static final int MOST_MAP_BYTES = (int) Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 4);
 
   // Sets of the two copies.
   private static final long ONE = 1;
   private static final long OTHER = 2;
   private static final long BOTH = ONE | OTHER;
 
-  private enum Verdict {
+  enum Verdict {
     SAME,
-    DIFFERENT,
-    TOO_MANY_KEYS
+
+    /** Only the first copy has a record that seems committed and replaced, but may be aborted. */
+    SAME_UNLESS_ABORTED,
+
+    DIFFERENT
   }
 
   /** By key, the copies that have a later committed record. */
@@ -43,17 +42,22 @@ final class SameContent {
   private final int share;
   private final int shares;
 
+  private boolean mayHaveMissedAbort;
+
   private SameContent(OffsetMap replacedIn, int share, int shares) {
     this.replacedIn = replacedIn;
     this.share = share;
     this.shares = shares;
   }
 
-  static boolean holds(Stretch one, Stretch other) throws IOException {
-    return holds(one, other, MOST_MAP_BYTES);
+  /**
+   * @param ownTo up to where the first copy is known to have missed no marker
+   */
+  static Verdict of(Stretch one, long ownTo, Stretch other) throws IOException {
+    return of(one, ownTo, other, MOST_MAP_BYTES);
   }
 
-  static boolean holds(Stretch one, Stretch other, int mostMapBytes) throws IOException {
+  static Verdict of(Stretch one, long ownTo, Stretch other, int mostMapBytes) throws IOException {
     Stretch first = one.continuedBy(other).startingAt(other.from());
     Stretch second = other.continuedBy(one).startingAt(one.from());
     int mapBytes = Math.min(FIRST_MAP_BYTES, mostMapBytes);
@@ -61,25 +65,30 @@ final class SameContent {
     try {
       while (true) {
         Verdict verdict = Verdict.SAME;
-        for (int share = 0; share < shares && verdict == Verdict.SAME; share++) {
+        for (int share = 0;
+            share < shares && verdict != null && verdict != Verdict.DIFFERENT;
+            share++) {
           verdict =
-              new SameContent(new SkimpyOffsetMap(mapBytes), share, shares).compare(first, second);
+              new SameContent(new SkimpyOffsetMap(mapBytes), share, shares)
+                  .compare(first, ownTo, second);
         }
-        if (verdict != Verdict.TOO_MANY_KEYS) {
-          return verdict == Verdict.SAME;
+        if (verdict != null) {
+          return verdict;
         }
         shares *= mapBytes == mostMapBytes ? 2 : 1;
         mapBytes = (int) Math.min(8L * mapBytes, mostMapBytes);
       }
     } catch (KafkaException damaged) {
-      return false;
+      return Verdict.DIFFERENT;
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot hash keys", e);
     }
   }
 
-  private Verdict compare(Stretch one, Stretch other) throws IOException, DigestException {
-    try (var ones = new NewestFirst(one);
+  /** Null if the map has no room for the keys. */
+  private @Nullable Verdict compare(Stretch one, long ownTo, Stretch other)
+      throws IOException, DigestException {
+    try (var ones = new NewestFirst(one, ownTo);
         var others = new NewestFirst(other)) {
       Entry left = ones.next();
       Entry right = others.next();
@@ -87,7 +96,7 @@ final class SameContent {
         int order = Long.compare(offsetOf(left), offsetOf(right));
         Entry newest = order < 0 ? right : left;
         if (newest == null) {
-          return Verdict.SAME;
+          return mayHaveMissedAbort ? Verdict.SAME_UNLESS_ABORTED : Verdict.SAME;
         }
         boolean fits =
             order == 0
@@ -99,7 +108,7 @@ final class SameContent {
         left = order >= 0 ? ones.next() : left;
         right = order <= 0 ? others.next() : right;
       }
-      return Verdict.TOO_MANY_KEYS;
+      return null;
     }
   }
 
@@ -107,6 +116,7 @@ final class SameContent {
     if (entry.fate() != Fate.COMMITTED) {
       return entry.fate() != Fate.OPEN || holders == BOTH;
     }
+    mayHaveMissedAbort |= holders == ONE && !entry.isSure();
     ByteBuffer key = entry.record().key();
     // Compaction drops records without a key, which a topic can have from before it was compacted.
     if (key == null || Math.floorMod(Utils.murmur2(Utils.toArray(key)), shares) != share) {
@@ -119,13 +129,7 @@ final class SameContent {
   }
 
   private static boolean areEqual(Entry one, Entry other) {
-    Record left = one.record();
-    Record right = other.record();
-    return one.fate() == other.fate()
-        && left.timestamp() == right.timestamp()
-        && Objects.equals(left.key(), right.key())
-        && Objects.equals(left.value(), right.value())
-        && Arrays.equals(left.headers(), right.headers());
+    return one.fate() == other.fate() && one.hasRecordOf(other);
   }
 
   private static long offsetOf(@Nullable Entry entry) {

@@ -44,6 +44,16 @@ record Stretch(long from, long to, List<Part> parts) {
         Stream.concat(parts.stream(), other.startingAt(to).parts.stream()).toList());
   }
 
+  long countRecords() throws IOException {
+    try (NewestFirst records = new NewestFirst(this)) {
+      long count = 0;
+      while (records.next() != null) {
+        count++;
+      }
+      return count;
+    }
+  }
+
   /** Whether it has a sound record at every offset, so that compaction has taken nothing. */
   boolean isDense() throws IOException {
     try (NewestFirst records = new NewestFirst(this)) {

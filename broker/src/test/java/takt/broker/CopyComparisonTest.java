@@ -50,6 +50,10 @@ class CopyComparisonTest {
           a transaction left open  | ?a=1 -     a=2  c=1    | - -   a=2  c=1
           an image before a delete | a=1  b=1               | - b=1 -    c=1
           an image before an abort | ?a=1 b=1               | - b=1 -    ?c=1 COMMIT
+          and its key committed    | ?a=1 b=1               | - b=1 -    ?a=2 COMMIT
+          and its key written      | ?a=1 b=1               | - b=1 -    a=2  ?c=1 COMMIT
+          an aborted tombstone     | ?a=  b=1               | - b=1 -    ?c=1 COMMIT
+          an image that followed   | ?a=1 -     ?a=2 COMMIT | - -   ?a=2 COMMIT
           """)
   void aWrongCopyIsReplacedAndSpreadsNowhere(String flaw, String wrong, String right)
       throws IOException {
@@ -95,6 +99,34 @@ class CopyComparisonTest {
     byte[] current = write(List.of("- - b=1 - c=1", "- - b=1 - c=1")).get(0);
     brokers.catchUp(2);
     assertThat(copies().get(2)).isEqualTo(current);
+  }
+
+  @Test
+  void anImageFromWithinAnAbortedTransactionIsReplacedThoughItsKeyWasCommittedLater()
+      throws IOException {
+    String current = "- b=1 - ?a=2 COMMIT";
+    byte[] sound = write(List.of(current, current, "?a=1 b=1")).get(0);
+    Copy own = brokers.folder(2).copy(LOG, true);
+    var donor = new Rebuild.Source(brokers.folder(0), brokers.folder(0).copy(LOG, true));
+    assertThat(CopyComparison.findBetter(brokers.folder(2), LOG, own, own.end(), List.of(donor)))
+        .isPresent();
+    brokers.catchUp(0, 1, 2);
+    assertThat(copies()).containsExactly(sound, sound, sound);
+  }
+
+  @Test
+  void aCopyIsNotReplacedTwiceForGapsWithinItsTransactions() throws IOException {
+    String slow = "?a=1 - ?b=2 COMMIT a=2 ?c=1 - ?d=2 COMMIT";
+    String further = "- - ?b=2 COMMIT a=2 ?c=1 - ?d=2 COMMIT";
+    byte[] taken = write(List.of(further, further, slow)).get(0);
+    brokers.catchUp(0, 1, 2);
+    Histories.write(brokers.folder(0).path(LOG), "- - ?b=2 COMMIT a=2 - - ?d=2 COMMIT - c=3");
+    brokers.folder(0).ledger().change(LOG, old -> old.endingAt(11, Histories.EPOCH));
+    Copy own = brokers.folder(2).copy(LOG, true);
+    var donor = new Rebuild.Source(brokers.folder(0), brokers.folder(0).copy(LOG, true));
+    assertThat(copies().get(2)).isEqualTo(taken);
+    assertThat(CopyComparison.findBetter(brokers.folder(2), LOG, own, own.end(), List.of(donor)))
+        .isEmpty();
   }
 
   @Test

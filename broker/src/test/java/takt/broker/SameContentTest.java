@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import takt.broker.SameContent.Verdict;
 
 class SameContentTest {
   /** Too little for all keys at once. */
@@ -29,10 +30,12 @@ class SameContentTest {
       String[] one = thin(log);
       String[] other = thin(log);
       boolean holds =
-          SameContent.holds(
-              Histories.write(root.resolve("one"), String.join(" ", one)),
-              Histories.write(root.resolve("other"), String.join(" ", other)),
-              MAP_BYTES);
+          SameContent.of(
+                  Histories.write(root.resolve("one"), String.join(" ", one)),
+                  0,
+                  Histories.write(root.resolve("other"), String.join(" ", other)),
+                  MAP_BYTES)
+              == Verdict.SAME;
       assertThat(holds).as("round %d", round).isEqualTo(table(one).equals(table(other)));
       same += holds ? 1 : 0;
     }
@@ -43,9 +46,9 @@ class SameContentTest {
   void whatOneCopyHasTrimmedDoesNotCount(@TempDir Path root) throws IOException {
     Stretch whole = Histories.write(root.resolve("whole"), "a=1 b=1 c=1");
     Stretch thinned = Histories.write(root.resolve("thinned"), "- b=1 c=1");
-    assertThat(SameContent.holds(whole, thinned)).isFalse();
-    assertThat(SameContent.holds(whole, thinned.startingAt(1))).isTrue();
-    assertThat(SameContent.holds(thinned.startingAt(1), whole)).isTrue();
+    assertThat(SameContent.of(whole, 0, thinned)).isEqualTo(Verdict.DIFFERENT);
+    assertThat(SameContent.of(whole, 0, thinned.startingAt(1))).isEqualTo(Verdict.SAME);
+    assertThat(SameContent.of(thinned.startingAt(1), 0, whole)).isEqualTo(Verdict.SAME);
   }
 
   private String[] thin(String[] log) {
