@@ -257,7 +257,8 @@ final class CatchUp {
       leftovers.setAsideAllBut(ours);
       Map<String, RecordedLogEnd> reaches = new HashMap<>();
       for (var each : plans.entrySet()) {
-        reaches.put(each.getKey(), carryOut(each.getKey(), each.getValue()));
+        boolean isCompacted = partitions.isCompacted(each.getValue().partition);
+        reaches.put(each.getKey(), carryOut(each.getKey(), each.getValue(), isCompacted));
       }
       // The metadata goes last, so that a crash before it does not make an old disk look new.
       storeMetadata();
@@ -329,7 +330,7 @@ final class CatchUp {
           partition, survey, Optional.of(rebuild).filter(Rebuild::isNeeded), choice.rank(), others);
     }
 
-    private RecordedLogEnd carryOut(String log, Plan plan) throws IOException {
+    private RecordedLogEnd carryOut(String log, Plan plan, boolean isCompacted) throws IOException {
       Uuid topicId = plan.partition.topicId();
       Copy copy = plan.survey.copy();
       if (plan.rebuild.isPresent()) {
@@ -344,9 +345,9 @@ final class CatchUp {
         Optional<Better> better =
             CopyComparison.findBetter(folder, log, copy, followedTo, others.copies);
         if (better.isPresent()) {
-          copy =
-              rebuildFrom(better.get().source(), log, copy, others)
-                  .run(PartitionStates.idFile(topicId));
+          Rebuild anew = rebuildFrom(better.get().source(), log, copy, others);
+          String topic = PartitionStates.idFile(topicId);
+          copy = isCompacted ? anew.runOverCompacted(topic, copy) : anew.run(topic);
           CopyComparison.noteTaken(folder.path(log), copy, better.get());
           rank = others.choice.rank();
         }

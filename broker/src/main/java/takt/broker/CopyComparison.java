@@ -100,6 +100,10 @@ final class CopyComparison {
     Optional<Better> surer = Optional.empty();
     List<Stretch> differing = new ArrayList<>();
     for (Source other : others) {
+      if (differing.isEmpty()) {
+        // Drops the last copy. A disk with room for just one would otherwise go unchecked.
+        folder.stage();
+      }
       long end = other.copy().end();
       long common = Math.max(firstOf(other.copy()), Math.min(end, followedTo));
       Stretch tail = fetch(other, common, end);

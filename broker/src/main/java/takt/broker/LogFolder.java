@@ -149,6 +149,14 @@ final class LogFolder implements Donor {
     LOG.warn("{} is no log of this broker's any more. Its files are in {}", log, kept);
   }
 
+  /** Moves a segment with a log's {@link Remainder} to where it is kept for an operator. */
+  void keepRemainder(String log, Path segment, long start) throws IOException {
+    Path kept = newDoubtedFolder(log);
+    SmallFiles.move(segment, KafkaSegment.path(kept, start));
+    SmallFiles.sync(doubted());
+    LOG.warn("The records of {} that its other copies have deleted or lost are in {}", log, kept);
+  }
+
   Path doubted() {
     return root.resolveSibling("doubted");
   }

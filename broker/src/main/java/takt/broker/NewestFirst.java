@@ -107,7 +107,7 @@ final class NewestFirst implements Closeable {
     batch.ensureValid();
     readyBatch = batch;
     for (Record record : batch) {
-      if (part.from() <= record.offset() && record.offset() < part.to()) {
+      if (part.holds(record.offset())) {
         ready.add(record);
       }
     }

@@ -44,6 +44,7 @@ final class PartitionStates {
   private final Map<Uuid, String> names = new HashMap<>();
   private final Map<String, Partition> byLog = new TreeMap<>();
   private final Set<String> compacted = new HashSet<>();
+  private final Set<String> compactedNow = new HashSet<>();
   private final Map<Integer, Long> registrations = new HashMap<>();
   private final Map<Integer, String> addresses = new HashMap<>();
   private final Set<Uuid> deleted = new HashSet<>();
@@ -94,6 +95,11 @@ final class PartitionStates {
     return compactedByDefault || compacted.contains(partition.topicName);
   }
 
+  /** Whether a key's record gives up its earlier ones, by the topic's own setting of today. */
+  boolean isCompacted(Partition partition) {
+    return compactedNow.contains(partition.topicName);
+  }
+
   void replay(byte[] batches) throws IOException {
     try {
       for (RecordBatch batch : MemoryRecords.readableRecords(ByteBuffer.wrap(batches)).batches()) {
@@ -122,6 +128,7 @@ final class PartitionStates {
     } else if (message instanceof RemoveTopicRecord removed) {
       byLog.values().removeIf(each -> each.topicId.equals(removed.topicId()));
       deleted.add(removed.topicId());
+      compactedNow.remove(names.get(removed.topicId()));
       compacted.remove(names.remove(removed.topicId()));
     } else if (message instanceof PartitionRecord made) {
       String name = names.getOrDefault(made.topicId(), "");
@@ -133,10 +140,14 @@ final class PartitionStates {
           names.get(change.topicId()) + "-" + change.partitionId(),
           (log, old) -> new Partition(old.topicName, old.topicId, old.state.merge(change)));
     } else if (message instanceof ConfigRecord setting
-        && setting.name().endsWith("cleanup.policy")
-        && String.valueOf(setting.value()).contains("compact")) {
-      compacted.add(setting.resourceName());
-      compactedByDefault |= setting.name().startsWith("log.");
+        && setting.name().endsWith("cleanup.policy")) {
+      if (String.valueOf(setting.value()).contains("compact")) {
+        compacted.add(setting.resourceName());
+        compactedNow.add(setting.resourceName());
+        compactedByDefault |= setting.name().startsWith("log.");
+      } else {
+        compactedNow.remove(setting.resourceName());
+      }
     }
   }
 }

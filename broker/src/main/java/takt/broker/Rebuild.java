@@ -89,9 +89,42 @@ final class Rebuild {
 
   /** Returns the new copy, which leaves out what no donor has. */
   Copy run(String topic) throws IOException {
+    Copy made = build(topic, folder.stage());
+    folder.replace(log, doubted());
+    return made;
+  }
+
+  /**
+   * As {@link #run}, for a whole copy of a topic that is compacted. Only its {@link Remainder} is
+   * kept, since an old image can have every partition replaced.
+   */
+  Copy runOverCompacted(String topic, Copy replaced) throws IOException {
+    Path staged = folder.stage();
+    Copy made = build(topic, staged);
+    Path rest = staged.resolve("remainder");
+    Set<Path> doubted = Set.of();
+    try {
+      var remainder =
+          Remainder.of(
+              Stretch.of(old, start, replaced.end()),
+              replaced.agreement(best),
+              Stretch.of(staged, start, made.end()));
+      if (!remainder.isEmpty()) {
+        remainder.write(rest);
+        folder.keepRemainder(log, rest, start);
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("All old files of {} are kept, since they cannot be sifted: {}", log, e.toString());
+      Files.deleteIfExists(rest);
+      doubted = doubted();
+    }
+    folder.replace(log, doubted);
+    return made;
+  }
+
+  private Copy build(String topic, Path staged) throws IOException {
     long first = offered(start);
     LOG.info("Rebuilding {} up to offset {}; it ended at {}", log, best.end(), ours.end());
-    Path staged = folder.stage();
     if (first > start) {
       // Lost records stay a gap. A later start would look as if they had been trimmed.
       Files.createFile(KafkaSegment.path(staged, start));
@@ -122,7 +155,6 @@ final class Rebuild {
     requireBest(made);
     made.prepare(topic, start);
     requireAsSent(staged);
-    folder.replace(log, doubted());
     return made.copy();
   }
 

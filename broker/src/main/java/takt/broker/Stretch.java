@@ -10,7 +10,11 @@ import org.apache.kafka.common.KafkaException;
 /** One copy's records from an offset up to another, in files on this disk, oldest first. */
 record Stretch(long from, long to, List<Part> parts) {
   /** What counts of one file of batches. */
-  record Part(Path file, long from, long to) {}
+  record Part(Path file, long from, long to) {
+    boolean holds(long offset) {
+      return from <= offset && offset < to;
+    }
+  }
 
   /** Of a log's folder. */
   static Stretch of(Path log, long from, long to) throws IOException {

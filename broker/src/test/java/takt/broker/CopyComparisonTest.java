@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static takt.broker.Folders.LOG;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,35 @@ class CopyComparisonTest {
     List<byte[]> before = write(List.of(one, two, three));
     brokers.catchUp(0, 1, 2);
     assertThat(copies()).as(how).containsExactlyElementsOf(before);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a deleted key       | a=1 b=1 c=1 d=1 e=1      | - b=1 - d=1 - - c=2       | 0:a=1 4:e=1
+          a wrong value       | - a=9 b=1 c=1            | - a=2 b=1 c=1             | 1:a=9
+          an open transaction | ?a=1 ?c=1 b=1            | - - b=1 - ?a=2 COMMIT     | 1:c=1
+          an aborted one      | ?c=1 ABORT a=1 b=1       | - - - b=1 - d=1           | 2:a=1
+          an aborted new one  | a=1 b=1                  | - b=1 - ?a=2 ABORT        | 0:a=1
+          nothing             | ?a=1 b=1                 | - b=1 - ?a=2 COMMIT       | ''
+          """)
+  void onlyWhatTheNewCopyLacksIsKept(String what, String old, String current, String kept)
+      throws IOException {
+    byte[] sound = write(List.of(current, current, old)).get(0);
+    brokers.catchUp(0, 1, 2);
+    assertThat(copies().get(2)).isEqualTo(sound);
+    assertThat(doubted(2)).as(what).isEqualTo(kept);
+  }
+
+  @Test
+  void allIsKeptOfATopicThatIsNoLongerCompacted() throws IOException {
+    var policy = new ConfigRecord().setResourceName("input").setName("cleanup.policy");
+    brokers.commit(3, policy.setValue("delete"), 0, 1, 2);
+    write(List.of("- - a=2 - c=1", "- - a=2 - c=1", "a=1 b=1"));
+    brokers.catchUp(0, 1, 2);
+    assertThat(doubted(2)).startsWith("0:a=1 1:b=1");
   }
 
   @Test
@@ -169,6 +201,17 @@ class CopyComparisonTest {
       folder.ledger().change(LOG, old -> reach);
     }
     return copies();
+  }
+
+  private String doubted(int broker) throws IOException {
+    List<String> words = new ArrayList<>();
+    for (Path log : SmallFiles.list(brokers.folder(broker).doubted(), LOG + ".*")) {
+      for (var each :
+          MemoryRecords.readableRecords(ByteBuffer.wrap(Folders.bytes(log))).records()) {
+        words.add(each.offset() + ":" + Utils.utf8(each.key()) + "=" + Utils.utf8(each.value()));
+      }
+    }
+    return String.join(" ", words);
   }
 
   private List<byte[]> copies() throws IOException {
