@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -38,8 +40,18 @@ public final class CleanerGuard {
   }
 
   /** Replaces {@link LogSegment#append}. */
-  public static void append(LogSegment made, long lastOffset, MemoryRecords records)
+  public static void append(
+      LogSegment made,
+      long lastOffset,
+      MemoryRecords records,
+      TopicPartition partition,
+      Consumer<TopicPartition> checkDone)
       throws IOException {
+    CleanerRoom.ofThread()
+        .await(
+            made.log().file().getParentFile(),
+            records.sizeInBytes(),
+            () -> checkDone.accept(partition));
     made.append(lastOffset, records);
     draft(made).add(records);
   }
@@ -73,6 +85,7 @@ public final class CleanerGuard {
         GapList.delete(Guards.pathOf(merged));
       }
     }
+    CleanerRoom.ofThread().noteReplaced(old.get(0), made.get(0));
   }
 
   private static void requireWhole(UnifiedLog log, List<LogSegment> segments) {

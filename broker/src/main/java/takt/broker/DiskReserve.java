@@ -22,10 +22,19 @@ enum DiskReserve {
   }
 
   static DiskReserve of(long freeBytes, long totalBytes) {
-    long reserve = Math.min(totalBytes / 10, MOST_RESERVED_BYTES);
+    long reserve = reservedBytes(totalBytes);
     if (freeBytes >= reserve / 2) {
       return freeBytes >= reserve ? ENOUGH : SHORT;
     }
     return freeBytes >= reserve / 8 ? SCARCE : NONE;
+  }
+
+  /** Compaction goes on after all producers are refused, since it can give room back. */
+  static boolean allowsCleaning(long freeBytes, long totalBytes) {
+    return freeBytes >= reservedBytes(totalBytes) / 4;
+  }
+
+  private static long reservedBytes(long totalBytes) {
+    return Math.min(totalBytes / 10, MOST_RESERVED_BYTES);
   }
 }

@@ -339,6 +339,10 @@ final class LogFolder implements Donor {
     for (Path rest : SmallFiles.list(log, ".*\\.swap")) {
       Files.delete(rest);
     }
+    // Kafka deletes these, but they may take the room that it needs to start.
+    for (Path draft : SmallFiles.list(log, ".*\\.log\\.cleaned")) {
+      SmallFiles.empty(draft);
+    }
   }
 
   /** How a line about a log starts in Kafka's checkpoints. */

@@ -77,6 +77,11 @@ final class Patches {
           Patches::guardCleaning);
       define(
           "org.apache.kafka.storage.internals.log.",
+          "LogCleanerManager",
+          "OffsetPosition",
+          Patches::skipWithoutRoom);
+      define(
+          "org.apache.kafka.storage.internals.log.",
           "LogSegment",
           "OffsetPosition",
           Patches::rememberAborts);
@@ -337,9 +342,32 @@ final class Patches {
         new VarInsnNode(Opcodes.LLOAD, 2),
         new VarInsnNode(Opcodes.LLOAD, 4),
         call(CleanerGuard.class, "checkRange"));
-    redirect(cleaner, "/LogSegment", "append", CleanerGuard.class);
+    guardAppends(cleaner);
     redirect(cleaner, "/UnifiedLog", "replaceSegments", CleanerGuard.class);
     keepTombstones(cleaner);
+  }
+
+  private static void guardAppends(ClassNode cleaner) {
+    Predicate<AbstractInsnNode> appends = isCall("/LogSegment", "append");
+    MethodNode copy = methodWith(cleaner, appends, "write a cleaned segment");
+    AbstractInsnNode append = step(copy, appends);
+    int partition = 1;
+    copy.instructions.insertBefore(
+        append,
+        code(
+            new VarInsnNode(Opcodes.ALOAD, partition),
+            new VarInsnNode(Opcodes.ALOAD, 0),
+            new FieldInsnNode(
+                Opcodes.GETFIELD, cleaner.name, "checkDone", "Ljava/util/function/Consumer;")));
+    copy.instructions.set(append, call(CleanerGuard.class, "append"));
+  }
+
+  /** Kafka would choose a log again at once whose cleaning has found no room, and no other. */
+  private static void skipWithoutRoom(ClassNode chooser) {
+    beforeReturns(
+        method(chooser, "lambda$grabFilthiestCompactedLog$1(Ljava/util/Map$Entry;)Z"),
+        new VarInsnNode(Opcodes.ALOAD, 1),
+        call(CleanerRoom.class, "mayClean"));
   }
 
   private static void keepTombstones(ClassNode cleaner) {
