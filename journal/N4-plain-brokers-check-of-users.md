@@ -50,6 +50,9 @@ A closed socket that still names the owner is now let in. That stored 19 of 29 i
 It does nothing for root, whose number also stands for no user. Clients that wait for any answer before they produce are not affected: kcat with `acks=0` stored 29 of 29,
 before and now, since it first asks for the broker's versions.
 
+A later attempt was to withhold that acknowledgement, by a socket filter on the listener that drops a peer's end until its user is looked up. The peer would stay in
+`FIN_WAIT1`, with its user. Linux 7.3 refused the filter to an ordinary user (`SO_ATTACH_FILTER` on a TCP socket gave `EPERM`), so it was not built into the broker.
+
 ## What it cost
 
 A new plain connection waits for the reading that is under way, and then for its own. At most 1,024 wait, and further ones stay in the system's queue.

@@ -31,9 +31,4 @@ We also read a donor only up to the end that it had first named. On real brokers
 
 **Tests.** `CopyComparisonTest` and `SameContentTest`.
 
-## What the independent test of the fix left open
-
-Neither has a test.
-
-- An image from the middle of a transaction that was then aborted and compacted away passes as the same, if the key was committed again later. `SameContent` gives the record the fate of the producer's next marker. A job then commits a row for it.
-- Each replaced partition stays whole in `doubted/`. With room for ten of 16, a broker on an old image filled its disk, and restarted Kafka again and again. The fix stays, since wrong answers were worse.
+**Later.** The independent test of this fix found that an image could still [serve an aborted record](R4-A6-old-image-serves-an-aborted-record.md), and that [replaced copies filled the disk](R4-A6-replaced-copies-fill-the-disk.md).
