@@ -163,7 +163,32 @@ class SidesTest {
     for (int seat = 0; seat < roster.members().size(); seat += 1 + seat / 8) {
       assertThat(placement.holders(Shelves.wide(seat)).length).isGreaterThan(roster.copies());
     }
+    requireWideSecondSide(roster, Math.min(groups, 8));
     return extra;
+  }
+
+  /** At level 5 the first side stays where it was, and the second is as wide as the lineage. */
+  private static void requireWideSecondSide(Roster before, int groups) {
+    Roster roster =
+        new Roster(2, before.copies(), before.members(), before.spares(), before.retiring(), 5);
+    BlockPlacement earlier = new BlockPlacement(before);
+    BlockPlacement placement = new BlockPlacement(roster);
+    BlockPlacement usual = new BlockPlacement(roster.withNoneDown());
+    List<Integer> up = Arrays.stream(roster.seats(s -> s == Standing.UP)).boxed().toList();
+    for (int group = 0; group < groups; group++) {
+      int first = Shelves.ofGroup(group, 0);
+      int second = Shelves.otherSide(first);
+      Set<Integer> holders = Arrays.stream(placement.holders(second)).boxed().collect(toSet());
+      if (!Arrays.equals(placement.holders(first), earlier.holders(first))
+          || holders.size() != Math.min(2 * roster.copies() - 1, up.size())
+          || !up.containsAll(holders)
+          || !Arrays.stream(usual.holders(second))
+              .filter(up::contains)
+              .allMatch(holders::contains)) {
+        throw new AssertionError(
+            "key group %d lies on %s under %s".formatted(group, holders, roster));
+      }
+    }
   }
 
   private static long hosts(Roster roster, Collection<Integer> seats) {

@@ -51,7 +51,8 @@ final class UsualHolders {
   private static Roster allUp(Roster roster) {
     List<Member> members =
         roster.withNoneDown().members().stream().map(UsualHolders::anyProcess).toList();
-    return new Roster(0, roster.copies(), members, roster.spares(), roster.retiring());
+    return new Roster(
+        0, roster.copies(), members, roster.spares(), roster.retiring(), roster.level());
   }
 
   private static Member anyProcess(Member member) {

@@ -78,6 +78,11 @@ public final class BlockPlacement {
     return Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
   }
 
+  /** How many copies the lineage and the second side have, given enough workers. */
+  public static int wideCopies(Roster roster) {
+    return 2 * roster.copies() - 1;
+  }
+
   private int[] standIns() {
     Map<String, List<Integer>> placed =
         Arrays.stream(roster.placed())
@@ -164,12 +169,13 @@ public final class BlockPlacement {
 
   private int[] choose(int shelf) {
     int copies = roster.copies();
-    if (Shelves.isOfGroup(shelf) && copies > 1 && up.length > copies) {
+    boolean isWide = isWide(shelf);
+    if (Shelves.isOfGroup(shelf) && !isWide && copies > 1 && up.length > copies) {
       return chooseOnSide(shelf);
     }
-    int[] spares = Shelves.isWide(shelf) ? sparesUp : new int[0];
-    if (Shelves.isWide(shelf)) {
-      copies = Math.max(copies, Math.min(2 * copies - 1, up.length + spares.length));
+    int[] spares = isWide ? sparesUp : new int[0];
+    if (isWide) {
+      copies = Math.max(copies, Math.min(wideCopies(roster), up.length + spares.length));
     }
     int[] chosen = new int[Math.min(copies, up.length + spares.length + leaving.length)];
     if (chosen.length == 0) {
@@ -184,6 +190,15 @@ public final class BlockPlacement {
       chosen[n] = seat >= 0 ? seat : best(shelf, leaving, free(chosen, n, false));
     }
     return chosen;
+  }
+
+  /**
+   * The second side has as many holders as the lineage. A job always has a whole state on it, so it
+   * outlasts as many lost disks as its lineage does. Nodes before protocol 5 would take the further
+   * copies for surplus.
+   */
+  private boolean isWide(int shelf) {
+    return Shelves.isWide(shelf) || (Shelves.side(shelf) == 1 && roster.hasLevel(5));
   }
 
   /**
