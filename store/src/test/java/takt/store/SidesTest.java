@@ -167,26 +167,23 @@ class SidesTest {
     return extra;
   }
 
-  /** At level 5 the first side stays where it was, and the second is as wide as the lineage. */
+  /** At level 5 no copy moves, and the second side gets as many as the lineage has. */
   private static void requireWideSecondSide(Roster before, int groups) {
     Roster roster =
         new Roster(2, before.copies(), before.members(), before.spares(), before.retiring(), 5);
     BlockPlacement earlier = new BlockPlacement(before);
     BlockPlacement placement = new BlockPlacement(roster);
-    BlockPlacement usual = new BlockPlacement(roster.withNoneDown());
-    List<Integer> up = Arrays.stream(roster.seats(s -> s == Standing.UP)).boxed().toList();
+    int[] up = roster.seats(s -> s == Standing.UP);
     for (int group = 0; group < groups; group++) {
       int first = Shelves.ofGroup(group, 0);
       int second = Shelves.otherSide(first);
-      Set<Integer> holders = Arrays.stream(placement.holders(second)).boxed().collect(toSet());
-      if (!Arrays.equals(placement.holders(first), earlier.holders(first))
-          || holders.size() != Math.min(2 * roster.copies() - 1, up.size())
-          || !up.containsAll(holders)
-          || !Arrays.stream(usual.holders(second))
-              .filter(up::contains)
-              .allMatch(holders::contains)) {
-        throw new AssertionError(
-            "key group %d lies on %s under %s".formatted(group, holders, roster));
+      int[] keepers = placement.keepers(second);
+      if (!Arrays.equals(placement.keepers(first), earlier.holders(first))
+          || !Arrays.equals(earlier.keepers(second), earlier.holders(second))
+          || !Arrays.equals(Arrays.copyOf(keepers, earlier.holders(second).length), earlier.holders(second))
+          || Arrays.stream(keepers).filter(seat -> Arrays.binarySearch(up, seat) >= 0).distinct().count()
+              != Math.min(2 * roster.copies() - 1, up.length)) {
+        throw new AssertionError("key group %d lies on %s under %s".formatted(group, Arrays.toString(keepers), roster));
       }
     }
   }

@@ -51,8 +51,7 @@ final class UsualHolders {
   private static Roster allUp(Roster roster) {
     List<Member> members =
         roster.withNoneDown().members().stream().map(UsualHolders::anyProcess).toList();
-    return new Roster(
-        0, roster.copies(), members, roster.spares(), roster.retiring(), roster.level());
+    return new Roster(0, roster.copies(), members, roster.spares(), roster.retiring());
   }
 
   private static Member anyProcess(Member member) {

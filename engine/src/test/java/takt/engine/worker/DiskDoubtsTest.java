@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -24,7 +23,6 @@ class DiskDoubtsTest {
   private DiskDoubts doubts = new DiskDoubts();
   private Roster roster = Roster.EMPTY;
   private long nowMs;
-  private int level;
 
   @Test
   void aFaultEveryThirteenSecondsAmongSixHundredWorkersIsSeldomADoubt() {
@@ -58,8 +56,7 @@ class DiskDoubtsTest {
   })
   void theLossOfAllWhoHoldABlockIsAlwaysADoubt(int workers, int perHost, int copies) {
     SplittableRandom random = new SplittableRandom(workers);
-    for (int round = 0; round < 400; round++) {
-      level = round < 200 ? 0 : 5;
+    for (int round = 0; round < 200; round++) {
       settle(workers, perHost, copies);
       int shelf =
           round % 4 == 0
@@ -106,21 +103,6 @@ class DiskDoubtsTest {
   }
 
   @Test
-  void threeHoldersOfTheSecondSideAreADoubtOnlyUntilItHasFive() {
-    settle(600, 1, 3);
-    int[] three = holders(Shelves.ofGroup(1000, 1));
-    level = 5;
-    set(0, roster.member(0));
-    nowMs++;
-    Arrays.stream(three).forEach(this::restart);
-    assertThat(isDoubted()).isTrue();
-
-    nowMs += 2 * CheckpointTuning.REGAINED_HOST_MS;
-    Arrays.stream(three).forEach(this::restart);
-    assertThat(isDoubted()).isFalse();
-  }
-
-  @Test
   void anyThreeLossesPutOutputInDoubt() {
     settle(600, 1, 3);
     IntStream.of(7, 200, 431).forEach(this::goDown);
@@ -146,10 +128,7 @@ class DiskDoubtsTest {
         new Roster(
             1,
             copies,
-            IntStream.range(0, workers).mapToObj(seat -> member(seat, perHost)).toList(),
-            new BitSet(),
-            new BitSet(),
-            level));
+            IntStream.range(0, workers).mapToObj(seat -> member(seat, perHost)).toList()));
     doubts.doubtAll(roster, nowMs);
     nowMs += CheckpointTuning.REGAINED_HOST_MS;
   }
@@ -180,9 +159,7 @@ class DiskDoubtsTest {
   private void set(int seat, Member member) {
     List<Member> members = new ArrayList<>(roster.members());
     members.set(seat, member);
-    use(
-        new Roster(
-            roster.version() + 1, roster.copies(), members, new BitSet(), new BitSet(), level));
+    use(new Roster(roster.version() + 1, roster.copies(), members));
   }
 
   private void use(Roster next) {

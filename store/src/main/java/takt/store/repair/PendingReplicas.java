@@ -40,6 +40,9 @@ public final class PendingReplicas implements LocalBlocks.Listener {
     /** For each run with unconfirmed rows, the first of them. */
     final Map<IndexRun, Integer> owed = new LinkedHashMap<>();
 
+    /** Whether the peer is only a {@linkplain BlockPlacement#keepers keeper} of the shelf. */
+    boolean canWait;
+
     private final Shelf shelf;
 
     private Debt(RepairPeer peer, Shelf shelf, long notBeforeMs) {
@@ -147,11 +150,11 @@ public final class PendingReplicas implements LocalBlocks.Listener {
 
   /** Whether the run's shelf has its full number of holders without this worker. */
   boolean isSurplus(IndexRun run) {
-    return isSurplus(placement.holders(run.key.shelf()));
+    return isSurplus(placement.keepers(run.key.shelf()));
   }
 
   boolean holds(int shelf) {
-    return Arrays.stream(placement.holders(shelf)).anyMatch(seat -> seat == ownSeat);
+    return Arrays.stream(placement.keepers(shelf)).anyMatch(seat -> seat == ownSeat);
   }
 
   List<IndexRun> surplusRuns() {
@@ -216,7 +219,7 @@ public final class PendingReplicas implements LocalBlocks.Listener {
                     seat < roster.members().size()
                         && roster.member(seat).standing() == Standing.DOWN);
     List<Debt> stale = new ArrayList<>(shelf.debts);
-    shelf.holders = placement.holders(number);
+    shelf.holders = placement.keepers(number);
     shelf.debts = new ArrayList<>();
     for (int seat : shelf.holders) {
       if (seat == ownSeat) {
@@ -233,6 +236,7 @@ public final class PendingReplicas implements LocalBlocks.Listener {
           oweAll(debt);
         }
       }
+      debt.canWait = Arrays.stream(placement.holders(number)).noneMatch(holder -> holder == seat);
       stale.remove(debt);
       shelf.debts.add(debt);
     }

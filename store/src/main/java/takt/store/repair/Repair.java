@@ -134,7 +134,8 @@ public final class Repair {
     long nowMs = loop.millis();
     List<Span> spans = new ArrayList<>();
     List<BlockRef> refs = new ArrayList<>();
-    for (Debt debt : peer.debts) {
+    // New checkpoints keep owing copies to keepers, which must not keep a lost copy waiting.
+    for (Debt debt : peer.debts.stream().sorted(Comparator.comparing(d -> d.canWait)).toList()) {
       if (nowMs < debt.notBeforeMs) {
         continue;
       }
