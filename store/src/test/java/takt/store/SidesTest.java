@@ -180,10 +180,15 @@ class SidesTest {
       int[] keepers = placement.keepers(second);
       if (!Arrays.equals(placement.keepers(first), earlier.holders(first))
           || !Arrays.equals(earlier.keepers(second), earlier.holders(second))
-          || !Arrays.equals(Arrays.copyOf(keepers, earlier.holders(second).length), earlier.holders(second))
-          || Arrays.stream(keepers).filter(seat -> Arrays.binarySearch(up, seat) >= 0).distinct().count()
+          || !Arrays.equals(
+              Arrays.copyOf(keepers, earlier.holders(second).length), earlier.holders(second))
+          || Arrays.stream(keepers)
+                  .filter(seat -> Arrays.binarySearch(up, seat) >= 0)
+                  .distinct()
+                  .count()
               != Math.min(2 * roster.copies() - 1, up.length)) {
-        throw new AssertionError("key group %d lies on %s under %s".formatted(group, Arrays.toString(keepers), roster));
+        throw new AssertionError(
+            "key group %d lies on %s under %s".formatted(group, Arrays.toString(keepers), roster));
       }
     }
   }

@@ -84,12 +84,10 @@ class LostCopiesTest {
 
   @Test
   void aNewLeaderFallsBackForAnAttemptThatItTookOver() {
-    run.until(100);
-    // Three disks can take only the first side.
-    trial.await(() -> run.ledger().head().checkpoint().side() == 0, 10_000, () -> "no new base");
+    int first = 1 - run.until(100).ledger().head().checkpoint().side();
     workers.forEach(worker -> worker.machine().kill());
     // The indexes have five copies, so the attempt starts and then waits for chunks.
-    workers.subList(1, 4).forEach(worker -> worker.machine().disk().wipe());
+    workers.subList(first, first + 3).forEach(worker -> worker.machine().disk().wipe());
     workers.forEach(SimNode::start);
     trial.await(
         () -> events().stream().anyMatch(text -> text.contains("rebuilding 256")),

@@ -26,7 +26,10 @@ public final class BlockPlacement {
   private final HolderSets holderSets;
   private final int[] up;
 
-  /** They hold only those copies of a wide shelf or the second side for which the others are too few. */
+  /**
+   * They hold only those copies of a wide shelf or the second side for which the others are too
+   * few.
+   */
   private final int[] sparesUp;
 
   private final int[] leaving;

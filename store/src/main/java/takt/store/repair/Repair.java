@@ -145,7 +145,8 @@ public final class Repair {
         }
         IndexRun run = owed.getKey();
         int fromRow = owed.getValue();
-        int toRow = Math.min(run.ripe(nowMs), fromRow + MOST_OFFERED - refs.size());
+        int dueRows = Math.min(run.ripe(nowMs), pendingReplicas.dueRows(debt, run, fromRow));
+        int toRow = Math.min(dueRows, fromRow + MOST_OFFERED - refs.size());
         if (toRow > fromRow) {
           spans.add(new Span(debt, run, fromRow, toRow));
         }
