@@ -180,7 +180,8 @@ final class Remake {
   void want(long batch) {
     if (batch > wantedThrough) {
       wantedThrough = batch;
-      ahead = Math.max(RemakeTuning.BATCHES_AHEAD, madeBatches);
+      // Holders keep expired batches only for a while.
+      ahead = Math.max(RemakeTuning.BATCHES_AHEAD, batch < head.firstKept() ? 0 : madeBatches);
       trying.run(this::proceed);
     }
   }

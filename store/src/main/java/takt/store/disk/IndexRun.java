@@ -193,7 +193,11 @@ public final class IndexRun {
     return stored();
   }
 
-  private Stored stored() {
+  Stored stored() {
     return new Stored(key, firstBatch, rows);
+  }
+
+  boolean grewSince(long timeMs) {
+    return allRipeMs > timeMs + RIPE_MS;
   }
 }

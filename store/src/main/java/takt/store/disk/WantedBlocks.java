@@ -90,7 +90,9 @@ public final class WantedBlocks {
     Job job = jobs.get(id.job());
     return job == null
         || (!job.deleted
-            && (id.batch() >= first(job, id.kind()) || anchors(job, id.kind()).contains(id.batch()))
+            && (id.isSubstitute()
+                || id.batch() >= first(job, id.kind())
+                || anchors(job, id.kind()).contains(id.batch()))
             && id.batch() <= last(job, id.kind(), id.fence()));
   }
 
