@@ -138,7 +138,6 @@ final class LogSealer {
     long beforeMs = clock.expiredBefore(job.spec().settings().retainMs());
     checks.keepTo(log.head());
     return new Retention(job.mode(), beforeMs, clock.latestStampMs(), published)
-        .of(job.spec())
         .next(log.head(), tail, checks);
   }
 

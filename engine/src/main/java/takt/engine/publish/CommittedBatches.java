@@ -3,7 +3,6 @@ package takt.engine.publish;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
@@ -42,7 +41,7 @@ final class CommittedBatches {
     this.firstBatch = firstBatch;
     sameRulesThrough = job.fence().attempt();
     meta = new MetastoreCalls(scope);
-    log = LogReader.ofLineage(scope, blocks, job.id());
+    log = new LogReader(scope, blocks, job.id());
     watch = new HeadWatch(scope, blocks, job.id(), this::changed);
   }
 
@@ -75,7 +74,7 @@ final class CommittedBatches {
             later.run();
           } else if (batch > 0) {
             read(batch, head.firstIteration(), answer, later);
-          } else if (head.firstLineage() > 0) {
+          } else if (head.firstKept() > 0) {
             answer.accept(List.of());
           } else {
             log.readAll(
@@ -84,16 +83,6 @@ final class CommittedBatches {
                 head.firstIteration(),
                 all -> make(head, open -> List.of(CommittedBatch.of(0, 0, all, open)), answer));
           }
-        });
-  }
-
-  /** Answers with the oldest batch whose output is kept, as users count them. */
-  void firstKept(LongConsumer answer) {
-    meta.latest(
-        MetastorePaths.head(job.id()),
-        found -> {
-          Head head = found == null ? Head.EMPTY : Head.FORMAT.decode(found.data());
-          answer.accept(Math.max(0, head.firstKept() - head.shownZero(job.mode())));
         });
   }
 

@@ -9,7 +9,6 @@ import takt.api.connector.Logs.Tip;
 import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.PublishTuning;
-import takt.store.BlockRef;
 
 /**
  * Prepares to fill a log again that has lost entries. It first stops retention, and then finds the
@@ -27,7 +26,6 @@ final class Refill {
   private final int log;
   private final Consumer<Throwable> waits;
   private final Consumer<AppendProgress> ready;
-  private long firstKept;
 
   /**
    * @param waits hears why the log cannot go on for now
@@ -50,14 +48,7 @@ final class Refill {
   }
 
   void begin(AppendProgress from) {
-    store(
-        AppendProgress::withLoss,
-        stored ->
-            outputs.firstKept(
-                first -> {
-                  firstKept = first;
-                  rewind(withNewerEra(from, stored));
-                }));
+    store(AppendProgress::withLoss, stored -> rewind(withNewerEra(from, stored)));
   }
 
   private void rewind(AppendProgress from) {
@@ -67,15 +58,6 @@ final class Refill {
     }
     if (from.mark().nextBatch() <= from.firstBatch()) {
       askToSkip(from);
-      return;
-    }
-    if (from.mark().nextBatch() <= firstKept) {
-      // An heir's logs do not begin with its own first batch.
-      if (from.seam() == null) {
-        count(from, new AppendProgress.Mark(from.firstBatch(), new long[from.tips().size()]));
-      } else {
-        askToSkip(from);
-      }
       return;
     }
     outputs.read(
@@ -91,44 +73,6 @@ final class Refill {
               BatchPass.Start.fresh(context, read.get(0), null),
               null,
               step -> rewind(from.at(from.mark().before(step))));
-        });
-  }
-
-  /** Counts forwards to the first lost row, since a remake gives expired batches in that order. */
-  private void count(AppendProgress oldest, AppendProgress.Mark mark) {
-    outputs.read(
-        mark.nextBatch(),
-        read -> {
-          if (read.isEmpty()) {
-            askToSkip(oldest);
-          } else {
-            count(oldest, mark, read.get(0));
-          }
-        });
-  }
-
-  private void count(AppendProgress oldest, AppendProgress.Mark mark, CommittedBatch batch) {
-    Scope counting = scope.child();
-    var its = new BatchPass.Context(counting, context.blocks(), openLogs, context.failed());
-    Consumer<PreparedAppend> counted =
-        step -> {
-          counting.close();
-          AppendProgress.Mark next = mark.after(step);
-          if (next.entries()[log] > oldest.tip(log).entries()) {
-            ready.accept(oldest.at(mark));
-          } else {
-            count(oldest, next);
-          }
-        };
-    var pass = new BatchPass(its, batch, BatchPass.Start.fresh(its, batch, null), null, counted);
-    counting.every(
-        Intervals.QUICK_LOOK_MS,
-        () -> {
-          BlockRef missing = pass.missingFor(0);
-          if (missing != null && context.blocks().remaking(missing.id()).startsWith("It cannot")) {
-            counting.close();
-            askToSkip(oldest);
-          }
         });
   }
 

@@ -180,8 +180,7 @@ final class Remake {
   void want(long batch) {
     if (batch > wantedThrough) {
       wantedThrough = batch;
-      // Holders keep expired batches only for a while.
-      ahead = Math.max(RemakeTuning.BATCHES_AHEAD, batch < head.firstKept() ? 0 : madeBatches);
+      ahead = Math.max(RemakeTuning.BATCHES_AHEAD, madeBatches);
       trying.run(this::proceed);
     }
   }

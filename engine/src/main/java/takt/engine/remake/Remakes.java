@@ -349,7 +349,7 @@ public final class Remakes {
     }
     NavigableMap<Long, Long> batches = wanted.getOrDefault(job.id(), new TreeMap<>());
     // A reader finds out by itself that retention has overtaken it.
-    batches.keySet().removeIf(batch -> batch < head.firstLineage() || batch > head.committed());
+    batches.keySet().removeIf(batch -> batch < head.firstKept() || batch > head.committed());
     if (!batches.isEmpty()) {
       usedAtMs = scope.millis();
       running = new Remake(remakeContext, parts, job, head, batches.firstKey(), false);

@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import takt.base.Metastore;
 import takt.engine.job.JobMode;
-import takt.engine.job.JobSpec;
 import takt.engine.meta.MetastorePaths;
 
 /**
@@ -21,27 +20,11 @@ import takt.engine.meta.MetastorePaths;
  * @param published the last batch that the sink has
  * @param isFinished whether the job will never run again. Its last batch then stands for a
  *     checkpoint.
- * @param keepsStart whether the lineage stays from the job's start, so that a sink can get any row
- *     again
  */
 public record Retention(
-    JobMode mode,
-    long beforeMs,
-    long aheadMs,
-    long published,
-    boolean isFinished,
-    boolean keepsStart) {
-  public Retention(JobMode mode, long beforeMs, long aheadMs, long published, boolean isFinished) {
-    this(mode, beforeMs, aheadMs, published, isFinished, false);
-  }
-
+    JobMode mode, long beforeMs, long aheadMs, long published, boolean isFinished) {
   public Retention(JobMode mode, long beforeMs, long aheadMs, long published) {
     this(mode, beforeMs, aheadMs, published, false);
-  }
-
-  public Retention of(JobSpec job) {
-    return new Retention(
-        mode, beforeMs, aheadMs, published, isFinished, job.sink().isOutside() && job.beganEmpty());
   }
 
   /**
@@ -92,10 +75,7 @@ public record Retention(
     long firstNeeded = hasWhollyExpired(head, tail) ? head.committed() + 1 : head.firstKept();
     List<Checkpoint> superseded = Anchors.superseded(head, firstNeeded, isWhole);
     Head without = new Trim(head.firstKept(), 0, superseded).apply(head);
-    long firstLineage =
-        keepsStart && head.firstLineage() == 0
-            ? 0
-            : Anchors.lineageFrom(without, firstNeeded, isWhole);
+    long firstLineage = Anchors.lineageFrom(without, firstNeeded, isWhole);
     if (tail.isEmpty() && head.tail().length > 0) {
       firstLineage = Math.min(firstLineage, head.tail()[0]);
     }

@@ -193,11 +193,7 @@ public final class IndexRun {
     return stored();
   }
 
-  Stored stored() {
+  private Stored stored() {
     return new Stored(key, firstBatch, rows);
-  }
-
-  boolean grewSince(long timeMs) {
-    return allRipeMs > timeMs + RIPE_MS;
   }
 }

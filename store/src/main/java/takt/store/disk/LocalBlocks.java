@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +43,6 @@ public final class LocalBlocks implements BlockAppender.Owner {
   private static final int BULK_PIECE_BYTES = 1 << 20;
 
   private static final long RETRY_MS = 2000;
-  private static final long LENT_MS = 60_000;
 
   /** Hears what the disk gains and loses. */
   public interface Listener {
@@ -115,9 +113,6 @@ public final class LocalBlocks implements BlockAppender.Owner {
     output.advance();
     bulk.advance();
     compaction.tick();
-    catalog
-        .jobs()
-        .forEach(job -> removeUnwanted(catalog.runs(new Series(job, BlockId.Kind.OUTPUT))));
     measure();
   }
 
@@ -456,14 +451,7 @@ public final class LocalBlocks implements BlockAppender.Owner {
   }
 
   private void removeUnwanted(Set<IndexRun> runs) {
-    runs.stream().filter(run -> !wanted.wants(run) && !isLent(run)).toList().forEach(this::remove);
-  }
-
-  /** Whether a run has expired output that has just been made again for a sink. */
-  private boolean isLent(IndexRun run) {
-    IndexRun.Stored rows = run.stored();
-    return run.grewSince(loop.millis() - LENT_MS)
-        && IntStream.range(0, rows.count()).anyMatch(row -> wanted.wants(rows.ref(row).id()));
+    runs.stream().filter(run -> !wanted.wants(run)).toList().forEach(this::remove);
   }
 
   private void remove(IndexRun run) {

@@ -90,9 +90,7 @@ public final class WantedBlocks {
     Job job = jobs.get(id.job());
     return job == null
         || (!job.deleted
-            && (id.isSubstitute()
-                || id.batch() >= first(job, id.kind())
-                || anchors(job, id.kind()).contains(id.batch()))
+            && (id.batch() >= first(job, id.kind()) || anchors(job, id.kind()).contains(id.batch()))
             && id.batch() <= last(job, id.kind(), id.fence()));
   }
 

@@ -111,12 +111,11 @@ final class InactiveJobExpiry {
     ClusterClock clock = term.context().clock();
     Retention retention =
         new Retention(
-                record.mode(),
-                clock.expiredBefore(retainMs),
-                clock.latestStampMs(),
-                published,
-                record.state() == JobState.FINISHED)
-            .of(record.spec());
+            record.mode(),
+            clock.expiredBefore(retainMs),
+            clock.latestStampMs(),
+            published,
+            record.state() == JobState.FINISHED);
     long tailStart = head.tail().length > 0 ? head.tail()[0] : head.committed() + 1;
     LogReader.ofLineage(look, term.context().blocks(), record.id())
         .readAll(
