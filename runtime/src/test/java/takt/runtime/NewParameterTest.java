@@ -1,14 +1,17 @@
 package takt.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.api.Job;
+import takt.api.connector.Semantics;
 
 class NewParameterTest {
   record Limits(float share, List<Double> steps, Map<Integer, Long> byShop) {}
@@ -57,5 +60,31 @@ class NewParameterTest {
     String json = json("'Infinity'", "1e39, null", "'7': 1, '-7': 2");
 
     assertThatCode(() -> program.checkNewParameter("limits", json)).doesNotThrowAnyException();
+  }
+
+  /** The double that is nearest to these digits lies halfway between two floats. */
+  @ParameterizedTest
+  @CsvSource({
+    "V5, 7.038531E-26, 15ae43fd",
+    "V4, 7.038531E-26, 15ae43fe",
+    "V5, 1.0000000596046448, 3f800001",
+    "V4, 1.0000000596046448, 3f800000",
+    "V5, -0.0, 80000000"
+  })
+  void aFloatIsRoundedOnceExceptWhereOldBatchesAreReplayed(
+      Semantics semantics, String digits, String bits) {
+    List<Limits> seen = new ArrayList<>();
+    Job job =
+        (pipeline, options) -> {
+          pipeline.parameter("limits", Limits.class, new Limits(0, List.of(), Map.of()), seen::add);
+          pipeline.source(Lines.Line.class).output("out");
+        };
+
+    Programs.compile(job, Map.of(), semantics, System::nanoTime)
+        .checkParameter("limits", json(digits, digits, ""));
+
+    Limits read = seen.get(seen.size() - 1);
+    assertThat(Integer.toHexString(Float.floatToIntBits(read.share()))).isEqualTo(bits);
+    assertThat(read.steps()).containsExactly(Double.valueOf(digits));
   }
 }

@@ -346,6 +346,30 @@ class MessagesTest {
         .containsExactly(3L);
   }
 
+  record Shares(List<Float> all) {}
+
+  @Test
+  void aFloatThatADoubleWouldRoundIsTheSameInAKeyAndInANestedColumn() {
+    float odd = Float.intBitsToFloat(0x15ae43fd);
+    Job job =
+        (pipeline, options) -> {
+          var sales = pipeline.source(Sale.class);
+          var table =
+              pipeline.source("merchants", Merchant.class).broadcast("t", Float.class, any -> odd);
+          sales.lookUp(table, String.class, (sale, rows) -> idsIn(rows)).output("ids");
+          sales.map(Shares.class, sale -> new Shares(List.of(odd))).output("shares");
+        };
+    MessageKey key = MessageKey.of("7.038531E-26");
+    var driver = JobDriver.start(job, Sale.class);
+    driver
+        .send("merchants", new Message<>(key, new Merchant(7, "a")), tombstone(key))
+        .send(new Sale(7))
+        .runBatch();
+
+    assertThat(driver.take("ids", String.class)).containsExactly("[]");
+    assertThat(driver.take("shares", Shares.class)).containsExactly(new Shares(List.of(odd)));
+  }
+
   private static void defineTwoKeys(Stream<Sale> sales, Stream<Merchant> merchants) {
     var byId = merchants.broadcast("by_id", Long.class, Merchant::id);
     var byName = merchants.broadcast("by_name", String.class, Merchant::name);

@@ -80,7 +80,8 @@ class ModelTest {
 
   @Test
   void aModelMayHoldNumbersThatAreNotFiniteAndAFieldNamedBatch() throws IOException {
-    String model = "public record Model(double best, float worst, double none, long batch) {}";
+    String model =
+        "public record Model(double best, float worst, double none, long batch, java.util.List<Float> odd) {}";
     Path fit =
         Jars.build(
             folder,
@@ -88,9 +89,10 @@ class ModelTest {
             model,
             """
             var loop = pipeline.source(takt.jobs.Transaction.class)
-                .iterate("rows", 1, Model.class, new Model(0, 0, 0, 0));
+                .iterate("rows", 1, Model.class, new Model(0, 0, 0, 0, null));
             loop.repeat(1, loop.records().sum(1, (txn, sums) -> sums.add(0, 1)),
-                    (last, sums, i) -> new Model(1 / 0.0, -1 / 0f, 0 / 0.0, 7))
+                    (last, sums, i) -> new Model(1 / 0.0, -1 / 0f, 0 / 0.0, 7,
+                        java.util.List.of(7.038531E-26f)))
                 .output("model", Model.class, last -> last);
             """);
     Path use =
@@ -99,7 +101,7 @@ class ModelTest {
             "bounded",
             model,
             """
-            var model = pipeline.parameter("model", Model.class, new Model(0, 0, 0, 0));
+            var model = pipeline.parameter("model", Model.class, new Model(0, 0, 0, 0, null));
             pipeline.source(takt.jobs.Transaction.class)
                 .map(String.class, (txn, context) -> "" + context.get(model)).output("out");
             """);
@@ -121,7 +123,7 @@ class ModelTest {
         () ->
             takt("read", "--name", "bounded", "--output", "out")
                 .ok()
-                .contains("best=Infinity, worst=-Infinity, none=NaN, batch=7"));
+                .contains("best=Infinity, worst=-Infinity, none=NaN, batch=7, odd=[7.038531E-26]"));
   }
 
   @Test

@@ -20,7 +20,7 @@ public final class RemovalStep implements Receiver {
   public RemovalStep(Stage stage, TableShape table, Edge edge, KeyMatches.Layout layout) {
     this.table = table;
     ownerJudges = stage.semantics().atLeastV5();
-    keys = new TopicKeys(table.key().type);
+    keys = new TopicKeys(table.key().type, stage.semantics());
     toRow = new Sender(stage, edge);
     toFlag = layout.fromSource(stage);
   }

@@ -25,7 +25,7 @@ public final class RowStep implements Receiver {
       Stage stage, TableShape table, Edge edge, KeyWriter keyOfRow, KeyMatches.Layout layout) {
     this.stage = stage;
     this.keyOfRow = keyOfRow;
-    keys = new TopicKeys(table.key().type);
+    keys = new TopicKeys(table.key().type, stage.semantics());
     codec = table.row();
     toOwner = new Sender(stage, edge);
     toFlag = layout.fromSource(stage);

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import takt.api.MessageKey;
+import takt.api.connector.Semantics;
 import takt.runtime.codec.KeyCodec;
 import takt.runtime.codec.Trees;
 import takt.runtime.codec.Type;
@@ -13,7 +14,7 @@ import takt.runtime.codec.Words;
  * Reads a topic's keys as a table's. They must be text or JSON, since eight bytes may be a long as
  * well as a registry's frame, and a guess could delete another row.
  */
-record TopicKeys(Type type) {
+record TopicKeys(Type type, Semantics semantics) {
   /** Throws {@link IllegalArgumentException} if it is none of this type. */
   Words decode(MessageKey key) {
     Words words = new Words();
@@ -26,7 +27,7 @@ record TopicKeys(Type type) {
   @Nullable String column(MessageKey key) {
     String text = key.text();
     try {
-      var lone = text.indexOf('{') < 0 ? null : loneColumn(payload(Trees.parse(text)));
+      var lone = text.indexOf('{') < 0 ? null : loneColumn(payload(Trees.parse(text, semantics)));
       return lone == null ? null : String.valueOf(lone.getKey());
     } catch (IllegalArgumentException notJson) {
       return null;
@@ -44,12 +45,14 @@ record TopicKeys(Type type) {
     boolean isText =
         type instanceof Type.Text || type instanceof Type.Choice || type instanceof Type.Spelled;
     if (!isText) {
-      Object tree = unwrapped(Trees.parse(text));
-      return tree instanceof String quoted ? Trees.parse(quoted) : tree;
+      Object tree = unwrapped(Trees.parse(text, semantics));
+      return tree instanceof String quoted ? Trees.parse(quoted, semantics) : tree;
     }
     try {
       Object inner =
-          text.startsWith("{") || text.startsWith("\"") ? unwrapped(Trees.parse(text)) : text;
+          text.startsWith("{") || text.startsWith("\"")
+              ? unwrapped(Trees.parse(text, semantics))
+              : text;
       return inner instanceof String || inner instanceof Number ? inner.toString() : text;
     } catch (IllegalArgumentException notJson) {
       return text;

@@ -1,10 +1,13 @@
 package takt.runtime.codec;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.io.NumberInput;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -53,6 +56,24 @@ public final class Trees {
     }
   }
 
+  /**
+   * Keeps a number's digits where its double lies halfway between two floats, and would be rounded
+   * to the one that is further from the digits.
+   */
+  private static final class RoundingOnce extends JsonParserDelegate {
+    RoundingOnce(JsonParser json) {
+      super(json);
+    }
+
+    @Override
+    public NumberTypeFP getNumberTypeFP() throws IOException {
+      String digits = getText();
+      return (float) NumberInput.parseDouble(digits, true) == NumberInput.parseFloat(digits, true)
+          ? super.getNumberTypeFP()
+          : NumberTypeFP.BIG_DECIMAL;
+    }
+  }
+
   private final Words out;
   private final boolean fillMissing;
   private final boolean sortsMaps;
@@ -86,14 +107,24 @@ public final class Trees {
   }
 
   public static @Nullable Object parse(String json, StreamReadFeature... features) {
+    return parse(json, Semantics.LATEST, features);
+  }
+
+  /** Before semantics V5 a float is the one that is nearest to the number's double. */
+  public static @Nullable Object parse(
+      String json, Semantics semantics, StreamReadFeature... features) {
     try {
       ObjectReader reader = JSON.readerFor(Object.class);
       for (StreamReadFeature feature : features) {
         reader = reader.with(feature);
       }
-      return reader.readValue(json);
+      try (JsonParser parser = reader.createParser(json)) {
+        return reader.readValue(semantics.atLeastV5() ? new RoundingOnce(parser) : parser);
+      }
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("not JSON: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -108,7 +139,7 @@ public final class Trees {
    */
   public static void fromJson(
       String place, Type type, String json, Semantics semantics, Words out) {
-    new Trees(out, false, semantics.atLeastV3()).write(place, type, parse(json));
+    new Trees(out, false, semantics.atLeastV3()).write(place, type, parse(json, semantics));
   }
 
   /** Encodes JSON of an older type, in one that passed {@link Shapes#checkGrowth}. */
