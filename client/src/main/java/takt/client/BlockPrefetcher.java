@@ -229,7 +229,8 @@ final class BlockPrefetcher {
             cut == null
                 ? cause
                 : new NotFoundException(
-                    "batch " + cut.number() + " was read only in part: " + cause.getMessage())));
+                    "batch " + cut.number() + " was read only in part: " + cause.getMessage(),
+                    cause instanceof NotFoundException gone && gone.hasExpired())));
   }
 
   private void noticeMissing(BlockId block) {

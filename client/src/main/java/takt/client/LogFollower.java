@@ -98,7 +98,8 @@ final class LogFollower {
             + job.spec().name()
             + "' that are not read yet; read from batch "
             + (job.mode().iterates() ? Math.max(1, oldest) : oldest)
-            + " or later with --from-batch, and submit with a longer --retain to keep more");
+            + " or later with --from-batch, and submit with a longer --retain to keep more",
+        true);
   }
 
   void close() {

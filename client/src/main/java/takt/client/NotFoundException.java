@@ -6,8 +6,20 @@ import takt.engine.job.JobSpec;
 public final class NotFoundException extends TaktException {
   private static final long serialVersionUID = 1;
 
+  private final boolean hasExpired;
+
   public NotFoundException(String message) {
+    this(message, false);
+  }
+
+  public NotFoundException(String message, boolean hasExpired) {
     super(message);
+    this.hasExpired = hasExpired;
+  }
+
+  /** Whether the job is there, and retention has removed batches before its reader got them. */
+  public boolean hasExpired() {
+    return hasExpired;
   }
 
   /** For a batch that lies before a job that started from an export. */

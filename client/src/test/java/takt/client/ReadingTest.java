@@ -223,6 +223,7 @@ class ReadingTest {
     assertThat(blocks).containsExactly("0.0");
     assertThat(end.failure()).hasMessageContaining("read from batch 3");
     assertThat(log.openRequests()).isZero();
+    assertThat(((NotFoundException) end.failure()).hasExpired()).isTrue();
   }
 
   @Test
@@ -239,6 +240,7 @@ class ReadingTest {
     overtakeInBatchOne(20 << 20);
     assertThat(blocks).containsExactly("0.0", "1.0");
     assertThat(end.failure()).hasMessageStartingWith("batch 1 was read only in part: retention");
+    assertThat(((NotFoundException) end.failure()).hasExpired()).isTrue();
   }
 
   /** Only the head says what is committed, so the reading can only end. Its process goes on. */

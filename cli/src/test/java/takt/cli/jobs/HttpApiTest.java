@@ -55,14 +55,26 @@ class HttpApiTest {
     takt("cancel", "--name=namesake").ok();
 
     for (String late : List.of("POST /resume", "POST /imported", "DELETE ")) {
-      assertThat(answerTo(late.split(" ", -1), deleted)).contains("another job has its name");
+      assertThat(answerTo(late.split(" ", -1), deleted, "").body())
+          .contains("another job has its name");
     }
 
     assertThat(client().job("namesake").state()).isEqualTo(JobState.CANCELLED);
   }
 
+  @Test
+  void aRepeatOfADeleteGetsTheFirstAnswer() {
+    takt("submit", "--name=twice", "fraud", "--source=" + new SampleTraffic(9, 600).paced()).ok();
+    takt("cancel", "--name=twice").ok();
+    JobRecord job = client().catalog().jobOrThrow("twice");
+
+    assertThat(List.of("d1", "d1", "d2", ""))
+        .map(token -> answerTo(new String[] {"DELETE", ""}, job, token).statusCode())
+        .containsExactly(200, 200, 404, 404);
+  }
+
   /** Asks until a leader has answered. */
-  private String answerTo(String[] methodAndPath, JobRecord job) {
+  private HttpResponse<String> answerTo(String[] methodAndPath, JobRecord job, String token) {
     AtomicReference<HttpResponse<String>> answer = new AtomicReference<>();
     Shared.await(
         "an answer",
@@ -72,12 +84,13 @@ class HttpApiTest {
               HttpRequest.newBuilder(uri)
                   .header("Authorization", "Bearer " + cluster().access().secret().token())
                   .header("Takt-Job-Id", Long.toString(job.id()))
+                  .header("Takt-Token", token)
                   .method(methodAndPath[0], HttpRequest.BodyPublishers.noBody())
                   .build();
           answer.set(http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join());
           return !List.of(307, 503).contains(answer.get().statusCode());
         });
-    return answer.get().body();
+    return answer.get();
   }
 
   private HttpResponse<String> get(String url) throws Exception {

@@ -199,7 +199,13 @@ final class JobRoutes {
     if (!freesInput.matches("true|false")) {
       throw new HttpError(400, "free_input must be true or false");
     }
-    act(request, job -> once(request).delete(job, Boolean.parseBoolean(freesInput)));
+    // The leader is asked first, since only it can tell a repeat from a job that never was.
+    try {
+      done(request, once(request).delete(request.path("name"), Boolean.parseBoolean(freesInput)));
+    } catch (IllegalArgumentException refusal) {
+      var unused = existing(request);
+      throw refusal;
+    }
   }
 
   private Admin once(Request request) {

@@ -129,11 +129,11 @@ final class RequestFilter implements BlockingExchange.Handler {
     }
   }
 
-  private static int statusOf(RuntimeException e) {
+  static int statusOf(RuntimeException e) {
     if (e instanceof HttpError error) {
       return error.status();
-    } else if (e instanceof NotFoundException) {
-      return 404;
+    } else if (e instanceof NotFoundException missing) {
+      return missing.hasExpired() ? 410 : 404;
     } else if (e instanceof UnavailableException) {
       return 503;
     }
