@@ -19,6 +19,8 @@
 **What the independent test of the fix found.** The wish in memory ended only if a review saw the job run. A job that was resumed and finished within a second lost its output by an earlier `retain`.
 The wish now names the attempt after which it came (`aRetentionFromBeforeAShortLastRunLeavesAFinishedJobItsOutput`).
 
-**Open.** One size of twelve still freed nothing. Probably its only page ends with the last batch, and pages go whole. It has no test.
+**A page that ends with the last batch.** One size of twelve still freed nothing. A page's output went whole, and the last batch must stay. A stopped job had the same fault, whenever it stopped just as a page was sealed.
+Now that page's last manifest stands for the tail, and all output before it may go. It costs the leader one read of that page at each look.
+The tests are `aFinishedJobIsFreedAlsoIfAPageEndsWithItsLastBatch` and `soIsAStoppedJob`.
 
 **The simulator's judge** forbade trimming any output after the checkpoint, which is just what this fix does. It now lets a finished job do so, and demands that its lineage and last batch stay.

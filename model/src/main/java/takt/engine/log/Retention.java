@@ -52,7 +52,7 @@ public record Retention(
    * The next step. What becomes needless by it goes in the step after, since a checkpoint that
    * counts meanwhile chooses anchors by the output that is still kept.
    *
-   * @param tail the manifests of the head's tail, or none if that must stay
+   * @param tail the manifests from {@link #tailStart} on, or none if the head's tail must stay
    * @param isWhole whether a full layer is known to have all its blocks
    */
   public Trim next(Head head, List<Manifest> tail, Predicate<Checkpoint> isWhole) {
@@ -66,8 +66,13 @@ public record Retention(
             .takeWhile(m -> mayBeOld(m.committedAtMs()) && isSpare(head, m.lastBatch()))
             .filter(m -> m.committedAtMs() < beforeMs)
             .mapToLong(Manifest::lastBatch);
+    LongStream restOfLastPage =
+        tail.stream()
+            .filter(m -> head.tail().length == 0 && m.committedAtMs() < beforeMs)
+            .mapToLong(m -> m.batch() - 1)
+            .filter(last -> isSpare(head, last));
     long lastExpired =
-        LongStream.concat(pages, entries)
+        LongStream.concat(LongStream.concat(pages, restOfLastPage), entries)
             .filter(last -> last >= head.shownZero(mode))
             .max()
             .orElse(-1);
@@ -80,6 +85,18 @@ public record Retention(
       firstLineage = Math.min(firstLineage, head.tail()[0]);
     }
     return new Trim(firstOutput, firstLineage, superseded);
+  }
+
+  /**
+   * The first batch whose manifest {@link #next} needs. A page that ends with the last batch never
+   * goes whole, so its last manifest stands for the tail.
+   */
+  public long tailStart(Head head) {
+    if (head.tail().length > 0) {
+      return head.tail()[0];
+    }
+    boolean mayGoInPart = !head.pages().isEmpty() && isSpare(head, head.committed() - 1);
+    return mayGoInPart ? head.committed() : head.committed() + 1;
   }
 
   /** The deletions of those tail entries that one head has and its shortened form lacks. */
@@ -96,7 +113,7 @@ public record Retention(
     return isSpare(
         head,
         head.pages().stream()
-            .mapToLong(SegmentRef::lastBatch)
+            .mapToLong(page -> Math.min(page.lastBatch(), head.committed() - 1))
             .filter(last -> last >= oldest)
             .findFirst()
             .orElse(oldest));

@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
+import takt.engine.policy.CommitTuning;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
@@ -128,6 +131,47 @@ class DiskRoomTest {
     assertThat(firstKeptOfAFinishedJobAfterRetain(600_000))
         .as("the first kept batch without a checkpoint")
         .isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 30_000})
+  void aFinishedJobIsFreedAlsoIfAPageEndsWithItsLastBatch(long retainMs) {
+    Traffic onePage = Traffic.steady(2, CommitTuning.SEAL_ENTRIES, 1);
+    Run run =
+        Runs.paced(trial, new Fraud(50), onePage, Settings.DEFAULT)
+            .until(CommitTuning.SEAL_ENTRIES - 2);
+    // The page is sealed while no leader can end the job.
+    trial.cluster().coordinators().forEach(node -> node.machine().kill());
+    run.sim().runFor(1_000);
+    trial.cluster().coordinators().forEach(SimNode::start);
+
+    assertFreedThoughAPageEndsIt(run.finish(), retainMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 30_000})
+  void soIsAStoppedJob(long retainMs) {
+    Run run =
+        Runs.paced(trial, new Fraud(50), Traffic.steady(2, 200, 1), Settings.DEFAULT)
+            .until(CommitTuning.SEAL_ENTRIES - 2);
+    run.owner().request(Owner.Wish.STOP);
+
+    assertFreedThoughAPageEndsIt(run, retainMs);
+    run.owner().request(Owner.Wish.RUN);
+    trial.readAll(run.finish().owner());
+  }
+
+  private void assertFreedThoughAPageEndsIt(Run run, long retainMs) {
+    run.sim().runFor(5_000);
+    assertThat(run.ledger().head().tail()).as("the entries after the page").isEmpty();
+
+    ask(admin -> admin.retain("job0", retainMs));
+    run.sim().runFor(60_000);
+
+    assertThat(run.ledger().head().firstKept())
+        .as("the first kept batch")
+        .isEqualTo(run.ledger().head().committed());
+    trial.readAll(run.owner());
   }
 
   @Test

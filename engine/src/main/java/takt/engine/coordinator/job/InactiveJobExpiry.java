@@ -116,11 +116,10 @@ final class InactiveJobExpiry {
             clock.latestStampMs(),
             published,
             record.state() == JobState.FINISHED);
-    long tailStart = head.tail().length > 0 ? head.tail()[0] : head.committed() + 1;
     LogReader.ofLineage(look, term.context().blocks(), record.id())
         .readAll(
             head,
-            tailStart,
+            retention.tailStart(head),
             head.committed(),
             tail -> {
               checks.keepTo(head);
