@@ -3,15 +3,20 @@ package takt.cli.kafka;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.cli.kafka.KafkaCluster.takt;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -88,6 +93,51 @@ class KafkaJobsTest {
                   cluster.submitFraud(
                       "loop", cluster.address(input) + "?partitions=1", cluster.address("loop")))
           .hasMessageContaining("would write to topic '" + input + "', which the job reads");
+    }
+  }
+
+  @Test
+  void ofTwoJobsThatComeAtOnceFromOneExportOneGetsAllSinks(@TempDir Path folder) throws Exception {
+    String body =
+        """
+        var all = pipeline.source(In.class);
+        all.output("left");
+        all.output("right");
+        """;
+    Path jar = Jars.build(folder, "pair", "public record In(long n) {}", body);
+    String at = "--cluster=" + cluster.local.folder();
+    BiConsumer<String, String> submit =
+        (name, what) ->
+            KafkaCluster.takt(
+                "submit",
+                at,
+                "--name=" + name,
+                what,
+                "--source=" + cluster.address("pair-in?format=csv&partitions=1"),
+                "--sink=left=" + cluster.address("pair-left?format=csv"),
+                "--sink=right=" + cluster.address("pair-right?format=csv"));
+    submit.accept("pair", jar.toString());
+    cluster.kcat("1\n", "-P", "-t", "pair-in");
+    cluster.consume("pair-left", 1);
+    KafkaCluster.takt("stop", at, "--name=pair");
+    Path export = folder.resolve("export");
+    KafkaCluster.takt("export", at, "--name=pair", "--to=" + export);
+
+    List<FutureTask<Throwable>> submits = new ArrayList<>();
+    for (String name : List.of("pair-a", "pair-b")) {
+      submits.add(
+          new FutureTask<>(() -> catchThrowable(() -> submit.accept(name, "--from=" + export))));
+    }
+    submits.forEach(each -> new Thread(each).start());
+
+    assertThat(Arrays.asList(submits.get(0).get(), submits.get(1).get()))
+        .filteredOn(Objects::nonNull)
+        .singleElement()
+        .asString()
+        .containsAnyOf("goes on in the same sinks", "rows could be repeated");
+    cluster.kcat("2\n", "-P", "-t", "pair-in");
+    for (String topic : List.of("pair-left", "pair-right")) {
+      assertThat(cluster.consume(topic, 2)).containsExactly("1", "2");
     }
   }
 

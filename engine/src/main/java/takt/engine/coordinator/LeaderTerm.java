@@ -13,6 +13,7 @@ import takt.base.Roster;
 import takt.engine.code.Defects;
 import takt.engine.coordinator.membership.DiskRoomWatch;
 import takt.engine.coordinator.membership.Membership;
+import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.engine.remake.RemakeMessages.StateIs;
 
@@ -24,6 +25,9 @@ public final class LeaderTerm {
 
   /** Submissions under way, by the id that they will have. */
   private final Map<Long, String> reserved = new TreeMap<>();
+
+  /** Those of them that are admitted, until their records are stored. */
+  private final Map<Long, JobRecord> admitted = new TreeMap<>();
 
   /** By job, what a worker last answered about its lost state. */
   private final Map<Long, StateIs> stateAnswers = new TreeMap<>();
@@ -81,6 +85,10 @@ public final class LeaderTerm {
 
   public Map<Long, String> reserved() {
     return reserved;
+  }
+
+  public Map<Long, JobRecord> admitted() {
+    return admitted;
   }
 
   public Defects defects() {

@@ -35,6 +35,7 @@ final class ArchiveChoice {
   private volatile @Nullable Growth inherited;
 
   private volatile boolean isInMirror;
+  private volatile boolean continuesASink;
   private volatile List<Growth.Progress> bequeathed = List.of();
   private volatile List<OutputSchema> outputs = List.of();
 
@@ -50,6 +51,7 @@ final class ArchiveChoice {
       throws IOException {
     bequeathed = pinned.bequeathed();
     outputs = pinned.outputs();
+    continuesASink = pinned.continuesASink();
     String asked = canonical(loader, submission.archive());
     String source = submission.fromArchive();
     Growth growth = source.isEmpty() ? null : growth();
@@ -73,6 +75,11 @@ final class ArchiveChoice {
       Title.checkFree(loader, archiving, job);
     }
     return archiving;
+  }
+
+  /** Whether the job goes on in an exported job's sink, with no archive to say that it may. */
+  boolean mustWinItsSinks() {
+    return continuesASink && inherited == null;
   }
 
   private static String canonical(JobLoader loader, String address) throws IOException {

@@ -3,6 +3,8 @@ package takt.engine.coordinator.admission;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,7 @@ import takt.engine.job.Archiving;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
 import takt.engine.job.Descent;
+import takt.engine.job.Endpoint;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
@@ -206,6 +209,16 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                   .formatted(sizeBytes, limitBytes)));
       return;
     }
+    Optional<String> rival = archive.mustWinItsSinks() ? rivalOf(spec) : Optional.empty();
+    if (rival.isPresent()) {
+      term.reserved().remove(spec.id());
+      done.completeExceptionally(
+          new IllegalArgumentException(
+              "job '%s' goes on in the same sinks, and each of the two could win one and fail; let it run, or delete it first, or give other sinks"
+                  .formatted(rival.get())));
+      return;
+    }
+    term.admitted().put(spec.id(), record);
     Consumer<List<Metastore.Create>> withLog =
         log -> store(record, Stream.concat(log.stream(), entries.stream()).toList(), done);
     if (importer == null || spec.beganEmpty()) {
@@ -216,6 +229,22 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
     } else {
       importer.found(term, record, withLog);
     }
+  }
+
+  /**
+   * A job from the same export that is at work on several of these sinks. Each sink goes to the job
+   * that first writes to it, and none waits for another.
+   */
+  private Optional<String> rivalOf(JobSpec spec) {
+    List<Endpoint.Member> sinks = spec.sink().outsideParts();
+    return Stream.concat(
+            jobs.all().stream().map(JobSupervisor::record), term.admitted().values().stream())
+        .filter(other -> other.state().isActive() || other.state() == JobState.IMPORTING)
+        .map(JobRecord::spec)
+        .filter(other -> Objects.equals(other.descent(), spec.descent()))
+        .filter(other -> other.sink().outsideParts().stream().filter(sinks::contains).count() > 1)
+        .map(JobSpec::name)
+        .findFirst();
   }
 
   /** Entries that do not fit in the record's write go ahead of it, so no job ever lacks one. */
@@ -242,6 +271,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
         bytes,
         () -> {
           term.reserved().remove(spec.id());
+          term.admitted().remove(spec.id());
           jobs.add(term, record, 0);
           term.context().events().add(ClusterView.Kind.JOB, spec.name(), "submitted");
           done.complete(null);
