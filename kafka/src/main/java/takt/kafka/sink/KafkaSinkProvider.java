@@ -24,6 +24,7 @@ import takt.connectors.format.Format;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
+import takt.kafka.ReservedTopics;
 import takt.kafka.TopicEnds;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
@@ -81,7 +82,8 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
   @Override
   public String facts(String pinned, SinkContext job) throws IOException {
     PinnedSink sink = PinnedSink.read(pinned);
-    return SinkFacts.of(TopicNames.of(sink, job), sink.earlierJobs(), sink.earlierPage()).write();
+    return SinkFacts.of(TopicNames.of(sink, job), sink.earlierJobs(), sink.earlierPage())
+        .write();
   }
 
   @Override
@@ -167,6 +169,7 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
 
   private static PinnedSink pin(KafkaAddress address, TopicNames names, SinkContext job)
       throws IOException {
+    ReservedTopics.refuseAsSink(address.topic());
     Format format = address.format();
     checkKey(address.option("key").orElse(null), names, job);
     int partitions =

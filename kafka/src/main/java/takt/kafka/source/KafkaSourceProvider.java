@@ -17,6 +17,7 @@ import takt.api.connector.Position;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.kafka.KafkaAddress;
+import takt.kafka.ReservedTopics;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
@@ -98,6 +99,9 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
     Optional<Long> endMs = address.option("end").map(end -> Beginning.parseEnd(end, start));
     if (endMs.isPresent() && address.option("cut_logs").isPresent()) {
       throw new IllegalArgumentException("a range with end= stores no cuts; remove cut_logs");
+    }
+    if (endMs.isEmpty()) {
+      ReservedTopics.refuseAsLiveInput(address.topic());
     }
     Optional<Timestamps> asked = Timestamps.askedBy(address);
     try (Topics topics = new Topics(address.connection())) {

@@ -169,4 +169,30 @@ class BeginningTest {
       assertThat(firsts.passesOver(1, ends.get(1).offset())).isCompletedWithValue(true);
     }
   }
+
+  /** No clock has a say, so that a backfill begins where the live job did. */
+  @Test
+  void aTimeBeginsAtTheSameRecordWhetherOrNotItsStampIsStillAhead() throws Exception {
+    send(topic, 0, past + 1_000_000_000, "still ahead");
+    send(topic, 0, past + 950, "older");
+    send(topic, 1, past + 1_000_000, "once ahead");
+    send(topic, 1, past + 950, "older too");
+    String start = "start=" + Instant.ofEpochMilli(past + 2_000);
+    try (ReaderRun run = new ReaderRun(topic, start + "&end=latest")) {
+      assertThat(run.untilEnd().values())
+          .containsExactly("still ahead", "older", "once ahead", "older too");
+    }
+  }
+
+  @Test
+  void noLiveJobReadsATopicOfTaktsButAListOfBatches() throws Exception {
+    for (String suffix : List.of("._claims", "._batches")) {
+      SharedBroker.createTopic(topic + suffix, 1, Map.of());
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new ReaderRun(topic + "._claims", "").close())
+        .withMessageContaining("its own records");
+    new ReaderRun(topic + "._claims", "end=latest").close();
+    new ReaderRun(topic + "._batches", "").close();
+  }
 }
