@@ -19,7 +19,10 @@ record Bequest(SinkFacts facts, LogSink.Opening reached) {
    */
   boolean isAt(KafkaAddress address, KafkaConnection connection) throws IOException {
     SinkFacts.Writing was = facts.writing();
-    if (was == null || !facts.base().equals(address.topic()) || !hasMarkers(connection)) {
+    if (was == null
+        || facts.earlierJobs() == null
+        || !facts.base().equals(address.topic())
+        || !hasMarkers(connection)) {
       return false;
     }
     was.requireKept(

@@ -83,6 +83,7 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
   public String facts(String pinned, SinkContext job) throws IOException {
     PinnedSink sink = PinnedSink.read(pinned);
     return SinkFacts.of(TopicNames.of(sink, job), sink.earlierJobs(), sink.earlierPage())
+        .writtenAs(sink, job)
         .write();
   }
 

@@ -13,7 +13,7 @@ import takt.connectors.Pins;
  *
  * @param earlierJobs null if the job had not begun to publish
  * @param earlierPage see {@link PinnedSink}
- * @param writing null in version 1, and if the job had not begun to publish
+ * @param writing null in version 1
  */
 record SinkFacts(
     String base,

@@ -61,17 +61,54 @@ class SinkSuccessionTest {
   @Test
   void eachOutputKeepsItsTopicWhateverTheOrderOfTheirDefinition() throws Exception {
     String facts = provider.facts(provider.pin(address(topic, ""), OpenSink.JOB), OpenSink.JOB);
-    assertThat(facts).isEqualTo("{\"version\":1,\"base\":\"" + topic + "\",\"main\":\"words\"}");
+    assertThat(facts)
+        .isEqualTo(
+            "{\"version\":2,\"base\":\""
+                + topic
+                + "\",\"main\":\"words\",\"writing\":{\"format\":\"json\"}}");
 
     String next = provider.pinFrom(address(topic, "key=word"), facts, UPGRADED);
     assertThat(PinnedSink.read(next).topics())
         .containsExactly(topic + ".audits", topic, topic + ".rejects");
-    assertThat(provider.facts(next, UPGRADED)).isEqualTo(facts);
+    assertThat(provider.facts(next, UPGRADED))
+        .isEqualTo(facts.replace("}}", ",\"key\":\"word\"}}"));
+    String ofVersion1 = "{\"version\":1,\"base\":\"" + topic + "\",\"main\":\"words\"}";
+    assertThat(provider.pinFrom(address(topic, "key=word"), ofVersion1, UPGRADED)).isEqualTo(next);
     assertThat(provider.widen(next, UPGRADED, UPGRADED)).isEqualTo(next);
 
     String other = newName();
     assertThat(PinnedSink.read(provider.pinFrom(address(other, ""), facts, UPGRADED)).topics())
         .startsWith(other, other + ".words");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"key=word, ''", "format=csv, ''", "'', key=word", "'', format=csv"})
+  void aTopicKeepsItsKeyAndFormatBeforeItIsOpened(String before, String after) throws Exception {
+    String facts = provider.facts(provider.pin(address(topic, before), OpenSink.JOB), OpenSink.JOB);
+
+    String same = provider.pinFrom(address(topic, before), facts, OpenSink.JOB);
+    String other = provider.pinFrom(address(topic, after), facts, OpenSink.JOB);
+
+    assertThat(ExportedTopics.of(other, facts)).isEqualTo(ExportedTopics.OF_THAT_NAME);
+    ExportedTopics.requireSameWriting(same, facts);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ExportedTopics.requireSameWriting(other, facts))
+        .withMessageContaining("give the address as it was");
+  }
+
+  @Test
+  void aTopicKeepsItsFormatPastAJobThatNeverOpenedIt() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      String first = provider.facts(sink.pinned(), OpenSink.JOB, sink.opening());
+      String facts =
+          provider.facts(provider.pinFrom(sink.address(), first, OpenSink.JOB), OpenSink.JOB);
+
+      String other = provider.pinFrom(address(topic, "format=csv"), facts, OpenSink.JOB);
+
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> ExportedTopics.requireSameWriting(other, facts))
+          .withMessageContaining("format=json");
+    }
   }
 
   @ParameterizedTest
