@@ -67,7 +67,8 @@ public final class BlockServer {
    * How a server is doing.
    *
    * @param storedBytes the size of its segments
-   * @param stalledMs the age of the oldest write that is not fsynced yet, or keeps failing
+   * @param stalledMs the age of the oldest write that is not fsynced yet, or keeps failing; see
+   *     also {@link Repair#stalledMs}
    * @param blocksShort blocks here that not all of their holders have confirmed. New blocks count
    *     for some seconds, so it reaches zero only when writes stop
    */
@@ -172,7 +173,7 @@ public final class BlockServer {
     return new Health(
         storage.storedBytes(),
         storage.space(),
-        storage.stalledMs(),
+        Math.max(storage.stalledMs(), repair.stalledMs()),
         pendingReplicas.blocksShort() + storage.blocksUnlisted());
   }
 

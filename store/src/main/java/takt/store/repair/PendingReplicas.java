@@ -84,6 +84,10 @@ public final class PendingReplicas implements LocalBlocks.Listener {
     return ownSeat >= 0 && placement.roster().member(ownSeat).standing() == standing;
   }
 
+  boolean isRetiring() {
+    return ownSeat >= 0 && placement.roster().isRetiring(ownSeat);
+  }
+
   void use(BlockPlacement next) {
     placement = next;
     earlierRows = null;

@@ -58,6 +58,7 @@ public final class Repair {
   private long pacedUntilMs = Long.MIN_VALUE;
   private boolean isHurrying;
   private boolean isReading;
+  private long readingSinceMs;
 
   public Repair(
       World world,
@@ -238,10 +239,19 @@ public final class Repair {
     return firstOwed - span.fromRow;
   }
 
+  /**
+   * How long a retiring worker has waited to read copies that it hands over, or 0. It gets no
+   * writes, so nothing else would show that its disk hangs.
+   */
+  public long stalledMs() {
+    return isReading && pendingReplicas.isRetiring() ? loop.millis() - readingSinceMs : 0;
+  }
+
   private void send(Route to, List<Place> places) {
     long sizeBytes = places.stream().mapToLong(place -> place.ref().sizeBytes()).sum();
     pacedUntilMs = Math.max(pacedUntilMs, loop.millis()) + pace.msFor(sizeBytes);
     isReading = true;
+    readingSinceMs = loop.millis();
     storage.read(
         places,
         true,

@@ -185,12 +185,12 @@ public final class Membership {
         && isSettled(seat)
         && failureDetector.mayReturn(seat)) {
       set(seat, self.with(whenWell(seat)), "is back");
-    } else if (known.standing() == Standing.UP
-        && heartbeat.disk().stalledMs() > FailureTuning.DISK_STALL_MS
-        && isAloneInStalling(seat, heartbeat.disk().stalledMs())) {
-      failureDetector.quarantine(seat, FailureTuning.QUARANTINE_MS, "its disk takes no writes");
     } else if (known.standing() == Standing.LEAVING && retirements.hasHandedOver(seat, heartbeat)) {
       set(seat, known.with(Standing.GONE), "has left");
+    } else if (heartbeat.disk().stalledMs() > FailureTuning.DISK_STALL_MS
+        && helpsToDoWithout(seat)
+        && isAloneInStalling(seat, heartbeat.disk().stalledMs())) {
+      failureDetector.quarantine(seat, FailureTuning.QUARANTINE_MS, "its disk takes no writes");
     }
     if (heartbeat.epoch() < reign.epoch() || heartbeat.rosterVersion() < roster.version()) {
       reign.context().messenger().send(self.address(), announcement);
@@ -354,15 +354,32 @@ public final class Membership {
   }
 
   /**
-   * Whether at most a third of the disks stall. If more do they share a cause, and doing without
-   * one would not help.
+   * Whether others can take over from a worker. One that leaves, and has nothing left but the only
+   * copies of its blocks, must hand them over itself, as it still can from a full disk.
+   */
+  private boolean helpsToDoWithout(int seat) {
+    Standing standing = wanted.get(seat).standing();
+    return standing == Standing.UP
+        || (standing == Standing.LEAVING
+            && (roster.copies() > 1 || jobs.stream().anyMatch(job -> job.mayNeed(seat))));
+  }
+
+  /**
+   * Whether at most a third of the disks stall, or only those of this worker's host while two other
+   * hosts are up. If more do they share a cause, and doing without one would not help. Workers that
+   * leave count only for one another, since they take over from nobody.
    */
   private boolean isAloneInStalling(int seat, long stalledMs) {
     boolean pastCounts =
         stalledMs <= FailureTuning.DISK_EXCUSED_MS || failureDetector.canWaitFor(seat);
-    List<Member> up = wanted.stream().filter(member -> member.standing() == Standing.UP).toList();
-    long stalling =
-        up.stream()
+    Member own = wanted.get(seat);
+    List<Member> compared =
+        wanted.stream()
+            .filter(
+                member -> member.standing() == Standing.UP || member.standing() == own.standing())
+            .toList();
+    List<Heartbeat> stalling =
+        compared.stream()
             .map(heartbeatTable::of)
             .filter(
                 h ->
@@ -371,8 +388,16 @@ public final class Membership {
                             || (pastCounts
                                 && diskStalls.hadTheLike(
                                     h.self().id(), stalledMs, scope.millis()))))
+            .toList();
+    long otherHostsUp =
+        wanted.stream()
+            .filter(member -> member.standing() == Standing.UP && !member.host().equals(own.host()))
+            .map(Member::host)
+            .distinct()
             .count();
-    return 3 * stalling <= up.size();
+    return 3 * stalling.size() <= compared.size()
+        || (otherHostsUp >= 2
+            && stalling.stream().allMatch(h -> h.self().host().equals(own.host())));
   }
 
   private void watch() {
