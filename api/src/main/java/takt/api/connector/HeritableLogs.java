@@ -1,6 +1,8 @@
 package takt.api.connector;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +19,25 @@ public interface HeritableLogs extends Logs {
      * entries. Nodes of c9991584 cannot read the result. Blocks.
      */
     Opening tiedToItsSystem(Opening opening) throws IOException;
+
+    /** What a plan lacks of the outputs that upgrades have added since. It must not block. */
+    Optional<Extension> extensionOf(String plan) throws IOException;
+  }
+
+  /**
+   * Further logs of a sink.
+   *
+   * @param plan takes the place of the one before
+   * @param firstLog the number of the first. The logs from there on come after the new ones.
+   * @param tips from where to look for their ends
+   */
+  record Extension(String plan, int firstLog, List<Tip> tips) {
+    /** The tips of all logs, from those of the earlier ones. */
+    public List<Tip> tipsAmong(List<Tip> earlier) {
+      List<Tip> all = new ArrayList<>(earlier);
+      all.addAll(firstLog, tips);
+      return all;
+    }
   }
 
   /** A provider whose sinks have such logs. */

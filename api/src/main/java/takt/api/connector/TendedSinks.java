@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A provider whose pinned sinks keep up with the system that has them. Only Takt's own connectors
- * can be such.
+ * can be such. Its {@link #widen} also takes further outputs, which come just before the rejects.
  */
 public interface TendedSinks extends SinkProvider {
   /**

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import takt.engine.job.SinkRoute;
+import takt.knownbugs.KnownBug;
 
 @ExtendWith(Shared.class)
 @Timeout(180)
@@ -107,6 +109,32 @@ class ChangedSinkTest {
     assertThat(takt("read", "--name=locked", "--output=more").rows()).isNotEmpty();
     assertThat(takt("status", "--json").ok()).doesNotContain("-secret");
     takt("delete", "--name=locked").ok();
+  }
+
+  @Test
+  @KnownBug(id = "U4", failsWith = "the sink's outputs")
+  void aJarsSinkGetsAnOutputThatAnUpgradeAdds() throws IOException {
+    Path sink = Files.createDirectory(folder.resolve("sink"));
+    Files.writeString(sink.resolve("password"), "secret");
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    String one = "all.output(\"o\");";
+    takt(
+            "submit",
+            "--name=locked-grows",
+            jar("one", one),
+            source,
+            "--sink=locked:" + sink + "?secret")
+        .ok();
+    Shared.awaitBatches("locked-grows", 1);
+    takt("stop", "--name=locked-grows").ok();
+    takt("upgrade", "--name=locked-grows", jar("two", one + "all.output(\"more\");")).ok();
+    List<SinkRoute> routes = SinkRoute.of(Shared.client().catalog().jobOrThrow("locked-grows"));
+    takt("delete", "--name=locked-grows").ok();
+
+    assertThat(routes)
+        .flatMap(SinkRoute::outputs)
+        .as("the sink's outputs")
+        .anyMatch(output -> output.name().equals("more"));
   }
 
   private String jar(String name, String body) throws IOException {

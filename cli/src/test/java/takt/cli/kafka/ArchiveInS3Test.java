@@ -201,7 +201,7 @@ class ArchiveInS3Test {
     }
   }
 
-  /** The upgrade's output comes first in the code, and is in no topic. */
+  /** The upgrade's output comes first in the code, and gets a topic of its own. */
   private static void eachOutputKeepsItsTopicAfterAnUpgrade(KafkaCluster cluster, String at)
       throws IOException {
     String source = "--source=" + cluster.address("in");
@@ -220,11 +220,13 @@ class ArchiveInS3Test {
     BenchCluster.await("its end", () -> cluster.client.job("trees").state() == JobState.FAILED);
     cluster.kcat(KafkaJobsTest.lines(90, 100), "-P", "-t", "in");
     assertThat(cluster.consume("scores", 100)).hasSize(100).doesNotHaveDuplicates();
+    assertThat(cluster.consume("scores.features", 10)).hasSize(10);
     assertThat(
             server.takt(
                 "submit", at, "--name=other", from, option, source, sink, "--sink=rejects=store"))
         .startsWith("1")
-        .contains("has the outputs [scores, rejects], and would now get [scores]");
+        .contains(
+            "has the outputs [scores, features, rejects], and would now get [scores, features]");
   }
 
   /** Puts the archive and the sink back to how they are in a job's first seconds. */

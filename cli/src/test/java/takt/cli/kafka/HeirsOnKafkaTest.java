@@ -80,6 +80,7 @@ class HeirsOnKafkaTest {
         });
         if (options.text("row", "").equals("wide")) {
           texts.map(Wide.class, it -> new Wide(it, 7)).output("out");
+          texts.map(Narrow.class, Narrow::new).output("added");
         } else {
           texts.map(Narrow.class, Narrow::new).output("out");
         }
@@ -115,6 +116,7 @@ class HeirsOnKafkaTest {
 
       assertThat(rowsAfter(4, format, registry))
           .containsExactly("<1>", "<2> extra", "<3> extra", "<4>");
+      assertThat(rowsOf(format + "-out.added", 2, registry)).containsExactly("<2>", "<3>");
       cluster.client.cancel(heir);
     }
   }
@@ -194,14 +196,18 @@ class HeirsOnKafkaTest {
     try (var producer = cluster.topics.connection().producer(Map.of(), Map.of())) {
       producer.send(new ProducerRecord<>(format, framed)).get();
     }
+    return rowsOf(format + "-out", id, registry);
+  }
+
+  private static List<String> rowsOf(String topic, int count, TinyRegistry registry) {
     List<String> rows = new ArrayList<>();
     var bytes = new ByteArrayDeserializer();
     try (var consumer =
         new KafkaConsumer<>(Map.of("bootstrap.servers", cluster.local.kafka()), bytes, bytes)) {
-      TopicPartition out = new TopicPartition(format + "-out", 0);
+      TopicPartition out = new TopicPartition(topic, 0);
       consumer.assign(List.of(out));
       consumer.seek(out, 0);
-      while (rows.size() < id) {
+      while (rows.size() < count) {
         consumer
             .poll(Duration.ofMillis(100))
             .forEach(row -> rows.add(describe(row.value(), registry)));

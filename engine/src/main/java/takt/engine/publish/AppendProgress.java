@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.HeritableLogs.Extension;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
@@ -20,7 +21,7 @@ import takt.base.StoredFormat;
 /**
  * How far a sink's logs are known to be filled. They may in fact hold more.
  *
- * @param plan as the sink gave it when it was first opened
+ * @param plan as the sink gave it when it was first opened, or last extended
  * @param firstBatch the first batch that the sink takes
  * @param tips for each log, from where to look for its end
  * @param losses how often a log was found to have lost entries before the mark
@@ -225,6 +226,32 @@ public record AppendProgress(
                 })
             .toList();
     return with(mark, further);
+  }
+
+  /** No batch before the mark has rows for the further logs. */
+  AppendProgress extended(Extension more) {
+    Mark wider = new Mark(mark.nextBatch(), withZeros(mark.entries(), more));
+    long[] given = withZeros(Arrays.copyOf(notices, tips.size()), more);
+    return new AppendProgress(
+            more.plan(),
+            firstBatch,
+            wider,
+            tips,
+            losses,
+            refilling,
+            given,
+            runStart,
+            identities,
+            seam)
+        .withTips(more.tipsAmong(allTips()));
+  }
+
+  private static long[] withZeros(long[] byLog, Extension more) {
+    int at = more.firstLog();
+    long[] all = new long[byLog.length + more.tips().size()];
+    System.arraycopy(byLog, 0, all, 0, at);
+    System.arraycopy(byLog, at, all, at + more.tips().size(), byLog.length - at);
+    return all;
   }
 
   AppendProgress withLoss() {

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.log.HeadWatch;
 import takt.engine.log.LogReader;
@@ -150,7 +151,8 @@ final class CommittedBatches {
 
   /**
    * A worker that has missed a change of {@link JobRecord#sinkRules} would give rows the wrong
-   * logs. It gets no batch from after that, and is replaced.
+   * logs, and one that has missed a new output would list batches without its rows. It gets no
+   * batch from after that, and is replaced.
    */
   private void unlessOutdated(Runnable give) {
     long attempt = latestAttempt;
@@ -162,11 +164,17 @@ final class CommittedBatches {
         MetastorePaths.job(job.spec().name()),
         found -> {
           JobRecord now = found == null ? null : JobRecord.FORMAT.decode(found.data());
-          if (now != null && now.id() == job.id() && now.sinkRules() == job.sinkRules()) {
+          if (now != null && now.id() == job.id() && hasSameRules(now)) {
             sameRulesThrough = attempt;
             give.run();
           }
         });
+  }
+
+  private boolean hasSameRules(JobRecord now) {
+    SinkRoute own = context.openLogs().route;
+    return now.sinkRules() == job.sinkRules()
+        && SinkRoute.of(now).get(own.index()).outputs().size() == own.outputs().size();
   }
 
   private void changed() {

@@ -122,7 +122,7 @@ final class LogsPublisher {
             : ArchiveTuning.unlistedBatches(job.spec().settings().intervalMs());
     scope = context.scope();
     openLogs = context.openLogs();
-    store = new ProgressStore(scope, job, openLogs.route);
+    store = new ProgressStore(scope, job, openLogs);
     mark = from.mark();
     listed = mark;
     for (int each = 0; each < slot.logs(); each++) {

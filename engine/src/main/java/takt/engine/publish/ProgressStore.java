@@ -30,7 +30,23 @@ final class ProgressStore {
   private final JobRecord job;
   private final SinkRoute route;
 
+  /** Zero stands for any number. */
+  private final int logCount;
+
   ProgressStore(Scope scope, JobRecord job, SinkRoute route) {
+    this(scope, job, route, 0);
+  }
+
+  /**
+   * Neither gives nor changes a progress that has been extended since, as it numbers logs
+   * otherwise.
+   */
+  ProgressStore(Scope scope, JobRecord job, OpenLogs open) {
+    this(scope, job, open.route, open.logCount);
+  }
+
+  private ProgressStore(Scope scope, JobRecord job, SinkRoute route, int logCount) {
+    this.logCount = logCount;
     this.route = route;
     this.scope = scope;
     this.job = job;
@@ -39,7 +55,11 @@ final class ProgressStore {
 
   /** Answers null until the sink's opening is stored. */
   void read(Consumer<@Nullable AppendProgress> answer) {
-    meta.latest(route.appendedPath(job.id()), found -> answer.accept(decode(found)));
+    meta.latest(route.appendedPath(job.id()), found -> answer.accept(ifAlike(decode(found))));
+  }
+
+  private @Nullable AppendProgress ifAlike(@Nullable AppendProgress stored) {
+    return stored == null || logCount == 0 || stored.tips().size() == logCount ? stored : null;
   }
 
   /** Says whether the job's archive has the sink's opening. */
@@ -89,7 +109,11 @@ final class ProgressStore {
   void change(UnaryOperator<AppendProgress> change, Consumer<@Nullable AppendProgress> stored) {
     readRecord(
         any -> true,
-        record -> write(record, before -> before == null ? null : change.apply(before), stored));
+        record ->
+            write(
+                record,
+                before -> before == null || ifAlike(before) == null ? null : change.apply(before),
+                stored));
   }
 
   private void readRecord(Predicate<JobRecord> wanted, Consumer<@Nullable Found> answer) {

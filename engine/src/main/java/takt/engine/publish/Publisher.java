@@ -3,6 +3,7 @@ package takt.engine.publish;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.HeritableLogs;
+import takt.api.connector.HeritableLogs.Extension;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.base.Messenger.Route;
@@ -371,13 +373,16 @@ public final class Publisher {
   }
 
   private void found(@Nullable AppendProgress stored) {
-    logCount = stored == null ? 0 : stored.tips().size();
+    Extension more = stored == null ? null : extensionOf(stored);
+    logCount = stored == null || more != null ? 0 : stored.tips().size();
     if (stored != null) {
       beginning.close();
-    } else if (place.rank() == 0 && !beginning.isOpen()) {
+    } else if (place.rank() == 0 && openLogs == null && !beginning.isOpen()) {
       begin();
     }
-    if (stored == null) {
+    if (stored != null && more != null && place.rank() == 0) {
+      extend(stored.plan(), more);
+    } else if (stored == null || more != null) {
       startAfter(Intervals.QUICK_LOOK_MS * (1 + place.rank() / PublishTuning.QUICK_LOOKERS));
     } else if (!mayHaveAPart()) {
       standBy();
@@ -407,6 +412,27 @@ public final class Publisher {
     } else {
       open(stored);
     }
+  }
+
+  private @Nullable Extension extensionOf(AppendProgress stored) {
+    try {
+      return publisherContext.sink() instanceof HeritableLogs.Origin own
+          ? own.extensionOf(stored.plan()).orElse(null)
+          : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Gives the stored progress the logs of outputs that an upgrade has added. */
+  private void extend(String plan, Extension more) {
+    Runnable store =
+        () ->
+            store()
+                .change(
+                    before -> before.plan().equals(plan) ? before.extended(more) : before,
+                    now -> startAfter(now == null ? Intervals.QUICK_LOOK_MS : 0));
+    SoundTermStore.forgetFrom(run, job.id(), publisherContext.route(), more.firstLog(), store);
   }
 
   /** The logs outlast the run that asks for them, so they are opened only once. */
@@ -504,7 +530,9 @@ public final class Publisher {
   }
 
   private ProgressStore store() {
-    return new ProgressStore(run, job, publisherContext.route());
+    return openLogs == null
+        ? new ProgressStore(run, job, publisherContext.route())
+        : new ProgressStore(run, job, openLogs);
   }
 
   /** Starts from what is stored. */

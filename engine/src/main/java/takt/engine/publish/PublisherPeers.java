@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import takt.base.Added;
 import takt.base.Detour;
 import takt.base.Message;
 import takt.base.Messenger;
@@ -25,6 +26,7 @@ final class PublisherPeers {
    * @param asks whether the sender wants news in return
    * @param losses the most {@link AppendProgress#losses} that the sender has read
    * @param listedBefore the first batch that the sender does not know to be listed
+   * @param logs how many the sink has for the sender; 0 from c9991584, whose sinks get no more
    */
   @Message(tag = 200)
   record News(
@@ -35,12 +37,14 @@ final class PublisherPeers {
       List<LogAppender.End> tips,
       boolean asks,
       long losses,
-      long listedBefore) {}
+      long listedBefore,
+      @Added(5) int logs) {}
 
   private final Scope scope;
   private final Messenger messenger;
   private final long sink;
   private final int self;
+  private final int logs;
   private final long[] nextBatches;
   private final Supplier<List<String>> workers;
   private final Supplier<List<LogAppender.End>> ownTips;
@@ -63,6 +67,7 @@ final class PublisherPeers {
     this.ownTips = ownTips;
     relays = new Relays(scope, messenger);
     self = slot.share();
+    logs = slot.logs();
     nextBatches = new long[slot.shares()];
   }
 
@@ -121,7 +126,9 @@ final class PublisherPeers {
 
   /** False if the sender splits the logs otherwise, so that its news says nothing here. */
   boolean heard(Route from, News news) {
-    if (news.shares() != nextBatches.length || news.share() == self) {
+    if (news.shares() != nextBatches.length
+        || news.share() == self
+        || (news.logs() != 0 && news.logs() != logs)) {
       return false;
     }
     nextBatches[news.share()] = Math.max(nextBatches[news.share()], news.nextBatch());
@@ -148,6 +155,7 @@ final class PublisherPeers {
         to == 0 ? ownTips.get() : List.of(),
         asks,
         losses,
-        listedBefore);
+        listedBefore,
+        logs);
   }
 }

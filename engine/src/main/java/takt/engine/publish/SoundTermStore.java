@@ -12,6 +12,7 @@ import takt.engine.job.SinkRoute;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
 import takt.engine.policy.PublishTuning;
 
 /** Tells open logs their stored {@link SoundTerms}, and stores new ones. Used on the loop. */
@@ -36,6 +37,23 @@ final class SoundTermStore {
     this.own = own;
     meta = new MetastoreCalls(scope);
     path = route.soundPath(job);
+  }
+
+  /** Drops the terms of logs that are about to get other numbers. */
+  static void forgetFrom(Scope scope, long job, SinkRoute route, int log, Runnable done) {
+    MetastoreCalls meta = new MetastoreCalls(scope);
+    String path = route.soundPath(job);
+    Runnable again = () -> forgetFrom(scope, job, route, log, done);
+    meta.latest(
+        path,
+        found -> {
+          var kept = decode(found).logs().stream().filter(its -> its.log() < log).toList();
+          var put = MetastoreCalls.put(path, found, SoundTerms.FORMAT.encode(new SoundTerms(kept)));
+          meta.write(
+              () -> List.of(MetastorePaths.stillExists(job), put),
+              applied ->
+                  scope.after(applied ? 0 : Intervals.QUICK_LOOK_MS, applied ? done : again));
+        });
   }
 
   /** Goes on for as long as the scope is open. */

@@ -50,7 +50,8 @@ record Bequest(SinkFacts facts, LogSink.Opening reached) {
         fresh
             .after(earlier, facts.earlierPage())
             .with(fresh.connection(), was.accepted())
-            .withLimits(was.limits());
+            .withLimits(was.limits())
+            .withTopics(fresh.topics(), was.added());
     heir =
         was.earlierSchemas() == null
             ? heir

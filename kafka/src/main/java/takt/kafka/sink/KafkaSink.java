@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import takt.api.connector.HeritableLogs;
+import takt.api.connector.HeritableLogs.Extension;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs;
 import takt.api.connector.ShardProgress;
@@ -114,7 +116,23 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
 
   @Override
   public Logs open(String plan) throws IOException {
-    return new KafkaLogs(pinned, job, SinkPlan.read(plan));
+    SinkPlan whole = SinkPlan.read(extensionOf(plan).map(Extension::plan).orElse(plan));
+    if (whole.topics().size() != pinned.allTopics().size()) {
+      throw new IOException("an upgrade has given the sink other topics than " + pinned.topics());
+    }
+    return new KafkaLogs(pinned, job, whole);
+  }
+
+  @Override
+  public Optional<Extension> extensionOf(String plan) throws IOException {
+    return pinned.added() == null ? Optional.empty() : AddedTopic.extend(plan, pinned.added());
+  }
+
+  /** A stored progress as the next publisher will extend it. */
+  Opening extended(Opening reached) throws IOException {
+    return extensionOf(reached.plan())
+        .map(more -> new Opening(more.plan(), reached.firstBatch(), more.tipsAmong(reached.tips())))
+        .orElse(reached);
   }
 
   @Override
@@ -237,7 +255,7 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
   }
 
   /** A broker would compress anew what is not as its topic wants it, and then find it too large. */
-  private String compression(Map<String, String> topicSettings) {
+  String compression(Map<String, String> topicSettings) {
     String wanted = topicSettings.getOrDefault("compression.type", "producer");
     return switch (wanted) {
       case "uncompressed" -> "none";

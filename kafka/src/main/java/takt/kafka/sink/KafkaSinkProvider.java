@@ -182,23 +182,8 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
     boolean isOurs;
     try (Topics topics = new Topics(connection)) {
       isOurs = topics.copiesIfOurs().isPresent();
-      Map<String, String> settings = new TreeMap<>();
-      settings.put("message.timestamp.before.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
-      if (isOurs) {
-        settings.put("retention.ms", String.valueOf(KEPT.toMillis()));
-      } else {
-        // Brokers before 3.6 know the bound by this name, and the name that is refused is left out.
-        settings.put(
-            "message.timestamp.difference.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
-      }
       requireFewPartitions(topics, pinned, partitions);
-      LeaderSettings brokers = new LeaderSettings(topics);
-      for (String name : pinned.allTopics()) {
-        TopicDescription topic =
-            topics.createIfMissing(name, name.equals(pinned.markers()) ? 1 : partitions, settings);
-        topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
-        checkRisks(topics, brokers, address, topic);
-      }
+      prepareTopics(topics, pinned, pinned.allTopics(), partitions, address.accepted());
       prepareClaims(topics, pinned);
     }
     KafkaSink sink = new KafkaSink(pinned, job);
@@ -209,6 +194,27 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
       new SequenceTrial(sink).run();
     }
     return pinned.submittedAt(TopicEnds.of(connection, pinned.markers(), 1).get(0));
+  }
+
+  /** Makes those that are missing, and refuses any that the sink cannot safely fill. */
+  private static void prepareTopics(
+      Topics topics, PinnedSink pinned, List<String> names, int partitions, Set<String> accepted)
+      throws IOException {
+    Map<String, String> settings = new TreeMap<>();
+    settings.put("message.timestamp.before.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
+    if (topics.copiesIfOurs().isPresent()) {
+      settings.put("retention.ms", String.valueOf(KEPT.toMillis()));
+    } else {
+      // Brokers before 3.6 know the bound by this name, and the name that is refused is left out.
+      settings.put("message.timestamp.difference.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
+    }
+    LeaderSettings brokers = new LeaderSettings(topics);
+    for (String name : names) {
+      TopicDescription topic =
+          topics.createIfMissing(name, name.equals(pinned.markers()) ? 1 : partitions, settings);
+      topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
+      checkRisks(topics, brokers, accepted, topic);
+    }
   }
 
   private static void prepareClaims(Topics topics, PinnedSink pinned) throws IOException {
@@ -289,32 +295,59 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
       throws IOException {
     PinnedSink pinned = PinnedSink.read(text);
     try (Topics topics = new Topics(pinned.connection())) {
-      return new SinkReview(new KafkaSink(pinned, job), topics.tryingOnce(), reached).run();
+      KafkaSink sink = new KafkaSink(pinned, job);
+      return new SinkReview(sink, topics.tryingOnce(), sink.extended(reached)).run();
     }
   }
 
   @Override
   public String widen(String text, SinkContext before, SinkContext after) throws IOException {
-    PinnedSink pinned = PinnedSink.read(text);
-    checkKey(pinned.key(), TopicNames.of(pinned, after), after);
+    PinnedSink old = PinnedSink.read(text);
+    TopicNames names = TopicNames.of(old, before);
+    checkKey(old.key(), names, after);
+    int rejects = before.outputs().size() - 1;
+    List<String> more =
+        names.topicsOf(after.outputs().subList(rejects, after.outputs().size() - 1));
+    PinnedSink pinned = more.isEmpty() ? old : withMoreTopics(old, more, after);
     List<Integer> oldIds = pinned.schemaIds();
     List<Integer> newIds =
         SchemaIds.register(
             Format.named(pinned.format()), pinned.connection(), pinned.topics(), after.outputs());
     if (oldIds == null || newIds == null) {
-      return text;
+      return more.isEmpty() ? text : pinned.write();
     }
-    List<Integer> ids = new ArrayList<>(oldIds);
+    List<Integer> ids = new ArrayList<>(newIds);
     List<PinnedSink.EarlierSchema> earlier =
         new ArrayList<>(requireNonNullElse(pinned.earlierSchemas(), List.of()));
-    for (int i = 0; i < ids.size(); i++) {
-      SinkContext.Output old = before.outputs().get(i);
-      if (!old.columns().equals(after.outputs().get(i).columns())) {
-        earlier.add(new PinnedSink.EarlierSchema(old.name(), old.columns().size(), ids.get(i)));
-        ids.set(i, newIds.get(i));
+    for (int i = 0; i < oldIds.size(); i++) {
+      SinkContext.Output was = before.outputs().get(i);
+      int index = i < rejects ? i : ids.size() - 1;
+      if (was.columns().equals(after.outputs().get(index).columns())) {
+        ids.set(index, oldIds.get(i));
+      } else {
+        earlier.add(new PinnedSink.EarlierSchema(was.name(), was.columns().size(), oldIds.get(i)));
       }
     }
     return pinned.withSchemas(ids, earlier).write();
+  }
+
+  /** The address's {@code partitions} is not pinned, so a new topic gets as many as the rejects. */
+  private static PinnedSink withMoreTopics(PinnedSink old, List<String> more, SinkContext job)
+      throws IOException {
+    List<String> all = new ArrayList<>(old.topics());
+    all.addAll(all.size() - 1, more);
+    PinnedSink pinned = old.withTopics(all, old.added());
+    try (Topics topics = new Topics(old.connection())) {
+      int partitions = KafkaSink.describe(topics, all.get(all.size() - 1)).partitions().size();
+      requireFewPartitions(topics, pinned, partitions);
+      Set<String> accepted =
+          old.risks() == null ? SinkRisks.present(topics, old) : Set.copyOf(old.risks());
+      prepareTopics(topics, pinned, more, partitions, accepted);
+      for (String name : more) {
+        pinned = pinned.adding(AddedTopic.read(topics, pinned, job, name));
+      }
+    }
+    return pinned;
   }
 
   @Override
@@ -360,7 +393,7 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
   }
 
   private static void checkRisks(
-      Topics topics, LeaderSettings brokers, KafkaAddress address, TopicDescription topic)
+      Topics topics, LeaderSettings brokers, Set<String> accepted, TopicDescription topic)
       throws IOException {
     TopicRisks risks = SinkRisks.of(topics, brokers, topic);
     if (risks.isCompacted()) {
@@ -369,6 +402,6 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
               .formatted(topic.name()));
     }
 
-    risks.refuseUnless(address.accepted());
+    risks.refuseUnless(accepted);
   }
 }

@@ -32,6 +32,7 @@ import takt.kafka.KafkaConnection;
  *     null
  * @param risks the unsafe settings that are accepted; null if that was not stored
  * @param limits those that have replaced the {@link SinkPlan}'s, oldest first; null if none has
+ * @param added the topics that upgrades have added, oldest first; null if there is none
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record PinnedSink(
@@ -53,7 +54,8 @@ record PinnedSink(
     @Nullable EarlierPage earlierPage,
     @Nullable Boolean ordersByPartition,
     @Nullable List<String> risks,
-    @Nullable List<RowLimits> limits) {
+    @Nullable List<RowLimits> limits,
+    @Nullable List<AddedTopic> added) {
   private static final int VERSION = 5;
 
   /** The schema that an output had while it had this many columns. */
@@ -83,6 +85,7 @@ record PinnedSink(
         null,
         null,
         ordersByPartition(address),
+        null,
         null,
         null);
   }
@@ -219,7 +222,42 @@ record PinnedSink(
         earlierPage,
         ordersByPartition,
         risks,
-        limits);
+        limits,
+        added);
+  }
+
+  PinnedSink withTopics(List<String> all, @Nullable List<AddedTopic> ofUpgrades) {
+    return new PinnedSink(
+        connection,
+        all,
+        markers,
+        markersEnd,
+        claimed,
+        format,
+        key,
+        schemaIds,
+        earlierSchemas,
+        progress,
+        progressId,
+        shards,
+        accepted,
+        inherits,
+        earlierJobs,
+        earlierPage,
+        ordersByPartition,
+        risks,
+        limits,
+        ofUpgrades);
+  }
+
+  /** Notes the plan of one of its topics, which the {@link SinkPlan} may lack. */
+  PinnedSink adding(AddedTopic topic) {
+    List<AddedTopic> all =
+        Stream.concat(Stream.ofNullable(added).flatMap(List::stream), Stream.of(topic)).toList();
+    int bytes = topic.plan().maxBatchBytes();
+    return withTopics(topics, all)
+        .withLimits(
+            limits == null ? null : limits.stream().map(each -> each.adding(bytes)).toList());
   }
 
   Accepted acceptedOrNothing() {
@@ -273,12 +311,13 @@ record PinnedSink(
 
   /**
    * Version 3 adds what is accepted or inherited, and {@link #markersEnd}; 4 adds {@link #claimed}
-   * and the order; 5 adds an accepted cluster, the risks and the limits.
+   * and the order; 5 adds an accepted cluster, the risks, the limits and {@link #added}.
    */
   String write() throws IOException {
     boolean isPlain =
         accepted == null && inherits == null && earlierJobs == null && markersEnd == null;
-    boolean isTended = acceptedOrNothing().cluster() != null || risks != null || limits != null;
+    boolean isTended =
+        acceptedOrNothing().cluster() != null || risks != null || limits != null || added != null;
     return Pins.write(isTended ? VERSION : claimed != null ? 4 : isPlain ? 2 : 3, this);
   }
 

@@ -23,4 +23,11 @@ record RowLimits(long fromBatch, List<Integer> maxBatchBytes) {
     all.addAll(requireNonNullElse(pinned.limits(), List.of()));
     return all;
   }
+
+  /** With the limit of a further output, which comes before the rejects. */
+  RowLimits adding(int bytes) {
+    List<Integer> all = new ArrayList<>(maxBatchBytes);
+    all.add(all.size() - 1, bytes);
+    return new RowLimits(fromBatch, all);
+  }
 }

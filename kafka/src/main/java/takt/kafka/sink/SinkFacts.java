@@ -34,9 +34,13 @@ record SinkFacts(
       @Nullable Accepted accepted,
       @Nullable List<PinnedSink.EarlierSchema> earlierSchemas,
       @Nullable Schemas schemas,
-      @Nullable List<RowLimits> limits) {
+      @Nullable List<RowLimits> limits,
+      @Nullable List<AddedTopic> added) {
     boolean fitsVersion2() {
-      return (accepted == null || accepted.cluster() == null) && schemas == null && limits == null;
+      return (accepted == null || accepted.cluster() == null)
+          && schemas == null
+          && limits == null
+          && added == null;
     }
 
     void requireKept(String topic, String newFormat, @Nullable String newKey) {
@@ -67,7 +71,8 @@ record SinkFacts(
             pinned.accepted(),
             pinned.earlierSchemas(),
             schemas,
-            pinned.limits()));
+            pinned.limits(),
+            pinned.added()));
   }
 
   static SinkFacts read(String facts) throws IOException {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 
 /**
- * What decides where each of a job's rows goes. It is made when publishing first starts, and never
- * changes. The logs are the topics' partitions, in order.
+ * What decides where each of a job's rows goes. It is made when publishing first starts, and
+ * changes only by an {@link AddedTopic}. The logs are the topics' partitions, in order.
  *
  * @param producerId the job's for life, with epoch 0, since a new epoch would start at sequence 0
  * @param topics one for each output, and then the one that lists whole batches

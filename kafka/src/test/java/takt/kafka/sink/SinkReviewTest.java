@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.Logs;
+import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
 import takt.knownbugs.KnownBug;
 
@@ -41,6 +42,29 @@ class SinkReviewTest {
             .containsExactly(1, 0, 0, 1);
         assertThat(heir.logs().encode(4, 0, large).value()).asString().contains("bytes=2000;");
         assertThat(heir.logs().encode(5, 0, large).value()).hasSize(3_000);
+      }
+    }
+  }
+
+  @Test
+  void anHeirExtendsAnEarlierPlanAsItsForebearHas() throws Exception {
+    createTopic(topic, 1, Map.of("max.message.bytes", "2000"));
+    createTopic(topic + ".more", 2, Map.of("max.message.bytes", "2500"));
+    var more = new SinkContext.Output("more", Word.OUTPUTS.get(0).columns());
+    var job = new SinkContext("job", 7, List.of(Word.OUTPUTS.get(0), more, Word.OUTPUTS.get(1)));
+    try (OpenSink first = OpenSink.begin(topic, "");
+        OpenSink raised = withLimit(first, 20_000, 5)) {
+      String pinned = provider.widen(raised.pinned(), OpenSink.JOB, job);
+      assertThat(provider.review(pinned, job, first.opening())).isEmpty();
+      String facts = provider.facts(pinned, job, first.opening());
+      String heirs =
+          provider.pinToTakeOver(first.address(), facts, first.opening(), job).orElseThrow();
+
+      try (Logs logs = provider.open(heirs, job).open(first.opening().plan())) {
+        Word large = new Word("x".repeat(3_000));
+        assertThat(logs.logOf(5, 0, large, NARROW, 0)).isZero();
+        assertThat(logs.logOf(5, 1, new Word("small"), NARROW, 0)).isOne();
+        assertThat(logs.logOf(5, 1, large, NARROW, 0)).as("the log of the rejects").isEqualTo(3);
       }
     }
   }

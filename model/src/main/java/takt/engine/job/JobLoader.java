@@ -56,7 +56,7 @@ public interface JobLoader {
     return Optional.empty();
   }
 
-  /** Prepares one of a job's sinks for more columns, and gives its pinned form. */
+  /** Prepares one of a job's sinks for more columns or outputs, and gives its pinned form. */
   default String widen(JobSpec spec, byte[] jar, SinkRoute before, SinkRoute after)
       throws IOException {
     throw new IllegalArgumentException("this job's sink takes no new columns");

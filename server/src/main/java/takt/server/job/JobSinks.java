@@ -175,11 +175,16 @@ final class JobSinks {
 
   String widen(JobSpec spec, SinkRoute before, SinkRoute after) throws IOException {
     Endpoint.Member sink = before.sink();
-    return provider(sink.scheme())
-        .widen(
-            sink.pinned(),
-            context(spec, sink.name(), before.outputs(), outputs),
-            context(spec, sink.name(), after.outputs(), outputs));
+    String pinned =
+        provider(sink.scheme())
+            .widen(
+                sink.pinned(),
+                context(spec, sink.name(), before.outputs(), outputs),
+                context(spec, sink.name(), after.outputs(), outputs));
+    if (after.outputs().size() > before.outputs().size()) {
+      refuseLoops(spec.source(), new Endpoint(sink.scheme(), sink.label(), pinned));
+    }
+    return pinned;
   }
 
   Sink open(JobSpec spec, SinkRoute route) throws IOException {

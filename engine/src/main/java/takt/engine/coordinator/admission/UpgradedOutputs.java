@@ -13,7 +13,7 @@ import takt.runtime.OutputSchema;
 
 /**
  * A job's outputs and sinks after an upgrade. An outside sink keeps its outputs and their order for
- * life, so it can only get more columns. A new output goes to the store.
+ * life. A new output goes to the sink without a name if that is tended, and otherwise to the store.
  */
 record UpgradedOutputs(List<OutputSchema> outputs, Endpoint sink) {
   /** Blocks, and prepares the sinks. */
@@ -32,8 +32,13 @@ record UpgradedOutputs(List<OutputSchema> outputs, Endpoint sink) {
         .sort(Comparator.comparingInt(o -> Math.floorMod(known.indexOf(o.name()), known.size())));
     List<Endpoint.Member> parts = new ArrayList<>(sink.parts());
     Endpoint store = Endpoint.STORE;
+    // Publishers of c9991584 cannot extend a sink.
+    boolean takesMore =
+        next.code().semantics().atLeastV5()
+            && SinkRoute.of(old).stream()
+                .anyMatch(route -> route.sink().name().isEmpty() && loader.isTended(route));
     all.stream()
-        .filter(output -> !known.contains(output.name()))
+        .filter(output -> !takesMore && !known.contains(output.name()))
         .forEach(o -> parts.add(new Endpoint.Member(o.name(), store.scheme(), store.label(), "")));
     for (SinkRoute after : SinkRoute.of(Endpoint.of(parts), all)) {
       SinkRoute before = SinkRoute.of(old).get(after.index());
