@@ -7,7 +7,7 @@
 **Fix.** The operator can tell. The message names both records by a hash of the join, the side and the content, and a skip of one (`Skip.Joined`) rejects all its pairs from then on.
 To remove the record from the state would need its key, and its later pairs would be missing without a reject.
 
-**Cost.** Such a skip never ends, and from then on each of the job's pairs pays for the JSON of both records. That was not timed.
+**Cost.** Such a skip never ends, and from then on each of the job's pairs pays for the JSON of both records. That made a join ten times too slow, which is [T66](R4-T66-a-skip-slowed-a-join.md).
 
 **Left.** A stage after a further shuffle does not know a pair's records. [Sending their hashes along](N252-skip-of-a-sound-partner.md) would make every join pay that cost.
 

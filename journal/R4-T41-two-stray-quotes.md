@@ -23,3 +23,6 @@ A pasted table of the file's width, in a last column and without a last line end
 **Other forms of file** still lost 99,799 rows, as the independent test of these fixes showed: a quoted comma in a column's name, rows that end in two delimiters, or a header that alone ends in one. The check counted the raw delimiters of the first line.
 The header is now found and split as the decoder does it. A line looks like a row if it has all named columns and at most one more value, whatever empty cells follow. That also holds for a file of one column, where any text without delimiters looks like rows.
 Test: `FilesTest.strayQuotesAreNoticedInEveryFormOfHeaderAndRow`.
+
+**A closing line of another width** still lost 150,000 rows, as in `9,nuts, bolts, 12",1`, which the independent test of connectors showed at 302f286a. The last line had a veto over all others.
+It now has one only if the quote begins it, as after pasted text. Without any veto, a sound file of `theLinesOfALongCellAreNoRecords` failed. Test: `FilesTest.andHoweverWideTheLineOfTheSecondIs`.

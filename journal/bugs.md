@@ -391,21 +391,21 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | D1 | crossed addresses lost records and commits | [crossed addresses](R4-D1-crossed-addresses.md), [crossed brokers](R4-D1-crossed-brokers.md) |  | fixed |
 | D2 | checkpoints starved | [checkpoints starved](R4-D2-checkpoints-starved.md) | none | open; fixed in part |
 | D3 | a healthy backup could not be restored | [a restore takes what a job holds](R4-D3-a-restore-takes-what-a-job-holds.md), [archives that gave no heir](R4-D3-archives-that-gave-no-heir.md), [delete frees an archives input](R4-D3-delete-frees-an-archives-input.md) | `PartialReplicaTest` | open; fixed in part |
-| D4 | a sink got no rows after an export | [sinks after an export](R4-D4-sinks-after-an-export.md) | none | open; fixed in part |
+| D4 | a sink got no rows after an export | [sinks after an export](R4-D4-sinks-after-an-export.md) | `RestoreTest` | open; fixed in part |
 | D5 | an acknowledged call was never stored | [withdrawn slot used again](R4-D5-withdrawn-slot-used-again.md) |  | fixed |
 | D6 | three disks took an heir's first output | [an heirs import on one side](R4-D6-an-heirs-import-on-one-side.md) |  | fixed |
 | D7 | retention took an iterative job's batch 0 | [load expired before it showed](R4-D7-load-expired-before-it-showed.md) |  | fixed |
-| D8 | a topic's settings become unsafe | [settings become unsafe](R4-D8-settings-become-unsafe.md) | none | open; fixed in part |
+| D8 | a topic's settings become unsafe | [settings become unsafe](R4-D8-settings-become-unsafe.md) | `RiskWatchTest` | open; fixed in part |
 | D9 | a sink publishes behind a gap | [rows behind a gap](R4-D9-rows-behind-a-gap.md) | `SinkOnFailingBrokersTest` | open; fixed in part |
-| D10 | a read-only folder hides lost disks | [read only folder hides lost disks](R4-D10-read-only-folder-hides-lost-disks.md) | none | open; fixed in part |
-| D11 | rows under a raised limit miss their topic | [raised limit](R4-D11-raised-limit.md) | none | open; fixed in part |
+| D10 | a read-only folder hides lost disks | [read only folder hides lost disks](R4-D10-read-only-folder-hides-lost-disks.md) | `LostMetadataTest` | open; fixed in part |
+| D11 | rows under a raised limit miss their topic | [raised limit](R4-D11-raised-limit.md) | `SinkLimitsTest` | open; fixed in part |
 | D12 | `keep_hours` was confirmed and ignored | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
 | A1 | made-up records changed real rows | [made up records](R4-A1-made-up-records.md) |  | fixed |
 | A2 | a fault moves records to other batches | [guesses closed batches](R4-A2-guesses-closed-batches.md) | `EndProofTest` | open; fixed in part |
 | A3 | idempotency keys were forgotten | [keys forgotten](R4-A3-keys-forgotten.md) | none | open; fixed in part |
 | A4 | a wrong heir wrote rows and answers | [an heir is the same job](R4-A4-an-heir-is-the-same-job.md) | `FingerprintTest` | open; fixed but for N972 |
 | A5 | a confirmed change was not in the archive | [confirmed change not in the archive](R4-A5-confirmed-change-not-in-the-archive.md) |  | fixed |
-| A6 | a follower serves aborted and deleted records | [follower serves deleted records](R4-A6-follower-serves-deleted-records.md) | none | open; fixed in part |
+| A6 | a follower serves aborted and deleted records | [follower serves deleted records](R4-A6-follower-serves-deleted-records.md), [aborted record](R4-A6-old-image-serves-an-aborted-record.md), [replaced copies](R4-A6-replaced-copies-fill-the-disk.md) | none | open; fixed in part |
 | A7 | a table job kept the old rules | [trial of known code](R4-A7-trial-of-known-code.md) |  | fixed |
 | A8 | "not stored" for a record that is scored | [not stored but scored](R4-A8-not-stored-but-scored.md) |  | fixed |
 | A9 | a skip rejects another window | [skip of another window](R4-A9-skip-of-another-window.md) |  | fixed |
@@ -435,7 +435,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | H14 | a slow heir never took over | [slow heir never wins](R4-H14-slow-heir-never-wins.md) |  | fixed |
 | B1 | SIGTERM and rollouts hand nothing over | [sigterm beside an absent sink](R4-B1-sigterm-beside-an-absent-sink.md) |  | fixed |
 | B2 | `reconnect` ignored options | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
-| B3 | `retain` of a finished job | [retain of a finished job](R4-B3-retain-of-a-finished-job.md) | none | open; fixed in part |
+| B3 | `retain` of a finished job | [retain of a finished job](R4-B3-retain-of-a-finished-job.md) |  | fixed |
 | B4 | slow senders, and new tokens | [slow senders and new tokens](R4-B4-slow-senders-and-new-tokens.md) |  | fixed |
 | B5 | metrics in an outage | [metrics in an outage](R4-B5-metrics-in-an-outage.md) |  | fixed |
 | B6 | one partition stops the others | [one partition stopped the others](R4-B6-one-partition-stopped-the-others.md) | `StalledLogTest` | open; fixed in part |
@@ -445,7 +445,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | B10 | an heir's 410 | [an heirs 410](R4-B10-an-heirs-410.md) |  | fixed |
 | B11 | the status page | [the status page](R4-B11-the-status-page.md) |  | fixed |
 | B12 | short objects were not rewritten | [short objects](R4-B12-short-objects.md) |  | fixed |
-| B13 | a missing ACL is blamed on workers | [workers blamed for an acl](R4-B13-workers-blamed-for-an-acl.md) | none | open; fixed in part |
+| B13 | a missing ACL is blamed on workers | [workers blamed for an acl](R4-B13-workers-blamed-for-an-acl.md) | `SinkLimitsTest` | open; fixed in part |
 | B14 | a forgotten option gets its default | [forgotten option](R4-B14-forgotten-option.md) |  | fixed |
 | T1 | new code is tried from empty state | [trial of known code](R4-A7-trial-of-known-code.md) | `TrueCallsTest` | open; fixed in part |
 | T2 | a transaction shortened a range | [range behind a transaction](R4-T2-range-behind-a-transaction.md) |  | fixed |
@@ -459,9 +459,9 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T10 | a decoder's secret was dropped | [reconnect ignores options](R4-D12-reconnect-ignores-options.md) |  | fixed |
 | T11 | any mirror passed for an expired partition | [place in a mirror](R4-A17-place-in-a-mirror.md) |  | fixed |
 | T12 | a mirror drops a skip | [mirror drops a skip](R4-T12-mirror-drops-a-skip.md) | `SkipInMirrorTest` | open; fixed in part |
-| T13 | a call before the start is never scored | [call before the start](R4-T13-call-before-the-start.md) | none | open; fixed in part |
+| T13 | a call before the start is never scored | [call before the start](R4-T13-call-before-the-start.md) | `BeginningTest` | open; fixed in part |
 | T14 | another cluster at the sink's address | [other kafka at the sinks address](R4-T14-other-kafka-at-the-sinks-address.md) |  | fixed |
-| T15 | another cluster at the cuts' address | [other kafka at the cuts address](R4-T15-other-kafka-at-the-cuts-address.md) | none | open; fixed in part |
+| T15 | another cluster at the cuts' address | [other kafka at the cuts address](R4-T15-other-kafka-at-the-cuts-address.md) | `UnknownCutsTest` | open; fixed in part |
 | T16 | a broker's clock empties the sink | [one brokers clock empties the sink](R4-T16-one-brokers-clock-empties-the-sink.md) |  | fixed |
 | T17 | `Gateway` tries only dead connections | [gateway tries only dead connections](R4-T17-gateway-tries-only-dead-connections.md) |  | fixed |
 | T18 | purged keys went unnoticed | [purged keys](R4-T18-purged-keys.md) | `KeyLifetimeTest` | open; fixed in part |
@@ -471,9 +471,9 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T22 | a skip of an iterated aggregate | [skip of an iterated aggregate](R4-T22-skip-of-an-iterated-aggregate.md) |  | fixed |
 | T23 | mini-batches escape the limit on rejects | [mini batches escape the reject limit](R4-T23-mini-batches-escape-the-reject-limit.md) |  | fixed |
 | T24 | an iterative job's state reads as null | [state of an iterative job is null](R4-T24-state-of-an-iterative-job-is-null.md) |  | fixed |
-| T25 | two jobs split the sinks | [two jobs split the sinks](R4-T25-two-jobs-split-the-sinks.md) | `SinkLossTest` | open |
-| T26 | a restore revives a token | [restore brings a token back](R4-T26-restore-brings-a-token-back.md) | none | open |
-| T27 | a sink gets another registry | [sink reconnects to another registry](R4-T27-sink-reconnects-to-another-registry.md) | none | open; fixed in part |
+| T25 | two jobs split the sinks | [two jobs split the sinks](R4-T25-two-jobs-split-the-sinks.md) | `SinkLossTest` | open; fixed in part |
+| T26 | a restore revives a token | [restore brings a token back](R4-T26-restore-brings-a-token-back.md) | `RestoredTokensTest` | open |
+| T27 | a sink gets another registry | [sink reconnects to another registry](R4-T27-sink-reconnects-to-another-registry.md) | `SchemaIdsTest` | open; fixed in part |
 | T28 | an ended range needs later records | [ended range needs later records](R4-T28-ended-range-needs-later-records.md) | `SealedRangeTest` | open; fixed in part |
 | T29 | a stopped job's archive took a wrong heir | [wrong heir of a stopped job](R4-T29-wrong-heir-of-a-stopped-job.md) |  | fixed |
 | T30 | a moved archive held input for ever | [moved archive holds input](R4-T30-moved-archive-holds-input.md) |  | fixed |
@@ -487,29 +487,38 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T38 | a slow broker returns and leads | [slow broker returns](R4-T38-slow-broker-returns.md) |  | fixed |
 | T39 | a new partition has no proof | [added partition has no proof](R4-T39-added-partition-has-no-proof.md) | `NewPartitionTest` | open; fixed in part |
 | T40 | a job's own upgrade rejects sound input | [own upgrade rejects sound input](R4-T40-own-upgrade-rejects-sound-input.md) | `MisfitsTest`, marked as A13 | open; fixed in part |
-| T41 | two stray quotes hide the rows between | [two stray quotes](R4-T41-two-stray-quotes.md) | none | open; fixed in part |
-| T42 | an heir's sink gets another registry | [heir with another registry](R4-T42-heir-with-another-registry.md) | none | open; fixed in part |
-| T43 | `accept_cluster` on a mirror fails the job | [accepted mirror fails the job](R4-T43-accepted-mirror-fails-the-job.md) | none | open; fixed in part |
+| T41 | two stray quotes hide the rows between | [two stray quotes](R4-T41-two-stray-quotes.md) | `FilesTest` | open; fixed in part |
+| T42 | an heir's sink gets another registry | [heir with another registry](R4-T42-heir-with-another-registry.md) | `SchemaIdsTest` | open; fixed in part |
+| T43 | `accept_cluster` on a mirror fails the job | [accepted mirror fails the job](R4-T43-accepted-mirror-fails-the-job.md) | `SinkHomeTest` | open; fixed in part |
 | T44 | any `accept_gaps` waived old rows | [options accept too much](R4-T44-options-accept-too-much.md) |  | fixed |
 | T45 | one follower out of reach stopped a job | [only follower out of reach](R4-T45-only-follower-out-of-reach.md) |  | fixed |
 | T46 | a job lost the rules that it had kept | [kept rules were lost](R4-T46-kept-rules-were-lost.md) |  | fixed |
 | T47 | a conditional write met its own first try | [a write met itself](R4-T47-a-write-met-itself.md) |  | fixed |
-| T48 | a sound record was blamed for a hang | [a sound record blamed for its block](R4-T48-a-sound-record-blamed-for-its-block.md) | none | open; fixed in part |
+| T48 | a sound record was blamed for a hang | [a sound record blamed for its block](R4-T48-a-sound-record-blamed-for-its-block.md) | `ActivityTest` | open; fixed in part |
 | T49 | a repeat was refused, and its change applied | [a repeat was told unchanged](R4-T49-a-repeat-was-told-unchanged.md) |  | fixed |
 | T50 | keys moved in a topic that was made anew | [keys move in a topic made anew](R4-T50-keys-move-in-a-topic-made-anew.md) |  | fixed |
 | T51 | a job's own upgrade never came | [own upgrade never came](R4-T51-own-upgrade-never-came.md) |  | fixed |
 | T52 | a range read past its end | [range reads past its end](R4-T52-range-reads-past-its-end.md) |  | fixed |
 | T53 | a file with an underscore was skipped | [underscore hid a file](R4-T53-underscore-hid-a-file.md) |  | fixed |
 | T54 | `helm rollback` waits for a broken pod | [helm rollback waits](R4-T54-helm-rollback-waits.md) | none | open |
-| T55 | a record full of values left no remedy | [a full record leaves no remedy](R4-T55-a-full-record-leaves-no-remedy.md) | none | open; fixed in part |
-| T56 | an unopened sink takes another format | [an unopened sink takes another format](R4-T56-an-unopened-sink-takes-another-format.md) | none | open |
+| T55 | a record full of values left no remedy | [a full record leaves no remedy](R4-T55-a-full-record-leaves-no-remedy.md) | `FullHistoryTest` | open; fixed in part |
+| T56 | an unopened sink takes another format | [an unopened sink takes another format](R4-T56-an-unopened-sink-takes-another-format.md) |  | fixed |
 | T57 | many key groups stalled a move | [many key groups stall a move](R4-T57-many-key-groups-stall-a-move.md) |  | fixed |
-| T58 | a new secret ended the coordinators | [callers end coordinators](R4-T58-callers-end-coordinators-after-a-new-secret.md) | none | open; fixed in part |
-| T59 | an absent sink hid lost cuts | [absent sink hides lost cuts](R4-T59-absent-sink-hides-lost-cuts.md) | none | open; fixed in part |
-| P32 | a repeated `DELETE` gets 404 | [leads](R4-independent-tests-3.md#leads) | none | open |
-| P33 | `set --from-job` changes a nested `float` by a bit | [leads](R4-independent-tests-3.md#leads) | none | open |
-| P47 | an upgrade of functions alone pauses some jobs | [the manual](../docs/writing-jobs.md#upgrades) | none | open |
-| P51 | a sink on one of Takt's own topics is accepted | [leads](R4-independent-tests-3.md#leads) | none | open |
+| T58 | a new secret ended the coordinators | [callers end coordinators](R4-T58-callers-end-coordinators-after-a-new-secret.md) | `NewSecretTest` | open; fixed in part |
+| T59 | an absent sink hid lost cuts | [absent sink hides lost cuts](R4-T59-absent-sink-hides-lost-cuts.md) | `UnknownCutsTest` | open; fixed in part |
+| T60 | compaction filled a broker's disk | [compaction fills the disk](R4-T60-compaction-fills-the-disk.md) |  | fixed |
+| T61 | a sink on Takt's own topic | [a sink on takts own topic](R4-T61-a-sink-on-takts-own-topic.md) |  | fixed |
+| T62 | `start=TIME` begins at a wrong stamp | [a start at a wrong stamp](R4-T62-a-start-at-a-wrong-stamp.md) |  | no bug |
+| T63 | a float was rounded twice | [a float rounded twice](R4-T63-a-float-rounded-twice.md) |  | fixed |
+| T64 | 404 for a repeated delete and an overtaken read | [404 for what is gone](R4-T64-404-for-what-is-gone.md) |  | fixed |
+| T65 | a sound join of large records stalled its workers | [a slow pair stalled the loop](R4-T65-a-slow-pair-stalled-the-loop.md) |  | fixed |
+| T66 | one skip slowed a join for good | [a skip slowed a join](R4-T66-a-skip-slowed-a-join.md) | none | open; fixed in part |
+| T67 | a deleted topic ended a sink's checks | [a deleted topic blinded the checks](R4-T67-a-deleted-topic-blinded-the-checks.md) |  | fixed |
+| T68 | an old jar read Protobuf's `id` for `_id` | [protobuf read the first rival](R4-T68-protobuf-read-the-first-rival.md) |  | fixed |
+| T69 | no heir in topics that were just made anew | [no heir in topics made anew](R4-T69-no-heir-in-topics-made-anew.md) | none | open |
+| T70 | a retiring worker's hung disk stopped a job | [retiring workers hung disk](R4-T70-retiring-workers-hung-disk.md) |  | fixed |
+| T71 | one host's hung disk stopped a job | [one hosts hung disk](R4-T71-one-hosts-hung-disk.md) |  | fixed |
+| P47 | an upgrade of functions alone pauses some jobs | [the manual](../docs/writing-jobs.md#upgrades) | `LiveUpgradeTest` | open |
 | | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |
 | | a `set` just after a stop was refused | [set after a stop](R4-set-refused-just-after-a-stop.md) | | fixed |
 
@@ -522,17 +531,17 @@ These rows replace the state that the tables above give. U names what only its j
 | L1 | All metastore members are put back from copies under 2 to 10 s old. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
 | U1 | Older copies pass too, for a worker that starts only after 16 more leaders. | [fixed](R4-U1-forgotten-leaders.md) |
 | E8 | Acknowledged input is lost in silence if one acknowledging broker's disk is emptied and the other gets an old image. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
-| E9 | State or output is gone though the input is whole: four disks take both sides of a job older than its retention, or five take the lineage. | open after [an attempt](R4-E9-E4-whole-input.md) |
+| E9 | State or output is gone though the input is whole: four disks take both sides of a job older than its retention, or five take the lineage. | open after [four attempts](R4-E9-four-disks.md) |
 | K1 | After the upgrade from 721f7938, three lost disks can still destroy a job's state until repair has moved its checkpoints. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
 | N125 | Three lost disks usually make output of 0dc1a56 unreadable for good. | open |
-| E4 | Rows that a Kafka sink loses do not come again once they are past `--retain`, even if the input is whole. | [open](R4-E9-E4-whole-input.md) |
+| E4 | Rows that a Kafka sink loses do not come again once they are past `--retain`, even if the input is whole. | open after [an attempt](R4-E9-E4-whole-input.md) |
 | U2 | A gap in the middle of a sink's partition is found only by a background reading, while later rows go on being published. | open; fixed in part with D9 |
 | L12, K11 | A loss of sink rows that 0dc1a56 wrote, or that an old export does not account for, is missed unless it hits the last record batch. | fixed with T44; where nothing was stored, [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
 | N35 | A sink's partition loses all rows of ef2796fd, and another producer's batch ends at the same offset. | [fixed](R4-N35-rows-that-may-have-expired.md) |
 | N187, N189 | One broker serves a compacted topic that was damaged before the upgrade: wrong values, missing keys, wrong offsets. | open; [fixed in part](R4-N187-compacted-copies-are-compared.md) |
 | L7 | Rot in a metastore member's very last record is taken for a torn write and cut. | [no fix possible](R4-L1-L7-losses-without-a-fix.md) |
 | U3 | A topic's safe settings were checked only at the submit. A sink still publishes into an unsafe topic if its first check fails or takes over 5 s. | open; [fixed in part](R4-U3-sink-settings-become-unsafe.md) |
-| U4 | A row over `max.message.bytes` never reaches its topic; only 256 bytes go to the rejects. | open for an added output; for a large row, [no fix possible](R4-U4-rows-that-reach-no-topic.md) |
+| U4 | A row over `max.message.bytes` never reaches its topic; only 256 bytes go to the rejects. | an added output is fixed for Kafka, and open for a jar's sink; for a large row, [no fix possible](R4-U4-rows-that-reach-no-topic.md) |
 | K4 | An application's group whose name starts with `takt-`, and has no offset yet, can get the job's offsets and so skip its input. | open; [fixed in part](R4-K4-group-without-an-offset.md) |
 | N214 | After a restore without an archive, some batches are in neither the old nor the new sink. | open |
 | K6, N720 | With the defaults (`LogAppendTime`), records go to other batches than in a calm run, which changes decisions (promise 1). | open; fixed in part with A2 |
