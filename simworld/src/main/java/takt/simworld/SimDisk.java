@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,11 +54,6 @@ public final class SimDisk {
 
   public int sizeBytes(String name) {
     return file(name).size;
-  }
-
-  /** A copy of a file's bytes. */
-  public byte[] bytes(String name) {
-    return Arrays.copyOf(file(name).bytes, sizeBytes(name));
   }
 
   /** An append past this size writes what fits, and throws. */

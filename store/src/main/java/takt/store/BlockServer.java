@@ -102,7 +102,7 @@ public final class BlockServer {
     this.loop = world.loop();
     this.messenger = messenger;
     this.workerId = workerId;
-    pendingReplicas = new PendingReplicas(loop, workerId, this::isPassed);
+    pendingReplicas = new PendingReplicas(loop, workerId);
     pace = new RepairPace(loop);
     storage = new LocalBlocks(world, pace, pendingReplicas);
     repair = new Repair(world, messenger, workerId, storage, pendingReplicas, pace);
@@ -190,10 +190,6 @@ public final class BlockServer {
             handler.accept(from, message);
           }
         });
-  }
-
-  private boolean isPassed(BlockId block) {
-    return storage.wanted.isPassed(block);
   }
 
   private void tick() {

@@ -163,34 +163,7 @@ class SidesTest {
     for (int seat = 0; seat < roster.members().size(); seat += 1 + seat / 8) {
       assertThat(placement.holders(Shelves.wide(seat)).length).isGreaterThan(roster.copies());
     }
-    requireWideSecondSide(roster, Math.min(groups, 8));
     return extra;
-  }
-
-  /** At level 5 no copy moves, and the second side gets as many as the lineage has. */
-  private static void requireWideSecondSide(Roster before, int groups) {
-    Roster roster =
-        new Roster(2, before.copies(), before.members(), before.spares(), before.retiring(), 5);
-    BlockPlacement earlier = new BlockPlacement(before);
-    BlockPlacement placement = new BlockPlacement(roster);
-    int[] up = roster.seats(s -> s == Standing.UP);
-    for (int group = 0; group < groups; group++) {
-      int first = Shelves.ofGroup(group, 0);
-      int second = Shelves.otherSide(first);
-      int[] keepers = placement.keepers(second);
-      if (!Arrays.equals(placement.keepers(first), earlier.holders(first))
-          || !Arrays.equals(earlier.keepers(second), earlier.holders(second))
-          || !Arrays.equals(
-              Arrays.copyOf(keepers, earlier.holders(second).length), earlier.holders(second))
-          || Arrays.stream(keepers)
-                  .filter(seat -> Arrays.binarySearch(up, seat) >= 0)
-                  .distinct()
-                  .count()
-              != Math.min(2 * roster.copies() - 1, up.length)) {
-        throw new AssertionError(
-            "key group %d lies on %s under %s".formatted(group, Arrays.toString(keepers), roster));
-      }
-    }
   }
 
   private static long hosts(Roster roster, Collection<Integer> seats) {

@@ -97,29 +97,6 @@ class ClusterLevelTest {
     assertThat(stored(path).data()[0]).as("its version").isEqualTo((byte) 5);
   }
 
-  @Test
-  void checkpointsFromBeforeTheLevelOutlastFourDisksAfterIt() {
-    for (int i = 0; i < 3; i++) {
-      trial.addWorker();
-    }
-    trial.sim().runFor(5_000);
-    goBackToLevelZero();
-    addOldCoordinator();
-    cluster.coordinators().forEach(SimNode::start);
-    trial.sim().runFor(10_000);
-    Run run = ThreeDisksTest.olderThanItsRetention(trial);
-    run.owner().request(Owner.Wish.STOP);
-    trial.finish(Trial.PATIENCE_MS);
-    assertThat(cluster.roster().level()).isZero();
-
-    protocol.set(Protocol.VERSION);
-    trial.await(() -> cluster.roster().hasLevel(Protocol.VERSION), 5_000, () -> "it did not rise");
-    trial.awaitAllCopies();
-    ThreeDisksTest.empty(trial, List.of(0, 1, 3, 4));
-    run.owner().request(Owner.Wish.RUN);
-    ThreeDisksTest.requireCheckpointsOnBothSides(trial, run);
-  }
-
   private void risesOnlyOnceTheOldNodeIsUpgraded() {
     cluster.coordinators().forEach(SimNode::start);
     trial.sim().runFor(Intervals.ABSENT_FROM_UPGRADE_MS + 30_000);

@@ -2,7 +2,6 @@ package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -38,11 +37,6 @@ import takt.store.placement.Shelves;
 class OneSideTest {
   private static final long MINUTE_MS = 60_000;
   private static final long RETAIN_MS = 10 * MINUTE_MS;
-
-  /** How a record of a segment begins, and where its header has the shelf. */
-  private static final int RECORD_MAGIC = 0x544B424C;
-
-  private static final int SHELF_AT = 38;
 
   private final Trial trial = new Trial(new Simulation(1), Shape.of(10));
 
@@ -278,36 +272,18 @@ class OneSideTest {
     loseThreeDisks(run.ledger().head().checkpoint().side());
   }
 
-  /** The second side has two more keepers. They lose only its chunks, so the lineage stays. */
   private void loseThreeDisks(int side) {
     List<SimNode> workers = trial.cluster().workers();
     BlockPlacement placement = new BlockPlacement(trial.cluster().roster());
     List<String> hit =
-        Arrays.stream(placement.keepers(Shelves.ofGroup(0, side)))
+        Arrays.stream(placement.holders(Shelves.ofGroup(0, side)))
             .mapToObj(seat -> placement.roster().member(seat).id())
             .toList();
-    assertThat(hit).hasSize(side == 0 ? 3 : 5);
+    assertThat(hit).hasSize(3);
     for (SimNode worker : workers.stream().filter(w -> hit.contains(w.id())).toList()) {
       worker.machine().kill();
-      if (hit.indexOf(worker.id()) < 3) {
-        worker.machine().disk().wipe();
-      } else {
-        loseSecondSide(worker.machine().disk());
-      }
+      worker.machine().disk().wipe();
       worker.start();
-    }
-  }
-
-  /** Damages the header of each such chunk, and has the next start scan the segments. */
-  private static void loseSecondSide(SimDisk disk) {
-    for (String name : disk.names().stream().filter(n -> n.matches(".*CHECKPOINT.*seg")).toList()) {
-      ByteBuffer bytes = ByteBuffer.wrap(disk.bytes(name));
-      for (int at = 0; at + SHELF_AT + Integer.BYTES <= bytes.limit(); at++) {
-        if (bytes.getInt(at) == RECORD_MAGIC && Shelves.side(bytes.getInt(at + SHELF_AT)) == 1) {
-          disk.flipBit(name, at);
-        }
-      }
-      disk.lose(name.replace(".seg", ".idx"));
     }
   }
 

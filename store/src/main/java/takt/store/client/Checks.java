@@ -109,7 +109,7 @@ final class Checks {
     }
 
     void queue(Item item) {
-      int[] holders = placement.keepers(item.ref().id().shelf());
+      int[] holders = placement.holders(item.ref().id().shelf());
       if (item.tries() < holders.length) {
         bySeat.computeIfAbsent(holders[item.tries()], unused -> new ArrayDeque<>()).add(item);
       } else {

@@ -12,7 +12,7 @@ public final class BlockSegment {
   /** The file's name without its ending. */
   final String name;
 
-  public final long bornMs;
+  final long bornMs;
   public final Set<IndexRun> runs = new LinkedHashSet<>();
   long sizeBytes;
 

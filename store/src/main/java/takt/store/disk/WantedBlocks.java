@@ -94,15 +94,6 @@ public final class WantedBlocks {
             && id.batch() <= last(job, id.kind(), id.fence()));
   }
 
-  /**
-   * Whether a block lies below its mark, so that it stays only if it is an anchor's, in a job whose
-   * output has begun to expire. Until then the job's start stands in for a lost anchor.
-   */
-  public boolean isPassed(BlockId id) {
-    Job job = jobs.get(id.job());
-    return job != null && job.output > 0 && id.batch() < first(job, id.kind());
-  }
-
   /** False only if none of the run's blocks is wanted. */
   boolean wants(IndexRun run) {
     Job job = jobs.get(run.key.job());

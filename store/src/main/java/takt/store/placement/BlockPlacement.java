@@ -26,10 +26,7 @@ public final class BlockPlacement {
   private final HolderSets holderSets;
   private final int[] up;
 
-  /**
-   * They hold only those copies of a wide shelf or the second side for which the others are too
-   * few.
-   */
+  /** They hold only those copies of a wide shelf for which the others are too few. */
   private final int[] sparesUp;
 
   private final int[] leaving;
@@ -46,7 +43,6 @@ public final class BlockPlacement {
   private final Map<Integer, int[]> neighboursUp = new HashMap<>();
   private final Map<Integer, int[]> lines = new HashMap<>();
   private final Map<Integer, int[]> holders = new HashMap<>();
-  private final Map<Integer, int[]> keepers = new HashMap<>();
 
   /** The placement if no worker were down, once it is needed. */
   private @Nullable BlockPlacement usual;
@@ -80,11 +76,6 @@ public final class BlockPlacement {
   public static int quorumOf(Roster roster) {
     int seated = roster.seats(s -> s != Standing.GONE).length;
     return Math.max(1, Math.min(2, Math.min(roster.copies(), seated)));
-  }
-
-  /** How many copies the lineage and the second side have, given enough workers. */
-  public static int wideCopies(Roster roster) {
-    return 2 * roster.copies() - 1;
   }
 
   private int[] standIns() {
@@ -143,20 +134,8 @@ public final class BlockPlacement {
     return best(Long.hashCode(job), up.length > 0 ? up : answering, any -> true);
   }
 
-  /** The workers on which a writer stores a block, and which a reader asks first. */
   public int[] holders(int shelf) {
     return holders.computeIfAbsent(shelf, this::choose);
-  }
-
-  /**
-   * The holders, and then those to which only repair brings a copy. With them the second side has
-   * as many copies as the lineage, so a job's state outlasts as many lost disks. A node before
-   * protocol 5 would drop such a copy as surplus.
-   */
-  public int[] keepers(int shelf) {
-    return Shelves.side(shelf) == 1 && roster.hasLevel(5)
-        ? keepers.computeIfAbsent(shelf, this::widen)
-        : holders(shelf);
   }
 
   /**
@@ -190,7 +169,7 @@ public final class BlockPlacement {
     }
     int[] spares = Shelves.isWide(shelf) ? sparesUp : new int[0];
     if (Shelves.isWide(shelf)) {
-      copies = Math.max(copies, Math.min(wideCopies(roster), up.length + spares.length));
+      copies = Math.max(copies, Math.min(2 * copies - 1, up.length + spares.length));
     }
     int[] chosen = new int[Math.min(copies, up.length + spares.length + leaving.length)];
     if (chosen.length == 0) {
@@ -235,21 +214,6 @@ public final class BlockPlacement {
       chosen[n] = seat >= 0 ? seat : preference.firstUp(free);
     }
     return Arrays.copyOf(chosen, n);
-  }
-
-  private int[] widen(int shelf) {
-    int[] first = holders(shelf);
-    int copies = Math.min(wideCopies(roster), up.length + sparesUp.length);
-    if (copies <= first.length) {
-      return first;
-    }
-    int[] chosen = Arrays.copyOf(first, copies);
-    Preference preference = new Preference(shelf);
-    for (int n = first.length; n < copies; n++) {
-      int seat = preference.firstUp(free(chosen, n, hosts(chosen, n) < hostsUp));
-      chosen[n] = seat >= 0 ? seat : best(shelf, sparesUp, free(chosen, n, false));
-    }
-    return chosen;
   }
 
   private BlockPlacement usual() {

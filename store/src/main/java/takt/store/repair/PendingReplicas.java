@@ -8,12 +8,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import takt.base.EventLoop;
 import takt.base.Roster;
 import takt.base.Roster.Standing;
-import takt.store.BlockId;
 import takt.store.disk.IndexRun;
 import takt.store.disk.LocalBlocks;
 import takt.store.placement.BlockPlacement;
@@ -26,12 +24,6 @@ import takt.store.placement.BlockPlacement;
 public final class PendingReplicas implements LocalBlocks.Listener {
   /** How long a holder that went down may take to return before its stand-in gets copies. */
   private static final long GRACE_MS = 5000;
-
-  /**
-   * The age of a segment from which all its chunks go to their keepers, and not only the anchors'.
-   * A busy job has replaced most of them by then.
-   */
-  private static final long LASTING_MS = 60_000;
 
   /** One shelf of which this worker has blocks. */
   private static final class Shelf {
@@ -48,9 +40,6 @@ public final class PendingReplicas implements LocalBlocks.Listener {
     /** For each run with unconfirmed rows, the first of them. */
     final Map<IndexRun, Integer> owed = new LinkedHashMap<>();
 
-    /** Whether the peer is only a {@linkplain BlockPlacement#keepers keeper} of the shelf. */
-    boolean canWait;
-
     private final Shelf shelf;
 
     private Debt(RepairPeer peer, Shelf shelf, long notBeforeMs) {
@@ -58,11 +47,14 @@ public final class PendingReplicas implements LocalBlocks.Listener {
       this.shelf = shelf;
       this.notBeforeMs = notBeforeMs;
     }
+
+    private boolean owesAnyOf(Map.Entry<IndexRun, Integer> firstRows) {
+      return owed.getOrDefault(firstRows.getKey(), Integer.MAX_VALUE) < firstRows.getValue();
+    }
   }
 
   private final EventLoop loop;
   private final String workerId;
-  private final Predicate<BlockId> isPassed;
   private final Map<Integer, Shelf> shelves = new LinkedHashMap<>();
   private final Map<String, RepairPeer> peers = new LinkedHashMap<>();
   private BlockPlacement placement = new BlockPlacement(Roster.EMPTY);
@@ -71,11 +63,7 @@ public final class PendingReplicas implements LocalBlocks.Listener {
   /** The rows that each run had at the first question since the last move, until all have them. */
   private @Nullable Map<IndexRun, Integer> earlierRows;
 
-  /**
-   * @param isPassed see {@link takt.store.disk.WantedBlocks#isPassed}
-   */
-  public PendingReplicas(EventLoop loop, String workerId, Predicate<BlockId> isPassed) {
-    this.isPassed = isPassed;
+  public PendingReplicas(EventLoop loop, String workerId) {
     this.loop = loop;
     this.workerId = workerId;
   }
@@ -163,11 +151,11 @@ public final class PendingReplicas implements LocalBlocks.Listener {
 
   /** Whether the run's shelf has its full number of holders without this worker. */
   boolean isSurplus(IndexRun run) {
-    return isSurplus(placement.keepers(run.key.shelf()));
+    return isSurplus(placement.holders(run.key.shelf()));
   }
 
   boolean holds(int shelf) {
-    return Arrays.stream(placement.keepers(shelf)).anyMatch(seat -> seat == ownSeat);
+    return Arrays.stream(placement.holders(shelf)).anyMatch(seat -> seat == ownSeat);
   }
 
   List<IndexRun> surplusRuns() {
@@ -184,14 +172,7 @@ public final class PendingReplicas implements LocalBlocks.Listener {
       if (shelf.holders.length == 0) {
         shelf.runs.forEach(run -> owed.put(run, 0));
       }
-      for (Debt debt : shelf.debts) {
-        debt.owed.forEach(
-            (run, row) -> {
-              if (row < dueRows(debt, run, row)) {
-                owed.merge(run, row, Math::min);
-              }
-            });
-      }
+      shelf.debts.forEach(debt -> debt.owed.forEach((run, row) -> owed.merge(run, row, Math::min)));
       for (Map.Entry<IndexRun, Integer> entry : owed.entrySet()) {
         blocks += entry.getKey().count() - entry.getValue();
       }
@@ -214,28 +195,8 @@ public final class PendingReplicas implements LocalBlocks.Listener {
     }
     earlierRows
         .entrySet()
-        .removeIf(
-            rows ->
-                debts(rows.getKey()).stream()
-                    .noneMatch(debt -> owesAnyOf(debt, rows.getKey(), rows.getValue())));
+        .removeIf(rows -> debts(rows.getKey()).stream().noneMatch(debt -> debt.owesAnyOf(rows)));
     return earlierRows.isEmpty();
-  }
-
-  private boolean owesAnyOf(Debt debt, IndexRun run, int firstRows) {
-    Integer fromRow = debt.owed.get(run);
-    return fromRow != null && fromRow < Math.min(firstRows, dueRows(debt, run, fromRow));
-  }
-
-  /** The end of a run's rows, from this one on, that the peer should have by now. */
-  int dueRows(Debt debt, IndexRun run, int fromRow) {
-    if (!debt.canWait || loop.millis() >= run.segment.bornMs + LASTING_MS) {
-      return run.count();
-    }
-    int row = fromRow;
-    while (row < run.count() && isPassed.test(new IndexRun.Place(run, row).ref().id())) {
-      row++;
-    }
-    return row;
   }
 
   private boolean isSurplus(int[] holders) {
@@ -259,7 +220,7 @@ public final class PendingReplicas implements LocalBlocks.Listener {
                     seat < roster.members().size()
                         && roster.member(seat).standing() == Standing.DOWN);
     List<Debt> stale = new ArrayList<>(shelf.debts);
-    shelf.holders = placement.keepers(number);
+    shelf.holders = placement.holders(number);
     shelf.debts = new ArrayList<>();
     for (int seat : shelf.holders) {
       if (seat == ownSeat) {
@@ -267,25 +228,15 @@ public final class PendingReplicas implements LocalBlocks.Listener {
       }
       Roster.Member member = roster.member(seat);
       RepairPeer peer = peers.computeIfAbsent(member.id(), unused -> new RepairPeer(seat, member));
-      boolean canWait = Arrays.stream(placement.holders(number)).noneMatch(h -> h == seat);
-      // A keeper that becomes a holder starts anew, with the hurry or the grace of any other.
-      Debt debt =
-          stale.stream()
-              .filter(old -> old.peer == peer && (canWait || !old.canWait))
-              .findAny()
-              .orElse(null);
+      Debt debt = stale.stream().filter(old -> old.peer == peer).findAny().orElse(null);
       if (debt == null) {
-        boolean standsIn =
-            lostOne
-                && (Arrays.stream(before).noneMatch(old -> old == seat)
-                    || stale.stream().anyMatch(old -> old.peer == peer));
+        boolean standsIn = lostOne && Arrays.stream(before).noneMatch(old -> old == seat);
         debt = new Debt(peer, shelf, loop.millis() + (standsIn ? GRACE_MS : 0));
         peer.debts.add(debt);
         if (isMove) {
           oweAll(debt);
         }
       }
-      debt.canWait = canWait;
       stale.remove(debt);
       shelf.debts.add(debt);
     }

@@ -135,8 +135,7 @@ public final class Repair {
     long nowMs = loop.millis();
     List<Span> spans = new ArrayList<>();
     List<BlockRef> refs = new ArrayList<>();
-    // New checkpoints keep owing copies to keepers, which must not keep a lost copy waiting.
-    for (Debt debt : peer.debts.stream().sorted(Comparator.comparing(d -> d.canWait)).toList()) {
+    for (Debt debt : peer.debts) {
       if (nowMs < debt.notBeforeMs) {
         continue;
       }
@@ -146,8 +145,7 @@ public final class Repair {
         }
         IndexRun run = owed.getKey();
         int fromRow = owed.getValue();
-        int dueRows = Math.min(run.ripe(nowMs), pendingReplicas.dueRows(debt, run, fromRow));
-        int toRow = Math.min(dueRows, fromRow + MOST_OFFERED - refs.size());
+        int toRow = Math.min(run.ripe(nowMs), fromRow + MOST_OFFERED - refs.size());
         if (toRow > fromRow) {
           spans.add(new Span(debt, run, fromRow, toRow));
         }

@@ -20,7 +20,6 @@ import takt.engine.policy.Intervals;
 import takt.engine.policy.SpaceTuning;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.WaitReason;
-import takt.store.placement.BlockPlacement;
 
 /**
  * Watches the room on the cluster's disks. New jobs are refused when it gets tight, and running
@@ -203,7 +202,7 @@ public final class DiskRoomWatch {
       Heartbeat.DiskState disk = heartbeat.disk();
       long recoveryBytes =
           (long) (reactionMs * bytesAMs(heartbeat, count))
-              + stateBytes * Math.min(count, BlockPlacement.wideCopies(roster)) / count
+              + stateBytes * Math.min(count, roster.copies()) / count
               + (count > roster.copies() ? disk.storedBytes() / (count - 1) : 0);
       long marginBytes = Math.min(SpaceTuning.WORKER_MARGIN_BYTES, disk.totalBytes() / 10);
       long needBytes = marginBytes + Math.min(recoveryBytes, disk.totalBytes() / 2);
