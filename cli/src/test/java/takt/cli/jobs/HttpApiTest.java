@@ -64,9 +64,10 @@ class HttpApiTest {
 
   @Test
   void aRepeatOfADeleteGetsTheFirstAnswer() {
-    takt("submit", "--name=twice", "fraud", "--source=" + new SampleTraffic(9, 600).paced()).ok();
-    takt("cancel", "--name=twice").ok();
-    JobRecord job = client().catalog().jobOrThrow("twice");
+    takt("submit", "--name=deleted-twice", "fraud", "--source=" + new SampleTraffic(9, 600).paced())
+        .ok();
+    takt("cancel", "--name=deleted-twice").ok();
+    JobRecord job = client().catalog().jobOrThrow("deleted-twice");
 
     assertThat(List.of("d1", "d1", "d2", ""))
         .map(token -> answerTo(new String[] {"DELETE", ""}, job, token).statusCode())
