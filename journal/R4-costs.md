@@ -52,3 +52,13 @@ These also ran on Java 25, in turn, and every check passed. Each new median lies
 
 The host was busy in the runs on Kafka. The decoders' fixes came later, and are not in those figures.
 The calls had 32 s of warm-up in place of 50, and all stalls came before 50 s. So whether they stay slower is not known. Their answers were checked for their records and repeats, and not for their values.
+
+## At 9c87c5fd
+
+These ran in turn on Java 25, and every check passed. In the third new run, the host kept much CPU time back.
+
+| load | measured | c9991584 | new |
+| --- | --- | --- | --- |
+| `LENGTH=40 benchmarks/figure unpaced` | million events a second | 22.2, 23.0, 24.5 | 26.5, 29.5, 21.4 |
+| `benchmarks/decide 1000 0 20` | p50 | 42, 37, 42 | 40, 40, 74 |
+| | p99 | 67, 56, 77 | 65, 64, 119 |

@@ -518,6 +518,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T69 | no heir in topics that were just made anew | [no heir in topics made anew](R4-T69-no-heir-in-topics-made-anew.md) | none | open |
 | T70 | a retiring worker's hung disk stopped a job | [retiring workers hung disk](R4-T70-retiring-workers-hung-disk.md) |  | fixed |
 | T71 | one host's hung disk stopped a job | [one hosts hung disk](R4-T71-one-hosts-hung-disk.md) |  | fixed |
+| T72 | a waiting compaction blocks writes | [waiting compaction](R4-T72-waiting-compaction.md) | none | open |
 | P47 | an upgrade of functions alone pauses some jobs | [the manual](../docs/writing-jobs.md#upgrades) | `LiveUpgradeTest` | open |
 | | a request for sections was lost on a dead link | [sections](R4-lost-request-for-sections.md) | | fixed |
 | | a `set` just after a stop was refused | [set after a stop](R4-set-refused-just-after-a-stop.md) | | fixed |
