@@ -12,7 +12,7 @@ import java.util.OptionalInt;
  */
 public record Protocol(int oldest, int newest) {
   /** Rises with the first change to the protocol after a release. */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   /**
    * Nodes can be upgraded one by one from a release whose {@link #VERSION} is at least this.
