@@ -72,8 +72,10 @@ public record StoredFormat<M extends Record>(
     return end >= 1 && ByteBuffer.wrap(bytes).getInt(end) == checksum(bytes, end);
   }
 
+  /** Each step back from the newest version holds the constants of one protocol fewer. */
   private Wire<M> wire(int ofVersion) {
-    return Wire.of(type).in(Wire.Form.stored(ofVersion, ofVersion < newestRead));
+    int protocol = Math.max(Protocol.OLDEST, Protocol.VERSION - (newestRead - ofVersion));
+    return Wire.of(type).in(Wire.Form.stored(ofVersion, protocol));
   }
 
   private static int checksum(byte[] bytes, int length) {

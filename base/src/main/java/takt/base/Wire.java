@@ -33,15 +33,15 @@ public final class Wire<M extends Record> {
    * @param version components that are marked {@link Since} a later one are left out
    * @param open whether each record ends with the number of its {@link Added} components, and each
    *     of those starts with its size, so that a reader can skip those that it does not know
-   * @param isOutdated whether a constant that {@link Protocol#OLDEST} lacks is left out too, and
+   * @param protocol a constant that this version of the {@link Protocol} lacks is left out too, and
    *     reads as its enum's first
    */
-  record Form(int version, boolean open, boolean isOutdated) {
-    static final Form LATEST = stored(Integer.MAX_VALUE, false);
-    static final Form MESSAGE = new Form(Integer.MAX_VALUE, true, false);
+  record Form(int version, boolean open, int protocol) {
+    static final Form LATEST = stored(Integer.MAX_VALUE, Protocol.VERSION);
+    static final Form MESSAGE = new Form(Integer.MAX_VALUE, true, Protocol.VERSION);
 
-    static Form stored(int version, boolean isOutdated) {
-      return new Form(version, false, isOutdated);
+    static Form stored(int version, int protocol) {
+      return new Form(version, false, protocol);
     }
   }
 

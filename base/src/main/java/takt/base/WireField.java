@@ -119,7 +119,7 @@ record WireField(
 
   private static WireField constant(Class<?> type, Wire.Form form) {
     Object[] constants = type.getEnumConstants();
-    long knownToAll = constants.length - addedAfter(Protocol.OLDEST, type);
+    long held = constants.length - addedAfter(form.protocol(), type);
     long usable = constants.length - addedAfter(Protocol.VERSION, type);
     return new WireField(
         (v, out) -> {
@@ -128,7 +128,7 @@ record WireField(
             throw new IllegalStateException(
                 v + " is written, but nodes of version " + Protocol.VERSION + " cannot read it");
           }
-          out.number(form.isOutdated() && ordinal >= knownToAll ? 0 : ordinal);
+          out.number(ordinal >= held ? 0 : ordinal);
         },
         in -> constants[integer(in)]);
   }

@@ -155,7 +155,13 @@ class NumbersTest {
               Programs.signedZeroStates(
                   new Lines.Run(Lines.job(steps), 1, semantics).program.shape()))
           .isEqualTo(
-              List.of(Semantics.V2, Semantics.V3, Semantics.V4, Semantics.V5, Semantics.V5_TOLERANT)
+              List.of(
+                          Semantics.V2,
+                          Semantics.V3,
+                          Semantics.V4,
+                          Semantics.V5,
+                          Semantics.V5_TOLERANT,
+                          Semantics.V6)
                       .contains(semantics)
                   ? List.of()
                   : List.of("totals"));

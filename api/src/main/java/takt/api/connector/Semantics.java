@@ -33,12 +33,19 @@ public enum Semantics {
 
   /** As {@link #V5_TOLERANT}, with the keys of {@link #V2_SIGNED_ZERO}. */
   @Added(5)
-  V5_TOLERANT_SIGNED_ZERO;
+  V5_TOLERANT_SIGNED_ZERO,
 
-  public static final Semantics LATEST = V5;
+  @Added(6)
+  V6,
+
+  /** As {@link #V6}, with the keys of {@link #V2_SIGNED_ZERO}. */
+  @Added(6)
+  V6_SIGNED_ZERO;
+
+  public static final Semantics LATEST = V6;
 
   /** The latest for a job that keeps {@code -0.0} as a key of its own. */
-  public static final Semantics LATEST_SIGNED_ZERO = V5_SIGNED_ZERO;
+  public static final Semantics LATEST_SIGNED_ZERO = V6_SIGNED_ZERO;
 
   public boolean hasSignedZeroKeys() {
     return switch (this) {
@@ -47,9 +54,10 @@ public enum Semantics {
           V3_SIGNED_ZERO,
           V4_SIGNED_ZERO,
           V5_SIGNED_ZERO,
-          V5_TOLERANT_SIGNED_ZERO ->
+          V5_TOLERANT_SIGNED_ZERO,
+          V6_SIGNED_ZERO ->
           true;
-      case V2, V3, V4, V5, V5_TOLERANT -> false;
+      case V2, V3, V4, V5, V5_TOLERANT, V6 -> false;
     };
   }
 
@@ -65,22 +73,26 @@ public enum Semantics {
     return compareTo(V5) >= 0;
   }
 
+  public boolean atLeastV6() {
+    return compareTo(V6) >= 0;
+  }
+
   /**
    * Whether the rules refuse what {@link #V4} took and a job may rely on: a number that is rounded,
    * a doubtful CSV row, a change of Debezium's unit, the key {@code x} for a component {@code _x},
    * and the use of a node's libraries. A jar never goes from other rules to strict ones.
    */
   public boolean isStrict() {
-    return this == V5 || this == V5_SIGNED_ZERO;
+    return this == V5 || this == V5_SIGNED_ZERO || atLeastV6();
   }
 
   /** The same rules, but not {@linkplain #isStrict strict}. */
   public Semantics tolerant() {
-    return this == V5 ? V5_TOLERANT : this == V5_SIGNED_ZERO ? V5_TOLERANT_SIGNED_ZERO : this;
+    return !isStrict() ? this : hasSignedZeroKeys() ? V5_TOLERANT_SIGNED_ZERO : V5_TOLERANT;
   }
 
   /** Whether an upgrade would leave a job's rules as they are. */
   public boolean isLatest() {
-    return atLeastV5();
+    return atLeastV6() || (atLeastV5() && !isStrict());
   }
 }

@@ -80,9 +80,13 @@ public record Code(
 
   /** With the latest semantics that every node of the cluster has. */
   public Code forLevelOf(Roster roster) {
-    return roster.hasLevel(5) || !semantics.atLeastV5()
-        ? this
-        : with(semantics.hasSignedZeroKeys() ? Semantics.V4_SIGNED_ZERO : Semantics.V4);
+    boolean signed = semantics.hasSignedZeroKeys();
+    if (semantics.atLeastV5() && !roster.hasLevel(5)) {
+      return with(signed ? Semantics.V4_SIGNED_ZERO : Semantics.V4);
+    }
+    return semantics.atLeastV6() && !roster.hasLevel(6)
+        ? with(signed ? Semantics.V5_SIGNED_ZERO : Semantics.V5)
+        : this;
   }
 
   public Code tolerantIf(boolean wasTolerated) {

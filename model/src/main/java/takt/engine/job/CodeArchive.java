@@ -20,7 +20,7 @@ import takt.store.Blocks;
 public record CodeArchive(List<Code> revisions, @Nullable BlockRef earlier) {
   /** It began at version 3, since {@link Code} needs the same version as in a job's record. */
   public static final StoredFormat<CodeArchive> FORMAT =
-      new StoredFormat<>("code archive", 4, 5, CodeArchive.class);
+      new StoredFormat<>("code archive", 4, 6, CodeArchive.class);
 
   /** Takes all that no archive has yet, so that most upgrades need none. */
   public static CodeArchive of(JobRecord job) {

@@ -67,7 +67,7 @@ public record Export(
     @Since(3) List<String> landmarks,
     @Since(3) @Nullable Growth growth) {
   public static final StoredFormat<Export> FORMAT =
-      new StoredFormat<>("export", 3, 4, Export.class);
+      new StoredFormat<>("export", 3, 5, Export.class);
 
   /** Far more than a chunk ever has. */
   private static final int MAX_CHUNK_BYTES = 256 << 20;

@@ -64,7 +64,7 @@ public record JobRecord(
     @Since(5) @Added(5) @Nullable Code displaced,
     @Since(5) @Added(5) int sinkRules) {
   public static final StoredFormat<JobRecord> FORMAT =
-      new StoredFormat<>("job record", 4, 5, JobRecord.class);
+      new StoredFormat<>("job record", 4, 6, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
 
   /** No request may make a record larger. The metastore takes more, which leaves room to fail. */

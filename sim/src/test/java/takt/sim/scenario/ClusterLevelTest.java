@@ -93,8 +93,8 @@ class ClusterLevelTest {
         .isEqualTo(Semantics.V4);
 
     protocol.set(Protocol.VERSION);
-    assertThat(run.finish().ledger().record().spec().code().semantics()).isEqualTo(Semantics.V5);
-    assertThat(stored(path).data()[0]).as("its version").isEqualTo((byte) 5);
+    assertThat(run.finish().ledger().record().spec().code().semantics()).isEqualTo(Semantics.V6);
+    assertThat(stored(path).data()[0]).as("its version").isEqualTo((byte) 6);
   }
 
   private void risesOnlyOnceTheOldNodeIsUpgraded() {

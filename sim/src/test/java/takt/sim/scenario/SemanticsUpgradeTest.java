@@ -29,7 +29,7 @@ class SemanticsUpgradeTest {
   void aJobIsUpgradedOnceUnlessItHasTheLatest(Semantics stored) {
     Code code = submittedUnder(stored).finish().ledger().record().spec().code();
 
-    boolean latest = stored.name().startsWith("V5");
+    boolean latest = stored.name().matches("V6.*|V5_TOLERANT.*");
     assertThat(code.revision()).isEqualTo(latest ? 0 : 1);
     assertThat(code.semantics()).isEqualTo(latest ? stored : Semantics.LATEST);
   }
@@ -56,7 +56,7 @@ class SemanticsUpgradeTest {
     byte[] other = new byte[first.length];
     run.trial.cluster().loader().allowJar(other);
 
-    assertThat(rulesAfterUpgrade(run, other)).isEqualTo(Semantics.V5);
+    assertThat(rulesAfterUpgrade(run, other)).isEqualTo(Semantics.V6);
     assertThat(rulesAfterUpgrade(run, first)).isEqualTo(Semantics.V5_TOLERANT);
     assertThat(run.awaitEnd(run.trial)).isEmpty();
     run.assertSinkIsExact(run.trial);

@@ -105,7 +105,9 @@ final class ArchiveChoice {
   /** An heir computes as its forebear did, whichever release runs it. */
   Code withSemantics(Code untried) {
     Growth growth = inherited;
-    if (growth != null && growth.semantics().atLeastV5() && !untried.semantics().atLeastV5()) {
+    if (growth != null
+        && ((growth.semantics().atLeastV5() && !untried.semantics().atLeastV5())
+            || (growth.semantics().atLeastV6() && !untried.semantics().atLeastV6()))) {
       throw new IllegalArgumentException(
           "the archived job computes by rules that some of this cluster's nodes may lack; finish the upgrade of Takt first");
     }
