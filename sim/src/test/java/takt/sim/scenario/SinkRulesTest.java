@@ -82,6 +82,22 @@ class SinkRulesTest {
     assertThat(run.sink.nextListed()).isGreaterThan(next);
   }
 
+  /** So an operator who has raised a limit knows from when on large rows reach their topic. */
+  @Test
+  void aReconnectIsAnsweredOnlyOnceTheJobHasTakenSuchAChange() {
+    ArchivedRun run = new ArchivedRun(1);
+    int[] wanted = {0};
+    var cluster = run.trial.cluster();
+    cluster.loader().wantShifts(() -> wanted[0]);
+    run.until(run.trial, 30);
+    wanted[0] = 1;
+
+    run.ask(run.trial, admin -> admin.reconnect(NAME, Map.of(), Map.of("", "sim:sink")));
+
+    assertThat(cluster.job(NAME).sinkRules()).isOne();
+    assertThat(run.awaitEnd(run.trial)).isEmpty();
+  }
+
   /** An heir that did not know of it would write the later rows again. */
   @Test
   void anAcceptedLossTakesEffectOnlyOnceTheArchiveHasIt() {

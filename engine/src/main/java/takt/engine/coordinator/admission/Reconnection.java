@@ -2,6 +2,7 @@ package takt.engine.coordinator.admission;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.TendedSinks.Standing;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.JobSupervisor;
@@ -19,7 +20,6 @@ public record Reconnection(
     LeaderTerm term, JobSupervisor job, ChangeToken token, CompletableFuture<Void> done) {
   public void apply(Map<String, String> sources, Map<String, String> sinks) {
     JobRecord seen = job.record();
-    var unused = done.thenRun(() -> new SinkUpkeep(term, job).review(() -> {}));
     SinkStandings.read(
         term, job.scope(), seen, standings -> repin(seen, sources, sinks, standings));
   }
@@ -47,6 +47,8 @@ public record Reconnection(
   }
 
   private void store(JobRecord seen, JobLoader.Pinned pinned) {
+    CompletableFuture<Void> stored = new CompletableFuture<>();
+    var unused = stored.whenComplete((none, refusal) -> answer(refusal));
     job.change(
         token,
         now -> {
@@ -57,6 +59,15 @@ public record Reconnection(
           }
           return now.withSpec(now.spec().with(pinned));
         },
-        done);
+        stored);
+  }
+
+  /** The sinks are reviewed first, so a limit that was raised applies to all later batches. */
+  private void answer(@Nullable Throwable refusal) {
+    if (refusal == null) {
+      job.scope().execute(() -> new SinkUpkeep(term, job).reviewBefore(() -> done.complete(null)));
+    } else {
+      done.completeExceptionally(refusal);
+    }
   }
 }

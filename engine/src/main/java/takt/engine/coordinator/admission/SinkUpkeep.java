@@ -23,7 +23,7 @@ import takt.engine.policy.Intervals;
 /** Stores the changes that a job's {@link TendedSinks} turn out to need. */
 public record SinkUpkeep(LeaderTerm term, JobSupervisor job) {
   private static final Logger LOG = LoggerFactory.getLogger(SinkUpkeep.class);
-  private static final long RESUME_WAIT_MS = 3_000;
+  private static final long REQUEST_WAIT_MS = 3_000;
   private static final List<JobState> AT_REST =
       List.of(JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
 
@@ -35,10 +35,19 @@ public record SinkUpkeep(LeaderTerm term, JobSupervisor job) {
     }
   }
 
-  /** A job at rest has no reviews, so it gets one now. A silent sink delays it only a little. */
+  /** A job at rest has no reviews, so it gets one now. */
   public void beforeResume(Runnable resume) {
-    if (tended().isEmpty() || !AT_REST.contains(job.record().state())) {
+    if (AT_REST.contains(job.record().state())) {
+      reviewBefore(resume);
+    } else {
       resume.run();
+    }
+  }
+
+  /** Has a request wait for a review and its changes. A silent sink delays it only a little. */
+  void reviewBefore(Runnable next) {
+    if (tended().isEmpty()) {
+      next.run();
       return;
     }
     Scope waiting = job.scope().child();
@@ -46,14 +55,14 @@ public record SinkUpkeep(LeaderTerm term, JobSupervisor job) {
         waiting.guard(
             () -> {
               waiting.close();
-              resume.run();
+              next.run();
             });
-    waiting.after(RESUME_WAIT_MS, once);
+    waiting.after(REQUEST_WAIT_MS, once);
     review(once);
   }
 
   /** Asks each sink once. Whatever fails is tried again at the next review. */
-  void review(Runnable done) {
+  private void review(Runnable done) {
     List<SinkRoute> sinks = term.roster().hasLevel(5) ? tended() : List.of();
     Runnable one = Countdown.of(sinks.size(), done);
     JobRecord seen = job.record();
