@@ -27,6 +27,7 @@ import takt.client.TaktClient;
 import takt.console.cluster.LocalCluster;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Export;
+import takt.engine.job.ExportStore;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Pack;
@@ -101,6 +102,30 @@ class SameJobTest {
         .startsWith("0")
         .contains("[secret_fee]");
     client.cancel("priced-heir");
+  }
+
+  /** As release c9991584 has written it. */
+  @Test
+  void aDescriptionWithoutADigestOfTheOptionsGetsOneFromItsJob() throws IOException {
+    job = "undigested";
+    assertThat(submit(job, jar, "--option=fee=5")).startsWith("0");
+    awaitBatch(job, 1);
+    String digest = description().code().fingerprint();
+    assertThat(digest).isNotEmpty();
+    ArchiveStore store = archive();
+    String name = ExportStore.DESCRIPTION;
+    String version;
+    do {
+      version = store.versionOf(name);
+    } while (store
+        .replace(name, version, Export.FORMAT.encode(description().withFingerprint("")))
+        .isEmpty());
+
+    while (!description().code().fingerprint().equals(digest)) {
+      awaitBatch(job, client.job(job).committedBatch() + 1);
+    }
+    assertThat(heir("--option=fee=50")).startsWith("1").contains("another value");
+    client.cancel(job);
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -390,6 +391,25 @@ class FormatTest {
     Narrow nearest = new Narrow(Float.parseFloat(number));
     assertThat(decode(Format.CSV, Narrow.class, number)).isEqualTo(nearest);
     assertThat(decode(Format.JSON, Narrow.class, "{\"n\":" + number + "}")).isEqualTo(nearest);
+  }
+
+  /** These lie so near the middle of two floats that a detour through a double would tie. */
+  @Test
+  void aLongFractionIsReadAsTheNearestFloat() throws IOException {
+    var random = new SplittableRandom(1);
+    BigDecimal hair = BigDecimal.ONE.movePointLeft(40);
+    for (int i = 0; i < 2_000; i++) {
+      float below = (float) Math.pow(10, random.nextDouble(-3, 9));
+      float above = Math.nextUp(below);
+      BigDecimal middle = new BigDecimal(((double) below + above) / 2);
+      for (float nearest : List.of(below, above)) {
+        String number = middle.add(nearest == below ? hair.negate() : hair).toPlainString();
+        assertThat(decode(Format.CSV, Narrow.class, number).n()).as(number).isEqualTo(nearest);
+        assertThat(decode(Format.JSON, Narrow.class, "{\"n\":" + number + "}").n())
+            .as(number)
+            .isEqualTo(nearest);
+      }
+    }
   }
 
   @Test

@@ -41,6 +41,32 @@ class NewPartitionTest {
     }
   }
 
+  /** The live job's readers stand for ones whose leaders have not heard of it. */
+  @Test
+  void ifBatchesHaveClosedWithoutItEveryJobHasItsRecordInTheSameLaterOne() throws Exception {
+    String topic = SharedBroker.newName();
+    try (ReaderRun live = new ReaderRun(topic, "partitions=1").unaware().untilNow()) {
+      SharedBroker.ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+      long stampMs;
+      try (var producer = SharedBroker.producer(Map.of())) {
+        stampMs = producer.send(SharedBroker.record(topic, 1, 1, "new")).get().timestamp();
+      }
+      SharedBroker.send(topic, 0, 1, "old");
+      live.until(1).untilNow();
+      while (live.source.partitions() < 2) {
+        Thread.sleep(10);
+      }
+      live.recoverUntil(2);
+
+      assertThat(live.values()).containsExactly("old", "new");
+      assertThat(live.records)
+          .doesNotContain((stampMs - live.originMs) / ReaderRun.INTERVAL_MS + " 1 new");
+      try (ReaderRun backfill = new ReaderRun(topic, "").until(2)) {
+        assertThat(backfill.records).isEqualTo(live.records);
+      }
+    }
+  }
+
   private static String untilOutgrown(ReaderRun run) throws Exception {
     String reason = "";
     while (!reason.contains("new partitions")) {
