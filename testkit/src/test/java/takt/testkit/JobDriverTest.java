@@ -3,11 +3,11 @@ package takt.testkit;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.testkit.Jobs.SECOND;
 import static takt.testkit.Jobs.at;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,7 +16,6 @@ import takt.api.Job;
 import takt.api.Parameter;
 import takt.api.StateSpec;
 import takt.api.Windows;
-import takt.knownbugs.KnownBug;
 import takt.testkit.Jobs.Count;
 import takt.testkit.Jobs.Event;
 
@@ -165,8 +164,7 @@ class JobDriverTest {
   }
 
   @Test
-  @KnownBug(id = "K5", failsWith = "[the held batch]")
-  void anOutageThatLooksLikeABadValueRejectsNothing() {
+  void anOutageThatThrowsLikeABadValueLeavesItsRecordInTheRejects() {
     Map<Long, Long> ratesInAnOutage = Map.of();
     JobDriver<Event> job =
         Jobs.start(
@@ -175,8 +173,41 @@ class JobDriverTest {
                     .map(Long.class, event -> requireNonNull(ratesInAnOutage.get(event.key())))
                     .output("out"));
 
-    assertThat(catchThrowable(job.send(at(0))::runBatch))
-        .as("the held batch")
-        .isInstanceOf(JobDriver.HeldException.class);
+    job.send(at(4_711)).runBatch();
+
+    assertThat(job.take("out", Long.class)).isEmpty();
+    assertThat(job.takeRejects())
+        .singleElement()
+        .satisfies(
+            its -> {
+              assertThat(its.offset()).isZero();
+              assertThat(its.reason()).contains("NullPointerException");
+              assertThat(its.record()).contains("4711");
+            });
+  }
+
+  @Test
+  void oneThatSaysWhatItIsHoldsTheBatchAndRejectsNothing() {
+    Map<Long, Long> rates = new HashMap<>();
+    JobDriver<Event> job =
+        Jobs.start(
+            events ->
+                events
+                    .map(
+                        Long.class,
+                        event -> {
+                          if (rates.isEmpty()) {
+                            throw new IllegalStateException("the rates are away");
+                          }
+                          return rates.getOrDefault(event.key(), 7L);
+                        })
+                    .output("out"));
+
+    assertThatThrownBy(job.send(at(0))::runBatch).isInstanceOf(JobDriver.HeldException.class);
+    rates.put(-1L, 1L);
+    job.runBatch();
+
+    assertThat(job.take("out", Long.class)).containsExactly(7L);
+    assertThat(job.takeRejects()).isEmpty();
   }
 }

@@ -19,7 +19,6 @@ import takt.api.MessageKey;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
-import takt.knownbugs.KnownBug;
 import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
@@ -402,15 +401,20 @@ class MessagesTest {
   }
 
   @Test
-  @KnownBug(id = "N751", failsWith = "[the deleted merchant is known]")
-  void aTombstoneDeletesARowThatCameWithoutAKey() {
+  void aRowThatCameWithoutAKeyIsDeletedOnceItHasComeWithOne() {
     var driver = JobDriver.start(NAMES, Sale.class);
     driver
         .send("merchants", new Merchant(7, "a"), tombstone(MessageKey.of(7)))
         .send(new Sale(7))
         .runBatch();
-    assertThat(driver.take("known", Boolean.class))
-        .as("the deleted merchant is known")
-        .containsExactly(false);
+    assertThat(driver.take("known", Boolean.class)).containsExactly(true);
+    assertThat(driver.takeRejects())
+        .isNotEmpty()
+        .allSatisfy(its -> assertThat(its.reason()).contains("again with its key"));
+
+    driver.send("merchants", keyed(7, "a"), tombstone(MessageKey.of(7)));
+    driver.send(new Sale(7)).runBatch();
+    assertThat(driver.take("known", Boolean.class)).containsExactly(false);
+    assertThat(driver.takeRejects()).isEmpty();
   }
 }

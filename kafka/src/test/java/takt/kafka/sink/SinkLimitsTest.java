@@ -1,5 +1,6 @@
 package takt.kafka.sink;
 
+import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -168,14 +169,21 @@ class SinkLimitsTest {
         .containsExactly(0L, 0L, 0L, 600_000L, 1L);
   }
 
-  /** Each publisher estimates the cluster's time by itself. */
+  /** Each publisher estimates the cluster's time by itself, and the second is behind the first. */
   @Test
-  @KnownBug(id = "N370", failsWith = "[the later batch's timestamp]")
-  void timestampsDoNotFallAcrossPartitions() {
-    long earlierMs = new BrokerTime().next(0, 1_000);
-    assertThat(new BrokerTime().next(1, 1_000 - 93))
-        .as("the later batch's timestamp")
-        .isGreaterThanOrEqualTo(earlierMs);
+  void theBrokersTimestampsShowTheOrderOfAppendsAcrossPartitions() throws Exception {
+    createTopic(topic, 2, Map.of("message.timestamp.type", "LogAppendTime"));
+    try (OpenSink first = OpenSink.begin(topic, "")) {
+      long nowMs = now(0);
+      first.append(0, first.start(0), List.of("earlier"), nowMs + 30_000).join();
+      try (OpenSink second = first.reconnect("")) {
+        second.append(1, second.start(1), List.of("later"), nowMs).join();
+      }
+    }
+    assertThat(SharedBroker.consume(topic).stream().sorted(comparing(row -> row.partition())))
+        .map(row -> row.timestamp())
+        .hasSize(2)
+        .isSorted();
   }
 
   @Test

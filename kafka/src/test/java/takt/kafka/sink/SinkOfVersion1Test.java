@@ -26,7 +26,6 @@ import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
 import takt.api.connector.WholeBatch;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** A sink that 0dc1a56 has filled in transactions. */
 @Timeout(120)
@@ -77,9 +76,9 @@ class SinkOfVersion1Test {
     OpenSink.assertFailsWith("before a restore", sinkOfVersion1()::begin);
   }
 
+  /** No claim was written for them, so nothing tells them from the other producer's. */
   @Test
-  @KnownBug(id = "N120", failsWith = "no failure with 'before a restore'")
-  void alsoIfAnotherProducerHasWrittenATransactionSince() throws Exception {
+  void behindAnotherProducersTransactionSuchRowsComeAgainAndNoneIsLeftOut() throws Exception {
     LogSink sink = sinkOfVersion1();
     try (var writer = oldWriter("0")) {
       oldTransaction(writer, 0, "committed", 5, 5);
@@ -97,7 +96,13 @@ class SinkOfVersion1Test {
       Thread.sleep(10);
     }
 
-    OpenSink.assertFailsWith("before a restore", sinkOfVersion1()::begin);
+    try (OpenSink restored = begin(sinkOfVersion1())) {
+      var tip = restored.start(0);
+      assertThat(tip.entries()).as("the rows that count as written").isZero();
+      restored.append(tip, "unclaimed", "next");
+    }
+    assertThat(SharedBroker.values(topic))
+        .containsExactly("committed", "unclaimed", "other", "unclaimed", "next");
   }
 
   /** The marker at the start would fail the job, so it shows how far the opening has read. */

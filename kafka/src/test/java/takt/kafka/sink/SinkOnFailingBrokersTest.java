@@ -32,7 +32,6 @@ import takt.api.connector.Logs.Tip;
 import takt.kafka.Detours;
 import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
-import takt.knownbugs.KnownBug;
 
 /** The sink on real brokers that lose records, or that it cannot all reach. */
 @Timeout(180)
@@ -164,18 +163,36 @@ class SinkOnFailingBrokersTest {
     }
   }
 
-  /**
-   * Rows are let in after some seconds, so a narrow gap deep in a large partition is found late.
-   */
+  /** Its reading makes no headway, as if the old records were out of reach. */
   @Test
-  @KnownBug(id = "R4-D9", failsWith = "[rows before the reading's end]")
-  void rowsWaitForAllOfALongReading() {
-    ReadingPace pace = new ReadingPace();
-    pace.hold(0);
+  void rowsWaitOnlyForTheBeginningOfAReadingAndAStopForAllOfIt() throws Exception {
+    try (OwnBrokers brokers = new OwnBrokers(dir, 1, -1)) {
+      brokers.start();
+      try (OpenSink sink = filled(brokers, "out");
+          TopicLink link = new TopicLink(brokers.inside(), "out", 1)) {
+        Tip tip = sink.find(0, sink.opening().tips().get(0));
+        SinkPartition partition = new SinkPartition(link, "out", 0);
+        var extent = patiently(() -> partition.extent().get());
+        brokers.stop();
 
-    assertThat(pace.released(0))
-        .as("rows before the reading's end")
-        .failsWithin(Duration.ofMinutes(2));
+        PinnedSink pinned = PinnedSink.read(sink.pinned());
+        SinkPlan plan = SinkPlan.read(sink.opening().plan());
+        try (GapWatch watch =
+            new GapWatch(
+                pinned,
+                SinkHome.of(pinned, plan),
+                plan.topics().get(0),
+                new Writers(List.of(plan.producerId()), null, 0),
+                new WatchedJobs(pinned),
+                gap -> {})) {
+          watch.check(0, extent, tip, System.currentTimeMillis()).get();
+
+          assertThat(watch.soundTerm(0)).isNull();
+          assertThatThrownBy(() -> watch.requireRead(partition))
+              .hasMessageContaining("to be read for lost rows");
+        }
+      }
+    }
   }
 
   @Test

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import takt.knownbugs.KnownBug;
 
 /** A record that a broker has stamped is in the batch of its stamp, whenever it surfaces. */
 @Timeout(60)
@@ -152,23 +151,40 @@ class EndProofTest extends ScriptedPartition {
     stampBehindBy(40);
   }
 
+  /** An idle log shows no clock. {@link TimestampsTest} has other jobs follow such a cut. */
   @Test
-  @KnownBug(id = "A2", failsWith = ITS_BATCH)
-  void aClockOfUnchangedKafkaThatIsFurtherBehindMovesNoRecord() throws Exception {
-    stampBehindBy(500);
+  void aRecordOfOneThatIsFurtherBehindGoesInABatchThatIsStillOpen() throws Exception {
+    startStampedBy(LOG_APPEND_TIME);
+    long stampMs = clock.getAndAdd(500);
+    cutUntil(() -> batch > batchOf(stampMs), 0);
+    long firstOpen = batch;
+    timesMs.add(stampMs);
+
+    cutUntil(() -> batches.size() == 2);
+    assertThat(batches.get(1)).isBetween(firstOpen, batchOf(clock.get()));
+    assertComesOnce();
   }
 
+  /** To believe it would stop the topic's jobs until that time. */
   @Test
-  @KnownBug(id = "A2", failsWith = ITS_BATCH)
-  void aClockThatIsOverHalfAMinuteAheadMovesNoRecord() throws Exception {
+  void aRecordOfAClockThatIsOverHalfAMinuteAheadDoesNotWaitForItsStamp() throws Exception {
     takeBrokersForTakts();
     startStampedBy(LOG_APPEND_TIME);
     behindMs.put(0, -40_000L);
     long stampMs = clock.get() + 40_000;
     timesMs.add(stampMs);
     awaitFetches();
+
     cutUntil(() -> batches.size() == 2, 50);
-    assertIsInBatchOf(stampMs);
+    assertThat(batches.get(1)).isLessThan(batchOf(stampMs));
+    clock.set(stampMs);
+    assertComesOnce();
+  }
+
+  private void assertComesOnce() throws Exception {
+    long last = batchOf(clock.get()) + 5;
+    cutUntil(() -> batch > last);
+    assertThat(batches).hasSize(2);
   }
 
   private void stampBehindBy(long ms) throws Exception {

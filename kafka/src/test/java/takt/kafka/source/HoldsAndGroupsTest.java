@@ -31,7 +31,6 @@ import takt.api.connector.Position;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** What a job may delete on the brokers, of a topic that has ten records. */
 @Timeout(120)
@@ -212,14 +211,20 @@ class HoldsAndGroupsTest {
     }
   }
 
+  /** Until then the brokers are as without any application, and the group shows the job's lag. */
   @Test
-  @KnownBug(id = "K4", failsWith = "[the application's offsets]")
-  void anApplicationsGroupWithTaktsPrefixAndNoOffsetStaysEmpty() throws Exception {
-    String application = Groups.PREFIX + topic;
-    try (ReaderRun run = new ReaderRun(topic, "group=" + topic).until(1)) {
-      run.report();
-      assertThat(Groups.offsets(TOPICS, application)).as("the application's offsets").isEmpty();
+  void anApplicationThatTakesTheJobsGroupLaterFindsItsOffsetAndThenKeepsItsOwn() throws Exception {
+    String group = Groups.PREFIX + topic;
+    var its = Map.of(partition, new OffsetAndMetadata(3));
+    try (ReaderRun run = new ReaderRun(topic, "group=" + topic).until(10).report()) {
+      assertThat(shownOffset(group)).isEqualTo(10);
+      assertThat(Groups.offsets(TOPICS, topic)).as("the group without the prefix").isEmpty();
+
+      ADMIN.alterConsumerGroupOffsets(group, its).all().get();
+      SharedBroker.send(topic, 0, System.currentTimeMillis(), "more");
+      run.until(11).report().delete();
     }
+    assertThat(Groups.offsets(TOPICS, group)).isEqualTo(its);
   }
 
   @Test

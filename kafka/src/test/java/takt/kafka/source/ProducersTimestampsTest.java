@@ -6,6 +6,8 @@ import static takt.kafka.SharedBroker.newTopic;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.kafka.SharedBroker;
 import takt.knownbugs.KnownBug;
 
@@ -14,18 +16,16 @@ import takt.knownbugs.KnownBug;
  */
 @Timeout(120)
 class ProducersTimestampsTest {
-  private static final String SAME = "[the batches of a job that was away]";
-
-  @Test
-  @KnownBug(id = "W16", failsWith = SAME)
-  void aLateRecordIsLateThoughTheJobWasAway() throws Exception {
-    compareAfterStamps(-5_000);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobThatWasAwayPutsALateRecordWhereTheFirstToCutItDid(boolean isFirst) throws Exception {
+    compareAfterStamps(isFirst, -5_000);
   }
 
-  @Test
-  @KnownBug(id = "N242", failsWith = SAME)
-  void aStampFromTheFutureIsIgnoredThoughTheJobWasAway() throws Exception {
-    compareAfterStamps(10_000, 0);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void andOneThatIsStampedInTheFuture(boolean isFirst) throws Exception {
+    compareAfterStamps(isFirst, 10_000, 0);
   }
 
   @Test
@@ -43,24 +43,36 @@ class ProducersTimestampsTest {
     }
   }
 
-  private static void compareAfterStamps(long... offMs) throws Exception {
+  /** Unless the job that was away is the first to cut the records, the other reads them live. */
+  private static void compareAfterStamps(boolean isFirst, long... offMs) throws Exception {
     String topic = newTopic(1);
     SharedBroker.send(topic, 0, System.currentTimeMillis(), "first");
-    try (ReaderRun away = new ReaderRun(topic, "cuts=none").until(1);
-        ReaderRun calm = new ReaderRun(topic, "cuts=none")) {
+    int all = 1 + offMs.length;
+    try (ReaderRun away = new ReaderRun(topic, "").until(1);
+        ReaderRun other = new ReaderRun(topic, "")) {
       away.pause();
-      while (calm.nextBatch() < away.nextBatch() + 5) {
-        calm.step();
+      while (other.nextBatch() < away.nextBatch() + 5) {
+        other.step();
+      }
+      if (isFirst) {
+        other.pause();
       }
       long nowMs = System.currentTimeMillis();
       for (long each : offMs) {
         SharedBroker.send(topic, 0, nowMs + each, "at " + each);
       }
-      calm.until(1 + offMs.length);
+      if (!isFirst) {
+        other.until(all);
+      }
       Thread.sleep(Math.max(0, offMs[0]));
-      assertThat(away.recoverUntil(1 + offMs.length).records)
-          .as("the batches of a job that was away")
-          .isEqualTo(calm.records);
+      away.recoverUntil(all);
+
+      try (ReaderRun backfill = new ReaderRun(topic, "").until(all)) {
+        assertThat(away.values()).hasSize(all).doesNotHaveDuplicates();
+        assertThat(away.records)
+            .isEqualTo(other.recoverUntil(all).records)
+            .isEqualTo(backfill.records);
+      }
     }
   }
 }

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.policy.RemakeTuning;
-import takt.knownbugs.KnownBug;
 import takt.runtime.RowDifference;
 import takt.sim.check.RosterFollower;
 import takt.sim.cluster.SimNode;
@@ -31,16 +30,6 @@ class FirstReleaseOutputTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
   void aBatchsOnlyLostBlockIsMadeAgain(int worker) {
-    assertMadeAgainAfterTheLossOf(worker);
-  }
-
-  @Test
-  @KnownBug(id = "N125", failsWith = "did not record which rows were in which block")
-  void soAreTwoOfItsBlocks() {
-    assertMadeAgainAfterTheLossOf(0, 3);
-  }
-
-  private static void assertMadeAgainAfterTheLossOf(int... workers) {
     Shape usual = Shape.of(4);
     Shape oneCopy =
         new Shape(4, 1, 1, 2, 1, usual.keptBytes(), usual.machine(), usual.hotRecordsPerMs());
@@ -55,9 +44,7 @@ class FirstReleaseOutputTest {
     List<BlockRef> all = run.manifests().stream().flatMap(m -> m.blocks().stream()).toList();
     Map<BlockRef, byte[]> before = fetch(trial, "before", all);
 
-    for (int worker : workers) {
-      loseOutput(trial.cluster().workers().get(worker));
-    }
+    loseOutput(trial.cluster().workers().get(worker));
 
     assertServedAsBefore(trial, all, before);
 

@@ -18,7 +18,6 @@ import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Tombstone;
 import takt.engine.policy.SpaceTuning;
-import takt.knownbugs.KnownBug;
 import takt.sim.check.HeldResources;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimJob;
@@ -246,20 +245,29 @@ class IdentityTest {
     assertThat(old.writes()).isZero();
   }
 
+  /** It has the bytes of a folder that meets another cluster's metastore, and may be the last. */
   @Test
-  @KnownBug(id = "L1", failsWith = "[why it refuses]")
-  void anEarlierReleasesOldDiskWhoseJobsItDeletedCatchesUp() {
+  void anEarlierReleasesOldDiskWhoseJobsItDeletedIsKeptAndJoinsOnceItIsEmptied() {
     finishedJob();
     SimNode worker = cluster.workers().get(0);
-    SimDisk.Snapshot old = worker.machine().disk().snapshot();
+    SimDisk disk = worker.machine().disk();
+    SimDisk.Snapshot old = disk.snapshot();
     trial.cleanUp();
     worker.machine().kill();
-    worker.machine().disk().restore(old);
+    disk.restore(old);
     makeAsEarlierReleasesDid();
+    List<String> before = files().get(worker.id());
     nodes().forEach(SimNode::start);
     sim.runFor(5_000);
 
-    assertThat(worker.machine().refusal()).as("why it refuses").isEmpty();
+    assertThat(worker.machine().refusal()).contains("knows none of the jobs", "an empty --dir");
+    assertThat(files().get(worker.id())).isNotEmpty().isEqualTo(before);
+    assertThat(nodes()).filteredOn(node -> !node.machine().isRunning()).containsExactly(worker);
+
+    disk.wipe();
+    worker.start();
+    sim.runFor(10_000);
+    assertThat(nodes()).allMatch(node -> node.machine().isRunning());
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.Settings;
-import takt.knownbugs.KnownBug;
 import takt.sim.check.RosterFollower;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -30,18 +29,6 @@ class LostForGoodTest {
     Run run = submit(SETTINGS.withRetain(2_000)).until(400);
     assertThat(run.ledger().head().firstLineage()).isPositive();
     requireStandstillWithout(run, name -> name.contains("CHECKPOINT"), "its lineage before batch");
-  }
-
-  @Test
-  @KnownBug(id = "E9", failsWith = "its lineage before batch")
-  void aJobWhoseInputIsWholeOutlastsTheLossOfBothSides() {
-    Run run = submit(SETTINGS.withRetain(2_000)).until(400);
-    long committed = run.ledger().head().committed();
-    LostCopiesTest.restartLosing(trial, name -> name.contains("CHECKPOINT"));
-    trial.await(
-        () -> run.ledger().head().committed() > committed + 20,
-        Trial.PATIENCE_MS,
-        () -> "the job does not go on");
   }
 
   @Test

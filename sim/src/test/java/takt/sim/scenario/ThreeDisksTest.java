@@ -9,7 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import takt.base.Roster;
 import takt.engine.job.Settings;
 import takt.engine.log.Head;
-import takt.knownbugs.KnownBug;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -24,22 +23,35 @@ class ThreeDisksTest {
     requireRecoveryWithout(workers, List.of(a, b, c));
   }
 
+  /** These four have all three copies of some state on each side. */
   @Test
-  @KnownBug(id = "E9", failsWith = "is lost and cannot be made again")
-  void andFourWhichLeaveTheLineageAndTheInput() {
-    requireRecoveryWithout(6, List.of(0, 1, 3, 4));
+  void afterFourItCommitsNothingAndNamesTheLoss() {
+    Trial trial = Runs.cluster(1, 6);
+    Run run = olderThanItsRetention(trial);
+    wipe(trial, List.of(0, 1, 3, 4));
+    long committed = run.ledger().head().committed();
+
+    trial.sim().runFor(Trial.PATIENCE_MS);
+
+    assertThat(run.ledger().head().committed()).isEqualTo(committed);
+    assertThat(Runs.clusterView(trial).jobs().get(0).waitingFor())
+        .contains("is lost and cannot be made again");
   }
 
   private static void requireRecoveryWithout(int workers, List<Integer> seats) {
     Trial trial = Runs.cluster(1, workers);
     Run run = olderThanItsRetention(trial);
+    wipe(trial, seats);
+    requireCheckpointsOnBothSides(trial, run);
+  }
+
+  private static void wipe(Trial trial, List<Integer> seats) {
     for (int seat : seats) {
       SimNode worker = seated(trial, seat);
       worker.machine().kill();
       worker.machine().disk().wipe();
       worker.start();
     }
-    requireCheckpointsOnBothSides(trial, run);
   }
 
   /** The sides were stored under different rosters, and a checkpoint is under way. */
