@@ -18,6 +18,7 @@ import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Tombstone;
 import takt.engine.policy.SpaceTuning;
+import takt.knownbugs.KnownBug;
 import takt.sim.check.HeldResources;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimJob;
@@ -245,9 +246,25 @@ class IdentityTest {
     assertThat(old.writes()).isZero();
   }
 
+  @Test
+  @KnownBug(id = "L1", failsWith = "[why it refuses]")
+  void anEarlierReleasesOldDiskWhoseJobsItDeletedCatchesUp() {
+    finishedJob();
+    SimNode worker = cluster.workers().get(0);
+    SimDisk.Snapshot old = worker.machine().disk().snapshot();
+    trial.cleanUp();
+    worker.machine().kill();
+    worker.machine().disk().restore(old);
+    makeAsEarlierReleasesDid();
+    nodes().forEach(SimNode::start);
+    sim.runFor(5_000);
+
+    assertThat(worker.machine().refusal()).as("why it refuses").isEmpty();
+  }
+
   /** It has the bytes of a folder that meets another cluster's metastore, and may be the last. */
   @Test
-  void anEarlierReleasesOldDiskWhoseJobsItDeletedIsKeptAndJoinsOnceItIsEmptied() {
+  void suchADiskIsKeptAndJoinsOnceItIsEmptied() {
     finishedJob();
     SimNode worker = cluster.workers().get(0);
     SimDisk disk = worker.machine().disk();
