@@ -109,8 +109,8 @@ def _try_out(cluster: Cluster, folder: Path, export: Entry) -> None:
 def _run_through(cluster: Cluster, name: str, last_batch: int, path: Path, *submit: str) -> None:
     cluster.run("submit", "--name", name, *submit, "--sink", "discard")
     _save_through(last_batch, [*cluster.reader(name, "batches"), "--follow"], path)
-    for verb in ("cancel", "delete"):
-        cluster.run(verb, "--name", name)
+    cluster.run("cancel", "--name", name)
+    cluster.run("delete", "--name", name, "--drop-unpublished")
 
 
 def _save(command: list[str], path: Path, check: bool = True) -> None:

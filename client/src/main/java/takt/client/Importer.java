@@ -1,6 +1,7 @@
 package takt.client;
 
 import java.io.IOException;
+import java.util.Set;
 import java.util.function.Consumer;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -46,7 +47,7 @@ record Importer(TaktClient client, ExportFolder from) {
   private void withdraw(JobRecord job, Throwable refusal, Consumer<String> notices) {
     try {
       if (client.latest(job).state() == JobState.IMPORTING) {
-        client.delete(job);
+        client.delete(job, Set.of());
       }
     } catch (NotFoundException deletedMeanwhile) {
       // Nothing is left of it.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,7 @@ import takt.base.Messenger;
 import takt.base.Metastore;
 import takt.base.Roster;
 import takt.engine.job.ChangeToken;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -407,22 +409,28 @@ public final class TaktClient implements AutoCloseable {
     act(name, "reconnect", Json.text(new Api.Reconnect(sources, sinks)));
   }
 
-  /** Removes a job that is not at work, with all its output. Input that its archive needs stays. */
+  /**
+   * Removes a job that is not at work, with all its output. Input that its archive needs stays. It
+   * is refused while a sink is not known to have all committed rows.
+   */
   public void delete(String name) {
-    delete(catalog.jobOrThrow(name));
+    delete(name, Set.of());
   }
 
   /** Likewise, but lets Takt's brokers trim that input, so that the archive may give no heir. */
   public void deleteAndFreeInput(String name) {
-    delete(catalog.jobOrThrow(name), "?free_input=true");
+    delete(name, Set.of(DeleteOption.FREE_INPUT));
   }
 
-  void delete(JobRecord job) {
-    delete(job, "");
+  /** Likewise, and gives up what the options name. */
+  public void delete(String name, Set<DeleteOption> options) {
+    delete(catalog.jobOrThrow(name), options);
   }
 
-  private void delete(JobRecord job, String query) {
+  void delete(JobRecord job, Set<DeleteOption> options) {
     String name = job.spec().name();
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    options.stream().sorted().forEach(option -> query.add(option.parameter() + "=true"));
     requests.change(
         "DELETE",
         jobPath(name) + query,

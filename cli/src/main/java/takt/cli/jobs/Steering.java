@@ -1,12 +1,15 @@
 package takt.cli.jobs;
 
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
 import takt.client.TaktException;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 
@@ -101,22 +104,31 @@ public final class Steering {
   /** {@code takt delete}. */
   @Command(
       name = "delete",
-      description = "Removes a job that has ended, with all its output and state.")
+      description =
+          "Removes a job that has ended, with all its output and state, once its sinks have all committed rows.")
   public static final class Delete extends JobCommand {
     @Option(
         names = "--free-input",
         description = "Lets Takt's brokers trim the input that its archive needs.")
     boolean freesInput;
 
+    @Option(
+        names = "--drop-unpublished",
+        description = "Deletes it even if a sink lacks committed rows, which are then lost.")
+    boolean dropsUnpublished;
+
     @Override
     void run(TaktClient client) {
       JobRecord job = client.catalog().jobOrThrow(name);
       boolean holdsInput = !freesInput && client.catalog().archived(job).isPresent();
+      Set<DeleteOption> options = EnumSet.noneOf(DeleteOption.class);
       if (freesInput) {
-        client.deleteAndFreeInput(name);
-      } else {
-        client.delete(name);
+        options.add(DeleteOption.FREE_INPUT);
       }
+      if (dropsUnpublished) {
+        options.add(DeleteOption.DROP_UNPUBLISHED);
+      }
+      client.delete(name, options);
       tell(name + ": deleted");
       if (holdsInput) {
         notice(

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -26,6 +27,7 @@ import takt.client.JobStatus;
 import takt.client.TaktClient;
 import takt.console.cluster.LocalCluster;
 import takt.engine.job.ArchiveStore;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
 import takt.engine.job.JobRecord;
@@ -231,7 +233,7 @@ class SameJobTest {
       Thread.sleep(100);
     }
     client.cancel(job);
-    client.delete(job);
+    client.delete(job, Set.of(DeleteOption.DROP_UNPUBLISHED));
 
     assertThat(server.takt((restore + "5").split(" "))).as("the right restore").startsWith("0");
     client.cancel(job);

@@ -445,6 +445,34 @@ class SinkAcrossRevisionsTest {
         .isEqualTo(oldEnd);
   }
 
+  @Test
+  void aJobIsDeletedOnlyOnceItsSinkHasAllRows() throws IOException {
+    Path hold = Files.createFile(folder.resolve("hold-owing"));
+    submitStalling("owing");
+    Shared.await("rows", () -> client().job("owing").records() > 0);
+    takt("cancel", "--name=owing").ok();
+    String last = " to " + client().job("owing").committedBatch();
+
+    takt("delete", "--name=owing").failsWith("not known to have", last, "--drop-unpublished");
+    takt("delete", "--name=owing", "--free-input").failsWith("not known to have");
+    Files.delete(hold);
+    takt("resume", "--name=owing").ok();
+    takt("stop", "--name=owing").ok();
+    takt("delete", "--name=owing").ok();
+  }
+
+  @Test
+  void orOnceTheOperatorGivesThemUp() throws IOException {
+    Files.createFile(folder.resolve("hold-dropped"));
+    submitStalling("dropped");
+    Shared.await("rows", () -> client().job("dropped").records() > 0);
+    takt("cancel", "--name=dropped").ok();
+
+    takt("delete", "--name=dropped").failsWith("not known to have");
+    takt("delete", "--name=dropped", "--drop-unpublished", "--free-input").ok();
+    assertThat(client().catalog().latestJob("dropped")).isEmpty();
+  }
+
   private static long numberIn(Path file) {
     return Long.parseLong(contentOf(file.toFile()));
   }

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +28,7 @@ import takt.cli.SeaweedFs;
 import takt.client.ExportFolder;
 import takt.console.cluster.LocalCluster;
 import takt.engine.job.ArchiveStore;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
 import takt.engine.job.Growth;
 import takt.engine.job.JobRecord;
@@ -194,7 +196,7 @@ class ArchiveInS3Test {
         next = Long.parseLong(marker.replaceAll(".*\"last_batch\":([0-9]+).*", "$1")) + 1;
       }
       cluster.client.cancel("heir");
-      cluster.client.delete("heir");
+      cluster.client.delete("heir", Set.of(DeleteOption.DROP_UNPUBLISHED));
       eachOutputKeepsItsTopicAfterAnUpgrade(cluster, at);
       aSinkThatWasNeverOpenedIsTakenOverToo(cluster, at);
       soIsOneThatEndsWhereTheJobWasMoved(cluster, at);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -30,6 +31,7 @@ import takt.client.DecideException;
 import takt.client.Decision;
 import takt.client.Gateway;
 import takt.client.Json;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
@@ -182,7 +184,7 @@ class DecideTest {
     submit("renamed");
     assertThat(numbers(decide(0, "renamed", "a", order(1, 2)))).containsExactly(1L, 2L);
     cluster.client.cancel("renamed");
-    cluster.client.delete("renamed");
+    cluster.client.delete("renamed", Set.of(DeleteOption.DROP_UNPUBLISHED));
     cluster.client.submit(
         new Submission(
                 "renamed",
@@ -243,7 +245,7 @@ class DecideTest {
         "the hold",
         () -> cluster.client.inspect("redeployed").waitingFor().contains("holds the batch"));
     cluster.client.cancel("redeployed");
-    cluster.client.delete("redeployed");
+    cluster.client.delete("redeployed", Set.of(DeleteOption.DROP_UNPUBLISHED));
 
     assertThat(call.get().statusCode()).isEqualTo(503);
     assertThat(call.get().body()).contains("the outcome is open");

@@ -40,7 +40,7 @@ final class PrecedentCheck {
     if (unlike.isPresent()) {
       throw new JobFailedException(
           ("batch %d has come out otherwise than in the archived job, so this job cannot go on in its place."
-                  + " Delete it, and submit it from the archive again, with the options and the source's address as they were."
+                  + " Delete it with --drop-unpublished, and submit it from the archive again, with the options and the source's address as they were."
                   + " If they were, the input has changed or the code is not deterministic: give another sink and a new --archive")
               .formatted(unlike.getAsLong()));
     }

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import takt.engine.job.ChangeToken;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
 import takt.engine.job.Submission;
 
@@ -78,13 +79,15 @@ public interface Admin {
   /** What a job from this job's export must keep of its sources and sinks. */
   CompletableFuture<Export.Connectors> connectorFacts(String job);
 
-  /** Removes a job that is not active, with all its output. */
+  /**
+   * Removes a job that is not active, with all its output. It is refused while a sink is not known
+   * to have all committed rows.
+   */
   default CompletableFuture<Void> delete(String job) {
-    return delete(job, false);
+    return delete(job, Set.of());
   }
 
-  /** Likewise, and may let the input be trimmed that the job's archive needs. */
-  CompletableFuture<Void> delete(String job, boolean freesInput);
+  CompletableFuture<Void> delete(String job, Set<DeleteOption> options);
 
   /** Sets a job's parameter, and gives the first batch that has the value. */
   CompletableFuture<Long> setParameter(String job, String name, String json);

@@ -22,6 +22,7 @@ import takt.engine.coordinator.archive.ChangeRequests.Kind;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -227,19 +228,19 @@ public final class AdminRequests implements Admin {
   }
 
   @Override
-  public CompletableFuture<Void> delete(String job, boolean freesInput) {
+  public CompletableFuture<Void> delete(String job, Set<DeleteOption> options) {
     return inTerm(
         (leader, done) -> {
           if (leader.term().tombstones().has(job, token)) {
             done.complete(null);
           } else {
             JobSupervisor found = find(leader, job);
-            Runnable delete = () -> found.delete(token, freesInput, done);
+            Runnable delete = () -> found.delete(token, options, done);
             found.onceStopIsKnown(
                 () ->
                     found
                         .archiver()
-                        .filter(its -> !freesInput)
+                        .filter(its -> !options.contains(DeleteOption.FREE_INPUT))
                         .ifPresentOrElse(its -> its.afterLastCheckpoint(delete, done), delete));
           }
         });

@@ -23,6 +23,9 @@ public final class Intervals {
   /** A job that ends or stops asks this often whether its sinks have all output. */
   public static final long ENDING_SINK_MS = 250;
 
+  /** A deletion reads the log for this long, and then takes unpublished batches to have rows. */
+  public static final long UNPUBLISHED_LOOK_MS = 3000;
+
   /** A user waits while workers are asked to open a parameter's file. */
   public static final long FILE_ASK_MS = 100;
 

@@ -170,6 +170,6 @@ final class Takeover {
         LogException.Kind.LOST,
         "batch %d has come out otherwise than %s has it from the archived job, so this job cannot go on there."
             .formatted(batch, context.openLogs().route.about("the sink")),
-        "Delete it, and submit it from the archive again, with the options and the source's address as they were.");
+        "Delete it with --drop-unpublished, and submit it from the archive again, with the options and the source's address as they were.");
   }
 }

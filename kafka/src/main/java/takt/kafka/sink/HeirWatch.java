@@ -68,7 +68,7 @@ final class HeirWatch implements AutoCloseable {
               LogException.Kind.LOST,
               "another job has taken over the sink's topic '%s' from this job's archive, and goes on in its place."
                   .formatted(pinned.base()),
-              "Delete this job."));
+              "Delete this job, with --drop-unpublished."));
     }
   }
 

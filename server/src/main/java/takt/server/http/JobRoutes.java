@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,6 +22,7 @@ import takt.client.TaktClient;
 import takt.client.UpgradeWait;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.ChangeToken;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Submission;
 import takt.engine.policy.ArchiveTuning;
@@ -64,7 +67,7 @@ final class JobRoutes {
         "/v1/jobs/{name}/checkpoint",
         request -> act(request, once(request)::hastenCheckpoint));
     routes.add("POST", "/v1/jobs/{name}/connector-facts", this::connectorFacts);
-    routes.add("DELETE", "/v1/jobs/{name}", this::delete, "free_input");
+    routes.add("DELETE", "/v1/jobs/{name}", this::delete, "free_input", "drop_unpublished");
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
     routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}/file", withJar(this::setFile));
     routes.add("POST", "/v1/jobs/{name}/parameters/{parameter}/result", this::setResult);
@@ -195,13 +198,18 @@ final class JobRoutes {
   }
 
   private void delete(Request request) throws IOException {
-    String freesInput = request.query("free_input").orElse("false");
-    if (!freesInput.matches("true|false")) {
-      throw new HttpError(400, "free_input must be true or false");
+    Set<DeleteOption> options = EnumSet.noneOf(DeleteOption.class);
+    for (DeleteOption option : DeleteOption.values()) {
+      String given = request.query(option.parameter()).orElse("false");
+      if (given.equals("true")) {
+        options.add(option);
+      } else if (!given.equals("false")) {
+        throw new HttpError(400, option.parameter() + " must be true or false");
+      }
     }
     // The leader is asked first, since only it can tell a repeat from a job that never was.
     try {
-      done(request, once(request).delete(request.path("name"), Boolean.parseBoolean(freesInput)));
+      done(request, once(request).delete(request.path("name"), options));
     } catch (IllegalArgumentException refusal) {
       var unused = existing(request);
       throw refusal;

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.Submission;
 import takt.platform.Access;
 import takt.platform.Tls;
@@ -102,7 +104,7 @@ public final class Rehearsal {
   void remove(String job) {
     Admin admin = cluster.admin();
     await(admin.cancel(job));
-    await(admin.delete(job));
+    await(admin.delete(job, Set.of(DeleteOption.DROP_UNPUBLISHED)));
   }
 
   void restartWorker(int index) {

@@ -1,11 +1,13 @@
 package takt.sim.scenario;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.NotLeaderException;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
@@ -172,7 +174,7 @@ public final class Owner {
     } else if ((request == Wish.CANCEL || request == Wish.DELETE) && state.isActive()) {
       insist(admin -> admin.cancel(job.name()));
     } else if (request == Wish.DELETE && cluster.job(job.name()) != null) {
-      insist(admin -> admin.delete(job.name()));
+      insist(admin -> admin.delete(job.name(), Set.of(DeleteOption.DROP_UNPUBLISHED)));
     }
   }
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.sim.scenario.ArchivedRun.NAME;
 
+import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.engine.job.DeleteOption;
 import takt.sim.cluster.SimNode;
 
 /** An archive outlives its job, and so must the input that it needs. */
@@ -37,7 +39,9 @@ class DeletedForebearTest {
     Set<Long> job = Set.of(run.trial.cluster().job(NAME).id());
     run.ask(run.trial, admin -> admin.cancel(NAME).thenApply(none -> true));
     run.await("the end", () -> !run.trial.cluster().job(NAME).state().isActive());
-    run.ask(run.trial, admin -> admin.delete(NAME, freesInput).thenApply(none -> true));
+    Set<DeleteOption> options =
+        freesInput ? EnumSet.allOf(DeleteOption.class) : Set.of(DeleteOption.DROP_UNPUBLISHED);
+    run.ask(run.trial, admin -> admin.delete(NAME, options).thenApply(none -> true));
     run.trial.cluster().coordinators().forEach(node -> node.machine().kill());
     run.trial.cluster().coordinators().forEach(SimNode::start);
     run.runFor(5_000);
@@ -54,8 +58,7 @@ class DeletedForebearTest {
     run.bucket.setAway(true);
     run.ask(run.trial, admin -> admin.stop(NAME).thenApply(none -> true));
     run.await("the stop", () -> !run.trial.cluster().job(NAME).state().isActive());
-    Runnable delete =
-        () -> run.ask(run.trial, admin -> admin.delete(NAME, false).thenApply(none -> true));
+    Runnable delete = () -> run.ask(run.trial, admin -> admin.delete(NAME).thenApply(none -> true));
     assertThatThrownBy(delete::run).hasMessageContaining("lacks its last checkpoint");
 
     run.bucket.setAway(false);

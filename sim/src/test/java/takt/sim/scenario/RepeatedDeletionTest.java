@@ -22,7 +22,7 @@ class RepeatedDeletionTest {
     Supplier<@Nullable Object> cancel =
         () -> Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("c")).cancel("pay"));
     Supplier<@Nullable Object> delete =
-        () -> Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("d")).delete("pay", false));
+        () -> Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("d")).delete("pay"));
     submit("pay");
     assertThat(cancel.get()).isNull();
     assertThat(delete.get()).isNull();
@@ -43,8 +43,7 @@ class RepeatedDeletionTest {
       submit(name);
       assertThat(Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("c")).cancel(name)))
           .isNull();
-      assertThat(
-              Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("d")).delete(name, false)))
+      assertThat(Runs.refusalOf(trial, admin -> admin.once(ChangeToken.of("d")).delete(name)))
           .isNull();
       assertThat(Runs.refusalOf(trial, admin -> admin.cancel(name)))
           .asString()
@@ -57,7 +56,7 @@ class RepeatedDeletionTest {
     Submission once = submission("pay", "s");
     assertThat(Runs.refusalOf(trial, admin -> admin.submit(once))).isNull();
     assertThat(Runs.refusalOf(trial, admin -> admin.cancel("pay"))).isNull();
-    assertThat(Runs.refusalOf(trial, admin -> admin.delete("pay", false))).isNull();
+    assertThat(Runs.refusalOf(trial, admin -> admin.delete("pay"))).isNull();
 
     assertThat(Runs.refusalOf(trial, admin -> admin.submit(once)))
         .asString()

@@ -2,6 +2,7 @@ package takt.engine.coordinator.job;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ import takt.engine.coordinator.recovery.FencedJob;
 import takt.engine.coordinator.recovery.ResumePoint;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
+import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -292,7 +294,18 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     }
   }
 
-  public void delete(ChangeToken token, boolean freesInput, CompletableFuture<Void> done) {
+  public void delete(ChangeToken token, Set<DeleteOption> options, CompletableFuture<Void> done) {
+    delete(token, options, null, done);
+  }
+
+  /**
+   * @param published the job's last attempt when its sinks were found to have all rows
+   */
+  private void delete(
+      ChangeToken token,
+      Set<DeleteOption> options,
+      @Nullable Fence published,
+      CompletableFuture<Void> done) {
     if (!scope.isOpen()
         && term.jobs().stream().noneMatch(job -> job.record().id() == record().id())) {
       done.complete(null);
@@ -300,17 +313,33 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
       done.completeExceptionally(new NotLeaderException());
     } else if (writing) {
       // In the term's scope, since another request may delete the job meanwhile.
-      term.scope().after(Intervals.QUICK_LOOK_MS, () -> delete(token, freesInput, done));
+      term.scope().after(Intervals.QUICK_LOOK_MS, () -> delete(token, options, published, done));
     } else if (record().state().isActive()) {
       done.completeExceptionally(
           new IllegalArgumentException(
               "job " + record().spec().name() + " is running; cancel it first"));
+    } else if (!options.contains(DeleteOption.DROP_UNPUBLISHED)
+        && !record().lastAttempt().equals(published)) {
+      Fence last = record().lastAttempt();
+      // In the term's scope too. What it finds in the log of a deleted job means nothing.
+      new UnpublishedRows(
+              term.scope(),
+              term.context().blocks(),
+              record(),
+              refusal -> {
+                if (refusal.isPresent() && scope.isOpen() && !deleting) {
+                  done.completeExceptionally(new IllegalArgumentException(refusal.get()));
+                } else {
+                  delete(token, options, refusal.isEmpty() ? last : null, done);
+                }
+              })
+          .find();
     } else {
       writing = true;
       deleting = true;
       cleaner.delete(
           token.addedTo(record(), 0),
-          freesInput,
+          options.contains(DeleteOption.FREE_INPUT),
           () -> {
             jobs.remove(record().id());
             done.complete(null);
