@@ -37,6 +37,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.SinkRoute;
+import takt.engine.job.SinkTopics;
 import takt.engine.job.StoredFile;
 import takt.engine.job.Submission;
 import takt.engine.meta.Scope;
@@ -100,6 +101,11 @@ public final class FileLoader implements JobLoader {
       Map<String, Standing> standings)
       throws IOException {
     return loader.repin(job, jar, sources, sinks, standings);
+  }
+
+  @Override
+  public SinkTopics sinkTopics() {
+    return loader.sinkTopics();
   }
 
   @Override

@@ -16,6 +16,7 @@ import takt.engine.coordinator.admission.JobAdmission;
 import takt.engine.coordinator.admission.JobUpgrade;
 import takt.engine.coordinator.admission.ParameterChange;
 import takt.engine.coordinator.admission.Reconnection;
+import takt.engine.coordinator.admission.SinkTurns;
 import takt.engine.coordinator.admission.SinkUpkeep;
 import takt.engine.coordinator.admission.SkipRequest;
 import takt.engine.coordinator.archive.ChangeRequests.Kind;
@@ -153,9 +154,13 @@ public final class AdminRequests implements Admin {
   private CompletableFuture<Void> resume(String job, JobRequest<Void> request) {
     return change(
         job,
-        (term, its, done) ->
-            new SinkUpkeep(term, its)
-                .beforeResume(() -> runOrRefuse(() -> request.begin(term, its, done), done)));
+        (term, its, done) -> {
+          Runnable begin =
+              its.scope().guard(() -> runOrRefuse(() -> request.begin(term, its, done), done));
+          SinkTurns turns = new SinkTurns(term, done::completeExceptionally);
+          new SinkUpkeep(term, its)
+              .beforeResume(() -> turns.beforeResume(its.record(), done, begin));
+        });
   }
 
   /**

@@ -13,10 +13,11 @@ import takt.connectors.Pins;
 /** A record of the topic that lists whole batches. */
 record Marker(String job, long batch, long lastBatch, long records, String digest) {
   private static final int VERSION = 1;
+  static final String JOB_ID = "job_id";
 
   /** Says which job a marker is of, since names are used again. */
   static Header header(long jobId) {
-    return new RecordHeader("job_id", Long.toString(jobId).getBytes(UTF_8));
+    return new RecordHeader(JOB_ID, Long.toString(jobId).getBytes(UTF_8));
   }
 
   static byte[] encode(String job, WholeBatch batch) {

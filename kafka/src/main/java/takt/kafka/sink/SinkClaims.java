@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -48,8 +49,23 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
   static final String MAKE_IT =
       "If Takt may not create it, do so with one partition, and keep its records for good.";
 
+  /** How the keys of the two kinds of notes begin. */
+  static final String INPUT = "input";
+
+  static final String ADDED = "added";
+
+  /** Any of the topic's records. */
+  record Written(String key, byte[] value) {
+    <T extends Record> T as(Class<T> type) throws IOException {
+      return Pins.read(new String(value, UTF_8), VERSION, type);
+    }
+  }
+
   /** A record's value. */
   record Claim(String job, long producerId) {}
+
+  /** The value of a record about a topic that an upgrade adds. */
+  record Ends(PackedNumbers ends) {}
 
   /** Creates a topic that lasts as that of claims does, and throws unless it can be used. */
   static void prepare(Topics topics, String topic) throws IOException {
@@ -70,6 +86,53 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
   }
 
   /**
+   * Notes where an added topic ends, unless the job has done so before, and gives the first note.
+   */
+  List<Long> firstEnds(String topic, long identity, List<Long> ends) throws IOException {
+    try (Topics topics = new Topics(pinned.connection())) {
+      prepare(topics, pinned.claims());
+    }
+    String key = ADDED + "/" + jobId + "/" + EarlierJob.keyOf(topic, identity);
+    PackedNumbers first =
+        firstAfterAdding(key.getBytes(UTF_8), new Ends(new PackedNumbers(ends)), Ends.class).ends();
+    return IntStream.range(0, ends.size())
+        .mapToObj(at -> at < first.size() ? Math.min(first.get(at), ends.get(at)) : 0L)
+        .toList();
+  }
+
+  void note(SinkHistory.Note note) throws IOException {
+    byte[] key = (INPUT + "/" + jobId).getBytes(UTF_8);
+    byte[] value = Pins.write(VERSION, note).getBytes(UTF_8);
+    try (TopicLink link = new TopicLink(pinned.connection(), pinned.claims(), 1)) {
+      SinkPartition claims = new SinkPartition(link, pinned.claims(), 0);
+      pinned.connection().await("write to " + claims, Tries.of(() -> claims.append(key, value)));
+    }
+  }
+
+  static List<Written> readAll(KafkaConnection connection, String topic) throws IOException {
+    try (TopicLink link = new TopicLink(connection, topic, 1)) {
+      SinkPartition claims = new SinkPartition(link, topic, 0);
+      return connection.await("read " + claims, Tries.of(() -> readAll(claims)));
+    }
+  }
+
+  private static CompletableFuture<List<Written>> readAll(SinkPartition claims) {
+    List<Written> all = new ArrayList<>();
+    Consumer<RecordBatch> reader =
+        batch ->
+            batch.forEach(
+                record -> {
+                  if (!batch.isControlBatch() && record.hasKey() && record.hasValue()) {
+                    all.add(new Written(Utils.utf8(record.key()), Utils.toArray(record.value())));
+                  }
+                });
+    return claims
+        .extent()
+        .thenCompose(extent -> claims.scan(extent, extent.start(), extent.end(), reader))
+        .thenApply(done -> all);
+  }
+
+  /**
    * No row is written without a claim, so this fails, for now, while the topic is of no use.
    *
    * @param key makes the claim's key of the id of the topic of markers
@@ -80,7 +143,7 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
       prepare(topics, pinned.claims());
 
       String markers = topics.describe(pinned.markers()).map(t -> "" + t.topicId()).orElse("");
-      return firstAfterAdding(key.apply(markers).getBytes(UTF_8), ours);
+      return firstAfterAdding(key.apply(markers).getBytes(UTF_8), ours, Claim.class);
     } catch (KafkaFailure | IllegalArgumentException e) {
       throw new LogException(
           LogException.Kind.REFUSED,
@@ -105,7 +168,8 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
   }
 
   /** Uses the sink's own link, which reaches a leader that Kafka's clients may not. */
-  private Claim firstAfterAdding(byte[] key, Claim ours) throws IOException {
+  private <T extends Record> T firstAfterAdding(byte[] key, T ours, Class<T> type)
+      throws IOException {
     KafkaConnection connection = pinned.connection();
     byte[] value = Pins.write(VERSION, ours).getBytes(UTF_8);
     long unused = TopicEnds.of(connection, pinned.claims(), 1).get(0);
@@ -114,7 +178,7 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
       var first =
           Tries.of(() -> claims.append(key, value).thenCompose(at -> firstBefore(claims, at, key)));
       byte[] found = connection.await("claim " + claims, first).orElse(value);
-      return Pins.read(new String(found, UTF_8), VERSION, Claim.class);
+      return Pins.read(new String(found, UTF_8), VERSION, type);
     }
   }
 

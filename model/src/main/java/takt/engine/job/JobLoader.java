@@ -50,6 +50,10 @@ public interface JobLoader {
     return false;
   }
 
+  default SinkTopics sinkTopics() {
+    return SinkTopics.NONE;
+  }
+
   /** See {@link TendedSinks#review}. */
   default Optional<Amendment> review(JobRecord job, SinkRoute sink, LogSink.Opening reached)
       throws IOException {

@@ -25,6 +25,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.SinkRoute;
+import takt.engine.job.SinkTopics;
 import takt.engine.job.Submission;
 import takt.kafka.KafkaAddress;
 import takt.kafka.sink.KafkaSinkProvider;
@@ -138,6 +139,11 @@ public final class Loader implements JobLoader {
           new JobSources(code).repin(job.spec(), sources),
           new JobSinks(code).repin(job, sinks, standings));
     }
+  }
+
+  @Override
+  public SinkTopics sinkTopics() {
+    return new KafkaSinkTopics();
   }
 
   @Override

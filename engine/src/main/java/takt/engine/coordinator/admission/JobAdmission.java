@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
+import takt.engine.job.SinkTopics;
 import takt.engine.job.Submission;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastorePaths;
@@ -108,6 +110,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
     ArchiveChoice archive = new ArchiveChoice(submission);
     long askedAtMs = term.context().clock().millis();
     CodeTrial codeTrial = new CodeTrial(term, submission.jar());
+    AtomicBoolean keepsTime = new AtomicBoolean();
     Callable<Tried> trial =
         () -> {
           Settings asked =
@@ -132,6 +135,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                       .withArchiving(archiving),
                   submission.token(),
                   job -> {
+                    keepsTime.set(job.program().feedsBack());
                     if (importer != null) {
                       importer.check(job, pinned.source());
                       EarlierFields.requireFor(
@@ -151,14 +155,24 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
           }
           return asked.keyGroups() == Settings.AUTOMATIC ? sized(tried) : tried;
         };
-    codeTrial.run(
-        trial,
-        () -> null,
-        tried -> create(tried, importer, archive, done),
+    Consumer<IllegalArgumentException> refused =
         failure -> {
           term.reserved().remove(id);
           done.completeExceptionally(failure);
-        });
+        };
+    Consumer<Tried> admit =
+        tried -> {
+          var newcomer =
+              new SinkTopics.Newcomer(
+                  tried.spec(),
+                  tried.traits(),
+                  submission.from(),
+                  importer == null ? List.of() : importer.cuts(),
+                  keepsTime.get());
+          new SinkTurns(term, refused)
+              .beforeSubmit(newcomer, () -> create(tried, importer, archive, done));
+        };
+    codeTrial.run(trial, () -> null, admit, refused);
   }
 
   /** Lowers the number of key groups to what the lanes that the job needs can use. */

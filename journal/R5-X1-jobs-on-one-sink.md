@@ -1,0 +1,44 @@
+# X1 and X5: two jobs on one sink
+
+**Found by** ordinary use, at 2b5a7ad3. **State:** fixed.
+
+**How it showed.** A shadow job was given a live job's `--sink`, and 100 payments gave 200 rows. A second job's export went on in the first job's topic, and 300 payments gave 200 rows, or 400. Every command exited with 0.
+
+**Cause.** Claims and markers carry the id of a job's first ancestor, and each check asked only about that id. Any other job counted as another producer.
+
+## Running jobs
+
+| option | verdict |
+| --- | --- |
+| A lease in `TOPIC._claims` | A second way to own a sink, with a timer. A deleted cluster would hold it until that ran out. |
+| Check at the first write, as claims do | The submit would exit with 0, and the job would fail later. |
+| The leader compares its jobs' topics | Taken. It is exact within a cluster, and costs nothing unless two names are equal. |
+
+`SinkTurns` checks each way in which a job begins to fill a topic: submit, resume, and an upgrade that adds an output. Equal names on other brokers are told apart by the clusters' ids, off the loop.
+It then looks again, and the last look is in the same turn of the loop as the admission, so two submits at once cannot both pass. Two jobs of earlier releases may be resumed beside each other, since they had no way to say that they share.
+
+Another cluster's job shows only in `TOPIC._batches`. If the last marker there is another job's and under 3 s old, the submit watches for the rest of those 3 s, and refuses if the list grows. That misses a job with longer batches, or one that is held up, and a resume does not look.
+
+The consent is `accept=shared_topic`. The pin already stores what is in `accept=`, and `reconnect` already adds to it, so no format changed.
+
+## The seam
+
+The check needs the last job's input and its end.
+
+| option | verdict |
+| --- | --- |
+| Put offsets into each marker | Publishers compare markers byte for byte, also across releases. And each batch would pay for thousands of partitions. |
+| Compare the batches' times | Jobs that are stopped by hand never end in the same batch, so nothing would pass. |
+| Put the input into the claim | Old nodes refuse a claim with a further key, and the pin would have to carry it to the workers. |
+| The submit notes the input beside the claims, and the end comes from the commit log | Taken. |
+
+Claims give the order of the jobs, since each start after a stop claims. The last marker covers a resume after a failure, and a mirror, whose claims name another topic id. Unrelated jobs and those that share are passed over.
+The end is known only while the cluster has that job, and the sink lists just its committed batches. All else is refused: unknown is not safe.
+
+**A wrong guess.** Equal offsets seemed enough. But a window closes when a partition falls idle, and a timer fires by the batch clock, so a job that was stopped later may have given rows that the other never did. Such jobs are refused even at equal offsets.
+
+**Cost.** A submit reads `TOPIC._claims` and appends one record. Right after another job's stop it waits up to 3 s. A topic whose last job was of an earlier release, and is deleted, takes an unrelated export only with `accept=shared_topic`.
+
+**Not covered.** A job that was replaced by another job's export can be resumed once that one has stopped, and then repeats rows, as any second submit on the same input does.
+
+**Tests.** `SinkTurnsTest`.

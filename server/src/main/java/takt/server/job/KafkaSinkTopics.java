@@ -1,0 +1,68 @@
+package takt.server.job;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import takt.engine.job.Endpoint;
+import takt.engine.job.SinkTopics;
+import takt.kafka.KafkaAddress;
+import takt.kafka.sink.SinkHistory;
+
+/** The topics of jobs' Kafka sinks. */
+final class KafkaSinkTopics implements SinkTopics {
+  @Override
+  public boolean areAmong(Endpoint sinks) {
+    return !sinks.partsOf(KafkaAddress.SCHEME).isEmpty();
+  }
+
+  @Override
+  public List<Namesake> namesakes(Endpoint ours, Endpoint theirs) {
+    List<Namesake> all = new ArrayList<>();
+    for (Endpoint.Member one : ours.partsOf(KafkaAddress.SCHEME)) {
+      for (Endpoint.Member other : theirs.partsOf(KafkaAddress.SCHEME)) {
+        if (baseOf(one).startsWith(baseOf(other)) || baseOf(other).startsWith(baseOf(one))) {
+          SinkHistory first = historyOf(one);
+          SinkHistory second = historyOf(other);
+          first.topics().stream()
+              .filter(second.topics()::contains)
+              .map(topic -> new Namesake(topic, one, other, first.isShared(), second.isShared()))
+              .forEach(all::add);
+        }
+      }
+    }
+    return all;
+  }
+
+  @Override
+  public boolean isOneTopic(Namesake name) throws IOException {
+    return historyOf(name.ours()).hasTheBrokersOf(historyOf(name.theirs()));
+  }
+
+  @Override
+  public void takeTurn(Newcomer job, List<Neighbour> neighbours) throws IOException {
+    List<SinkTurn> turns = new ArrayList<>();
+    for (Endpoint.Member sink : job.spec().sink().partsOf(KafkaAddress.SCHEME)) {
+      turns.add(new SinkTurn(job, sink, historyOf(sink), neighbours));
+    }
+    for (SinkTurn turn : turns) {
+      turn.check();
+    }
+    for (SinkTurn turn : turns) {
+      turn.note();
+    }
+  }
+
+  /** All of a sink's topics begin with it. That spares the reading of most jobs' pins. */
+  private static String baseOf(Endpoint.Member sink) {
+    return sink.label().substring(sink.label().lastIndexOf('/') + 1).replace("kafka:", "");
+  }
+
+  static SinkHistory historyOf(Endpoint.Member sink) {
+    try {
+      return new SinkHistory(sink.pinned());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

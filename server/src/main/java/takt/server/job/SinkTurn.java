@@ -1,0 +1,162 @@
+package takt.server.job;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import takt.engine.job.Endpoint;
+import takt.engine.job.Export;
+import takt.engine.job.ExportedSinks;
+import takt.engine.job.JobRecord;
+import takt.engine.job.SinkRoute;
+import takt.engine.job.SinkTopics;
+import takt.engine.job.SinkTopics.Neighbour;
+import takt.engine.job.SinkTopics.Newcomer;
+import takt.kafka.KafkaAddress;
+import takt.kafka.sink.SinkHistory;
+import takt.kafka.sink.SinkHistory.Filler;
+import takt.runtime.OutputSchema;
+
+/**
+ * Checks that it is a new job's turn in one Kafka sink. {@link SinkSeam} covers the jobs that it
+ * descends from, and this all others. Blocks.
+ */
+record SinkTurn(
+    Newcomer job, Endpoint.Member sink, SinkHistory history, List<Neighbour> neighbours) {
+
+  void check() throws IOException {
+    if (history.isShared()) {
+      return;
+    }
+    List<Filler> fillers =
+        history.fillers().stream().filter(one -> one.hasATopic() || fillsATopic(one)).toList();
+    for (Filler filler : fillers) {
+      if (!isOwn(filler) && history.isAtWork(filler)) {
+        throw new IllegalArgumentException(
+            "the running job '%s' of another cluster fills %s, which would get the rows of both jobs. Stop that job first, or use another topic. To share it, add %s to the sink's address"
+                .formatted(filler.job(), sink.label(), SinkTopics.SHARED));
+      }
+    }
+    if (job.from() == null) {
+      return;
+    }
+    for (Filler filler : fillers) {
+      if (isOwn(filler)) {
+        return;
+      }
+      if (!shares(filler) && mayHaveTheInput(filler)) {
+        requireSeam(filler);
+        return;
+      }
+    }
+  }
+
+  void note() throws IOException {
+    history.note(SinkRoute.idOf(job.spec().firstId(), sink.name()), List.copyOf(start().inputs()));
+  }
+
+  private void requireSeam(Filler last) throws IOException {
+    String doubt = doubtAbout(last);
+    if (!doubt.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("%s was last filled by job '%s', %s, so rows could be repeated or lost."
+                  + " Stop that job and go on from its export, or give another sink."
+                  + " If the two jobs' rows have nothing to do with each other, add %s to the sink's address")
+              .formatted(sink.label(), last.job(), doubt, SinkTopics.SHARED));
+    }
+  }
+
+  /** Empty if the job begins just where that one ended. */
+  private String doubtAbout(Filler last) throws IOException {
+    List<Neighbour> known = recordsOf(last).toList();
+    if (known.isEmpty()) {
+      return last.note() == null
+          ? "of an earlier release, whose input this cluster does not know"
+          : "from the same input, and this cluster does not know where it ended";
+    }
+    long listed = history.nextBatchOf(last);
+    Neighbour ended =
+        known.stream()
+            .filter(one -> one.cuts() != null && one.nextBatch() == listed)
+            .findFirst()
+            .orElse(null);
+    if (ended == null) {
+      return "from the same input, and the sink does not show that it has all of that job's batches and no others";
+    }
+    String difference = start().differenceFrom(placeOf(ended));
+    if (!difference.isEmpty()) {
+      return "from the same input. " + difference;
+    }
+    return job.keepsTime()
+        ? "from the same input. The export begins at the same records, but at another time, and its windows or timers give rows without records"
+        : "";
+  }
+
+  /** A job of which nothing is known may have it. */
+  private boolean mayHaveTheInput(Filler filler) {
+    Set<String> inputs = new HashSet<>();
+    if (filler.note() != null) {
+      inputs.addAll(filler.note().inputs());
+    }
+    recordsOf(filler).forEach(one -> inputs.addAll(placeOf(one).inputs()));
+    return inputs.isEmpty() || !Collections.disjoint(inputs, start().inputs());
+  }
+
+  /** A job that shares the topic has no place there that another could take. */
+  private boolean shares(Filler filler) {
+    return (filler.note() != null && filler.note().shared())
+        || sinksOf(filler).anyMatch(SinkHistory::isShared);
+  }
+
+  private boolean fillsATopic(Filler filler) {
+    return sinksOf(filler).anyMatch(its -> !Collections.disjoint(its.topics(), history.topics()));
+  }
+
+  /** Its sink may have had any output's name. */
+  private boolean isOwn(Filler filler) {
+    Stream<String> exported =
+        Stream.ofNullable(job.from())
+            .flatMap(from -> new ExportedSinks(from).notes().stream())
+            .map(Export.ConnectorNote::name);
+    return Stream.of(
+            Stream.of(""), job.traits().outputs().stream().map(OutputSchema::name), exported)
+        .flatMap(names -> names)
+        .anyMatch(name -> SinkRoute.idOf(job.spec().firstId(), name) == filler.id());
+  }
+
+  private Stream<Neighbour> recordsOf(Filler filler) {
+    return neighbours.stream().filter(one -> partsOf(one.job(), filler).findAny().isPresent());
+  }
+
+  private Stream<SinkHistory> sinksOf(Filler filler) {
+    return neighbours.stream()
+        .flatMap(one -> partsOf(one.job(), filler))
+        .map(KafkaSinkTopics::historyOf);
+  }
+
+  private static Stream<Endpoint.Member> partsOf(JobRecord other, Filler filler) {
+    return other.spec().sink().partsOf(KafkaAddress.SCHEME).stream()
+        .filter(part -> SinkRoute.idOf(other.spec().firstId(), part.name()) == filler.id());
+  }
+
+  private InputPlace start() {
+    Endpoint source = job.spec().source();
+    InputPlace here = InputPlace.of(source, job.traits().input(), job.cuts());
+    Export from = job.from();
+    return from == null
+        ? here
+        : here.and(InputPlace.of(source, from.source().identity(), from.cuts()));
+  }
+
+  private static InputPlace placeOf(Neighbour other) {
+    JobRecord record = other.job();
+    return InputPlace.of(
+        record.spec().source(),
+        record.traits().input(),
+        requireNonNullElse(other.cuts(), List.of()));
+  }
+}
