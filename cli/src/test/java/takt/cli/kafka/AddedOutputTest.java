@@ -102,6 +102,22 @@ class AddedOutputTest {
     cluster.client.cancel("loops");
   }
 
+  @Test
+  void oneGetsItsOwnTopicAlsoIfTheRejectsGoElsewhere() throws IOException {
+    String source = "--source=" + cluster.address("apart-in?partitions=1");
+    String sink = "--sink=" + cluster.address("apart");
+    String rejects = "--sink=rejects=" + cluster.address("refuse");
+    takt("submit", "apart", "" + jar, "--option=outputs=main", source, sink, rejects);
+    upgrade("apart", "main,audit");
+    cluster.kcat("{\n" + String.join("\n", rows(0, 3)) + "\n", "-P", "-t", "apart-in");
+
+    requireRows("apart", 0, 3);
+    requireRows("apart.audit", 0, 3);
+    takt("stop", "apart");
+    assertThat(cluster.consume("refuse", 1)).hasSize(1);
+    assertThat(cluster.consume("apart.rejects", 0)).isEmpty();
+  }
+
   /** A malformed record, and twenty sound ones. */
   private static void send(int first) {
     String lines = rows(first, first + 20).stream().collect(joining("\n", "{\n", "\n"));

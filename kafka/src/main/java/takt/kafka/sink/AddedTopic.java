@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import takt.api.connector.HeritableLogs.Extension;
 import takt.api.connector.Logs.Tip;
@@ -16,8 +15,9 @@ import takt.kafka.Topics;
  * The topic of an output that an upgrade has added. Its part of the {@link SinkPlan} is pinned, so
  * that the job and any heir extend an earlier plan alike.
  *
- * @param starts the first offset of each partition. A later one could pass over rows that the job
- *     wrote before its cluster was restored.
+ * @param starts where each partition ended when the job first added the topic. That is {@linkplain
+ *     SinkClaims#firstEnds noted in the sink}, so a job whose cluster was restored still finds the
+ *     rows that it wrote there.
  */
 record AddedTopic(SinkPlan.Topic plan, long identity, PackedNumbers starts) {
   /** Blocks. */
@@ -28,11 +28,7 @@ record AddedTopic(SinkPlan.Topic plan, long identity, PackedNumbers starts) {
     int partitions = KeyedPartitions.of(pinned, job, name, identity, topic.partitions().size());
     List<Long> ends = TopicEnds.of(pinned.connection(), name, partitions);
     List<Long> starts =
-        ends.stream().allMatch(end -> end == 0)
-            ? ends
-            : topics.offsets(name, partitions, OffsetSpec.earliest()).stream()
-                .map(start -> start.offset())
-                .toList();
+        new SinkClaims(pinned, SinkHome.ANY, job.jobId()).firstEnds(name, identity, ends);
     var plan =
         new SinkPlan.Topic(
             name,

@@ -26,8 +26,10 @@ final class TipSearch {
   private final BrokerTime time;
   private final Tip known;
   private final SinkPartition.Extent extent;
-  private final long start;
   private final long end;
+
+  /** Rises if retention overtakes the search. */
+  private long start;
 
   /** The tip according to the last of the job's record batches that was seen. */
   private @Nullable Tip found;
@@ -148,11 +150,32 @@ final class TipSearch {
 
   /** Reads from ever further before an offset, until one of the job's record batches is seen. */
   private CompletableFuture<?> searchBack(long floor, long to, long width) {
-    if (found != null || to <= floor) {
+    if (found != null || to <= Math.max(floor, start)) {
       return completedFuture(null);
     }
-    long from = Math.max(floor, to - width);
-    return scan(from, to).thenCompose(done -> searchBack(floor, from, width * WIDENING));
+    long from = Math.max(Math.max(floor, start), to - width);
+    return scanWhatIsLeft(from, to).thenCompose(done -> searchBack(floor, from, width * WIDENING));
+  }
+
+  /**
+   * A long search of a topic that is at its retention finds its last offsets deleted. To begin anew
+   * would meet that again.
+   */
+  private CompletableFuture<Void> scanWhatIsLeft(long from, long to) {
+    return partition
+        .scan(extent, from, to, this::note)
+        .exceptionallyCompose(
+            failure ->
+                partition
+                    .start()
+                    .thenCompose(
+                        now -> {
+                          if (now <= from || now > end) {
+                            return CompletableFuture.failedFuture(failure);
+                          }
+                          start = now;
+                          return scanWhatIsLeft(now, to);
+                        }));
   }
 
   private CompletableFuture<?> scan(long from, long to) {
@@ -229,13 +252,14 @@ final class TipSearch {
     return withoutBatch(expired(known, known.entries(), start, lastEnd), known.era());
   }
 
+  /** All that is left has been read, so the next look need not go back before the end. */
   private Tip unsure() {
     throw new CompletionException(
         LogException.unsure(
             "%s, whose offsets %d to %d were deleted before Takt had checked whether they held the job's rows"
                 .formatted(partition, known.offset(), start - 1),
             "Going on could repeat rows.",
-            new Tip(known.entries(), start, known.identity(), known.entries(), 0, known.era())));
+            new Tip(known.entries(), end, known.identity(), known.entries(), 0, known.era())));
   }
 
   private Tip withoutBatch(long entries, int era) {
