@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.errors.AuthorizationException;
-import takt.kafka.KafkaAddress;
+import takt.api.connector.SinkContext;
 import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 
@@ -23,20 +23,16 @@ public enum ExportedTopics {
   }
 
   /**
-   * Refuses a sink that shares a topic with one of the exported job's, if the login may not see
-   * which batches that one has. Blocks.
-   *
-   * @param labels the exported job's sinks, as its status shows them
+   * Refuses a sink of which a topic has records, if the login may not see the listing of the other
+   * sink that would give an output that topic. A job from the same export may have filled it.
+   * Blocks.
    */
-  public static void requireListingsInSight(String sink, String labels) throws IOException {
-    PinnedSink pinned = PinnedSink.read(sink);
-    for (String label : labels.split(" ", -1)) {
-      String base = label.substring(label.lastIndexOf('/') + 1);
-      if (!label.contains(KafkaAddress.SCHEME + "://") || !pinned.base().startsWith(base + ".")) {
-        continue;
-      }
-      try (Topics topics = new Topics(pinned.connection())) {
-        if (KafkaSink.hasRecords(topics, pinned.base())) {
+  static void requireListingsInSight(PinnedSink pinned, SinkContext job) throws IOException {
+    try (Topics topics = new Topics(pinned.connection())) {
+      for (int i = 0; i < pinned.topics().size(); i++) {
+        String topic = pinned.topics().get(i);
+        String base = TopicNames.otherBase(pinned.base(), topic, job.outputs().get(i).name());
+        if (base != null && KafkaSink.hasRecords(topics, topic)) {
           requireInSight(topics, base + "._batches");
           requireInSight(topics, base + "._progress");
         }

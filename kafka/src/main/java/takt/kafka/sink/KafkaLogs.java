@@ -201,7 +201,7 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
     CompletableFuture<Tip> tip = topicOfLog.get(log).find(log, known);
     if (log == topicOfLog.size() - 1) {
       // Whoever begins to list looks first, and so knows of unsafe settings before it writes.
-      tip = tip.thenCompose(found -> risks.watch().thenApply(worked -> found));
+      tip = tip.thenCompose(found -> risks.awaitVerdict().thenApply(checked -> found));
     }
     return unlessTakenOver(log, tip.thenCompose(this::unlessGap));
   }
@@ -248,7 +248,7 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
   @Override
   public List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs) {
     if (appends.stream().anyMatch(append -> append.log() == topicOfLog.size() - 1)) {
-      var unused = risks.watch();
+      risks.watch();
     }
     LogException refusal = gap != null ? gap : risks.refusal();
     if (refusal != null) {

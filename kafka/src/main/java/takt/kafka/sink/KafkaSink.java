@@ -172,8 +172,8 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
   }
 
   /**
-   * A login has the topics under its sink's name. Of any other, it must see only those {@linkplain
-   * ExportedTopics#requireListingsInSight that the export names}.
+   * A login has the topics under its sink's name. It must see any other only {@linkplain
+   * ExportedTopics#requireListingsInSight at a submit from an export}.
    */
   private boolean hasListing(Topics topics, String name) throws IOException {
     if (name.startsWith(pinned.base() + ".")) {

@@ -122,9 +122,14 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
                   + " Export the job again with this release, once it has run on it, or add accept=%s to the sink's address")
               .formatted(address.topic(), UNCHECKED));
     }
+    if (!isFilled) {
+      ExportedTopics.requireListingsInSight(pinned, job);
+    }
     if (exported != null
         && pinned.schemaIds() != null
-        && ExportedTopics.of(pinned, exported) == ExportedTopics.THE_SAME) {
+        && (isFilled
+            || ExportedTopics.of(pinned, exported) == ExportedTopics.THE_SAME
+            || SchemaIds.areInRows(exported, pinned))) {
       SchemaIds.requireKept(
           exported,
           pinned,
@@ -133,6 +138,7 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
               : ". If only the code's columns differ, export the job again with this release, or add accept="
                   + UNCHECKED
                   + " to the sink's address");
+      pinned = SchemaIds.inherited(exported, pinned, job);
     }
     try (Topics topics = new Topics(pinned.connection())) {
       pinned = withRoom(topics, pinned);
@@ -208,10 +214,14 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
       // Brokers before 3.6 know the bound by this name, and the name that is refused is left out.
       settings.put("message.timestamp.difference.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
     }
+    Map<String, String> ofRows = new TreeMap<>(settings);
+    ofRows.put("max.message.bytes", String.valueOf(RecordBatchPacker.ROOM_BYTES));
     LeaderSettings brokers = new LeaderSettings(topics);
     for (String name : names) {
       TopicDescription topic =
-          topics.createIfMissing(name, name.equals(pinned.markers()) ? 1 : partitions, settings);
+          name.equals(pinned.markers())
+              ? topics.createIfMissing(name, 1, settings)
+              : topics.createIfMissing(name, partitions, ofRows);
       topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
       checkRisks(topics, brokers, accepted, topic);
     }
@@ -280,6 +290,7 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
     try (Topics topics = new Topics(connection)) {
       for (String name : pinned.allTopics()) {
         topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
+        SinkRisks.requireCheckable(topics, name);
       }
       return new Acceptance(address, job, standing, topics).appliedTo(pinned).write();
     }

@@ -51,17 +51,22 @@ final class KeyedPartitions {
       filled = content == null ? filled : byNewest(content.jobs(), topic, identity);
       page = content == null ? null : content.before();
     }
-    if (filled.isEmpty() && pinned.inherits() != null) {
-      return byKeys(pinned, topic, present);
+    if (filled.isPresent()) {
+      return Math.min(present, filled.getAsInt());
     }
-    return Math.min(present, filled.orElse(present));
+    OptionalInt original = ofNamesake(pinned, topic);
+    return pinned.inherits() != null || original.isPresent()
+        ? byKeys(pinned, topic, present, original)
+        : present;
   }
 
   /**
-   * For an export that does not say. The count is the least that gives some of each partition's
-   * keys their place. If the present one does, or if none does, all partitions are used.
+   * For a mirror, or an export that does not say. The count is the first that gives some of each
+   * partition's keys their place: that of the original topic, the present one, or else the least.
+   * If none does, or if the topic is new, all partitions are used.
    */
-  private static int byKeys(PinnedSink pinned, String topic, int present) throws IOException {
+  private static int byKeys(PinnedSink pinned, String topic, int present, OptionalInt original)
+      throws IOException {
     List<Long> ends = TopicEnds.of(pinned.connection(), topic, present);
     Map<Integer, Long> from = new TreeMap<>();
     for (int partition = present - 1; partition >= 0 && from.size() < MOST_SAMPLED; partition--) {
@@ -74,7 +79,12 @@ final class KeyedPartitions {
             .flatMap(List::stream)
             .distinct()
             .toList();
-    return IntStream.concat(IntStream.of(present), IntStream.range(1, present))
+    if (keys.isEmpty() && pinned.inherits() == null) {
+      return present;
+    }
+    IntStream likely = IntStream.concat(original.stream(), IntStream.of(present));
+    return IntStream.concat(likely, IntStream.range(1, present))
+        .filter(count -> count <= present)
         .filter(count -> keys.stream().allMatch(key -> key.hash() % count == key.partition()))
         .findFirst()
         .orElse(present);
@@ -89,6 +99,23 @@ final class KeyedPartitions {
       }
     }
     return keys;
+  }
+
+  /** How many partitions the exported job filled in a topic of this name, wherever that was. */
+  private static OptionalInt ofNamesake(PinnedSink pinned, String topic) throws IOException {
+    List<EarlierJob> jobs = Objects.requireNonNullElse(pinned.earlierJobs(), List.of());
+    EarlierPage page = pinned.earlierPage();
+    if (jobs.isEmpty() && page != null) {
+      jobs =
+          page.read(pinned.connection(), pinned.pages())
+              .map(EarlierPage.Content::jobs)
+              .orElse(jobs);
+    }
+    return jobs.stream()
+        .map(job -> job.topics().get(topic))
+        .filter(Objects::nonNull)
+        .mapToInt(tips -> tips.entries().size())
+        .findFirst();
   }
 
   private static OptionalInt byNewest(List<EarlierJob> jobs, String topic, long identity) {

@@ -28,6 +28,16 @@ final class LeaderSettings {
 
   /** Fails if no copy of some partition answers. */
   List<Map<String, String>> of(TopicDescription topic) throws IOException {
+    return of(topic, true);
+  }
+
+  /** Passes over a partition of which no copy answers, so that it holds up no other. */
+  List<Map<String, String>> ofThoseThatAnswer(TopicDescription topic) throws IOException {
+    return of(topic, false);
+  }
+
+  private List<Map<String, String>> of(TopicDescription topic, boolean needsAll)
+      throws IOException {
     Map<Integer, Map<String, String>> found = new HashMap<>();
     for (TopicPartitionInfo partition : topic.partitions()) {
       Node leader = partition.leader();
@@ -42,7 +52,7 @@ final class LeaderSettings {
           isAnswered = true;
         }
       }
-      if (!isAnswered) {
+      if (!isAnswered && needsAll) {
         throw Objects.requireNonNull(silences.get(leader.id()));
       }
     }

@@ -25,6 +25,17 @@ final class RecordBatchPacker {
   private static final short EPOCH = 0;
   private static final int MOST_RAW_BYTES = 8 << 20;
 
+  /**
+   * The limit of a topic that a sink makes: twice that on a record, since a row's text is longer.
+   */
+  static final int ROOM_BYTES = 16 << 20;
+
+  /**
+   * Kafka's default limit. The further room of such a topic is for single large rows, so that it
+   * does not raise what brokers and consumers hold for each partition.
+   */
+  private static final int USUAL_BATCH_BYTES = (1 << 20) + 12;
+
   /** One record batch. */
   record Packed(int count, MemoryRecords records) implements Chunk {
     CompressionType compression() {
@@ -73,7 +84,11 @@ final class RecordBatchPacker {
             ? Compression.zstd().level(1).build()
             : Compression.of(topic.compression()).build();
     plainHeaders = RecordBatchWriter.spell(header);
-    rawBytes = maxBatchBytes;
+    rawBytes = usualBytes();
+  }
+
+  private int usualBytes() {
+    return maxBatchBytes == ROOM_BYTES ? USUAL_BATCH_BYTES : maxBatchBytes;
   }
 
   boolean fits(Packed packed) {
@@ -169,7 +184,7 @@ final class RecordBatchPacker {
   /** Returns how many bytes are now expected to fit, after so many have become these records. */
   private long learn(long bytes, MemoryRecords records) {
     long expected =
-        rounded(Math.min(MOST_RAW_BYTES, bytes * maxBatchBytes / records.sizeInBytes() * 9 / 10));
+        rounded(Math.min(MOST_RAW_BYTES, bytes * usualBytes() / records.sizeInBytes() * 9 / 10));
     rawBytes = expected;
     return expected;
   }

@@ -13,11 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.LogException;
 import takt.kafka.KafkaConnection;
+import takt.kafka.KafkaFailure;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
@@ -29,13 +31,14 @@ final class SinkRisks implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SinkRisks.class);
   private static final long PAUSE_MS = 2_000;
 
-  /** A check asks brokers that the writes may not need, so a silent one holds them up no longer. */
+  /** After this long, the status says that the first check has not ended. */
   private static final long FIRST_CHECK_MS = 5_000;
 
   private final PinnedSink pinned;
   private final SinkHome home;
   private final Thread thread;
-  private final CompletableFuture<Boolean> firstCheck = new CompletableFuture<>();
+  private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
+  private volatile String lastFailure = "the brokers have not answered yet";
   private volatile boolean closed;
   private volatile @Nullable LogException refusal;
 
@@ -52,6 +55,21 @@ final class SinkRisks implements AutoCloseable {
     return risks;
   }
 
+  /** Refuses a login that may not read a topic's settings. Blocks. */
+  static void requireCheckable(Topics topics, String name) throws IOException {
+    try {
+      var unused = topics.settings(name);
+    } catch (KafkaFailure e) {
+      if (e.is(AuthorizationException.class)) {
+        throw new IllegalArgumentException(
+            "Takt's login at %s lacks DescribeConfigs on topic '%s', so it cannot check that the topic is safe; add the ACL"
+                .formatted(topics.connection(), name),
+            e);
+      }
+      throw e;
+    }
+  }
+
   /** The names of the sink's unsafe settings. Blocks. */
   static Set<String> present(Topics topics, PinnedSink pinned) throws IOException {
     Set<String> names = new TreeSet<>();
@@ -62,21 +80,27 @@ final class SinkRisks implements AutoCloseable {
     return names;
   }
 
-  /**
-   * Begins the checks, unless nothing says which risks are accepted. Completes once the first has
-   * ended, with whether it worked.
-   */
-  synchronized CompletableFuture<Boolean> watch() {
-    if (pinned.risks() == null || closed) {
-      firstCheck.complete(false);
-    } else if (thread.getState() == Thread.State.NEW) {
-      var unused = firstCheck.completeOnTimeout(false, FIRST_CHECK_MS, TimeUnit.MILLISECONDS);
+  /** Begins the checks, unless nothing says which risks are accepted. */
+  synchronized void watch() {
+    if (pinned.risks() == null) {
+      firstCheck.complete(null);
+    } else if (!closed && thread.getState() == Thread.State.NEW) {
       thread.start();
     }
-    return firstCheck;
   }
 
-  /** As of the last check that worked. */
+  /** Completes once a check has given a verdict. Fails, for now, if none has after a while. */
+  CompletableFuture<Void> awaitVerdict() {
+    watch();
+    return firstCheck.isDone()
+        ? firstCheck
+        : firstCheck
+            .copy()
+            .orTimeout(FIRST_CHECK_MS, TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(late -> CompletableFuture.failedFuture(unchecked(lastFailure)));
+  }
+
+  /** As of the last check that gave a verdict. */
   @Nullable LogException refusal() {
     return refusal;
   }
@@ -94,7 +118,9 @@ final class SinkRisks implements AutoCloseable {
     for (String name : pinned.allTopics()) {
       TopicDescription topic = topics.describe(name).orElse(null);
       if (topic != null) {
-        all.put(name, of(topics, brokers, topic));
+        TopicRisks risks = new TopicRisks(topics, topic);
+        brokers.ofThoseThatAnswer(topic).forEach(risks::addForOutput);
+        all.put(name, risks);
       }
     }
     return all;
@@ -106,13 +132,25 @@ final class SinkRisks implements AutoCloseable {
         do {
           home.requireAt(topics);
           refusal = refusalOf(ofExistingTopics(topics.tryingOnce()));
-          firstCheck.complete(true);
+          firstCheck.complete(null);
         } while (pause());
       } catch (IOException | RuntimeException e) {
         LOG.debug("The settings of the sink '{}' could not be checked", pinned.base(), e);
-        firstCheck.complete(false);
+        lastFailure = String.valueOf(e.getMessage());
+        // A denial lasts, and would otherwise keep the last verdict for good.
+        if (e instanceof KafkaFailure failure && failure.is(AuthorizationException.class)) {
+          refusal = unchecked(lastFailure);
+          firstCheck.complete(null);
+        }
       }
     } while (pause());
+  }
+
+  private LogException unchecked(String why) {
+    return new LogException(
+        LogException.Kind.REFUSED,
+        "a check of the settings of the sink '%s' (%s)".formatted(pinned.base(), why),
+        "See that the brokers are up, and that Takt's login has DescribeConfigs on the sink's topics.");
   }
 
   private boolean pause() {

@@ -5,6 +5,7 @@ import static takt.kafka.SharedBroker.address;
 import static takt.kafka.SharedBroker.newName;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -69,6 +70,24 @@ class KeyedPartitionsTest {
 
       String unchecked = address(topic, "key=word&accept=unchecked_export");
       try (Logs logs = open(provider.pinFrom(unchecked, "", OpenSink.JOB))) {
+        assertThat(logsOfKeys(logs)).isEqualTo(before);
+      }
+    }
+  }
+
+  /** The topics are a mirror, since the export has others of their names. */
+  @Test
+  void andInAMirrorWhoseFewKeysWouldFitOtherCounts() throws Exception {
+    try (OpenSink sink = OpenSink.begin(topic, "key=word&partitions=2")) {
+      List<Integer> before = logsOfKeys(sink.logs());
+      sink.append(sink.start(0), "key" + before.indexOf(0));
+      sink.list(sink.start(sink.listLog()), 0);
+      var tips = Collections.nCopies(sink.opening().tips().size(), new Logs.Tip(1, 1, 1));
+      var reached = new LogSink.Opening(sink.opening().plan(), 1, tips);
+      String facts = provider.facts(sink.pinned(), OpenSink.JOB, reached);
+      widenTo(6);
+
+      try (Logs logs = open(provider.pinFrom(address(topic, "key=word"), facts, OpenSink.JOB))) {
         assertThat(logsOfKeys(logs)).isEqualTo(before);
       }
     }

@@ -20,7 +20,6 @@ import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** Two registries that differ in the id of a sink's first schema, and agree on that of its next. */
 @Timeout(120)
@@ -28,6 +27,7 @@ class SchemaIdsTest {
   private static final String NEW_COLUMN = "added";
 
   private final KafkaSinkProvider provider = new KafkaSinkProvider();
+  private final String topic = SharedBroker.newName();
   private HttpServer server;
   private String first;
   private String other;
@@ -35,9 +35,8 @@ class SchemaIdsTest {
   @BeforeEach
   void startRegistries() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    String topic = SharedBroker.newName();
-    first = addressWithRegistry(topic, 1);
-    other = addressWithRegistry(topic, 2);
+    first = addressWithRegistry(1);
+    other = addressWithRegistry(2);
     server.start();
   }
 
@@ -47,12 +46,8 @@ class SchemaIdsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T27", failsWith = "[the refusal of the other registry]")
   void aSchemaThatAnUpgradeHasReplacedKeepsItsId() throws IOException {
-    List<SinkContext.Column> columns = new ArrayList<>(Word.OUTPUTS.get(0).columns());
-    columns.add(new SinkContext.Column(NEW_COLUMN, SinkContext.Type.TEXT));
-    var outputs = List.of(new SinkContext.Output("words", columns), Word.OUTPUTS.get(1));
-    var upgraded = new SinkContext("job", OpenSink.JOB.jobId(), outputs);
+    SinkContext upgraded = widened();
     String pinned = provider.widen(provider.pin(first, OpenSink.JOB), OpenSink.JOB, upgraded);
     assertThat(PinnedSink.read(pinned).earlierSchemas()).hasSize(1);
 
@@ -61,7 +56,6 @@ class SchemaIdsTest {
 
   /** The topics are a mirror, since the export names others of their names. */
   @Test
-  @KnownBug(id = "R4-T42", failsWith = "[the refusal of the other registry]")
   void rowsInAMirrorKeepTheirIds() throws Exception {
     try (OpenSink mirror = OpenSink.begin(first)) {
       var row = new Logs.Loose(List.of(new Logs.Entry(null, new byte[] {0, 0, 0, 0, 1, 0}, -1)));
@@ -76,13 +70,41 @@ class SchemaIdsTest {
     }
   }
 
+  @Test
+  void soDoRowsInAMirrorWithAnotherNameAndNoListOfBatches() throws Exception {
+    String facts = provider.facts(provider.pin(first, OpenSink.JOB), OpenSink.JOB);
+    String mirror = other.replace(topic, "copy-" + topic);
+    provider.pinFrom(mirror, facts, OpenSink.JOB);
+    SharedBroker.send("copy-" + topic, 0, System.currentTimeMillis(), "\0\0\0\0\1\0");
+
+    assertRefused(() -> provider.pinFrom(mirror, facts, OpenSink.JOB));
+    provider.pinFrom(first.replace(topic, "copy-" + topic), facts, OpenSink.JOB);
+  }
+
+  @Test
+  void andThoseOfAnExportedJobWhoseSuccessorHasMoreColumns() throws Exception {
+    try (OpenSink sink = OpenSink.begin(first)) {
+      String facts = provider.facts(sink.pinned(), OpenSink.JOB, sink.opening());
+      String pinned = provider.pinFrom(first, facts, widened());
+
+      assertRefused(() -> provider.repin(pinned, other, widened()));
+    }
+  }
+
+  private static SinkContext widened() {
+    List<SinkContext.Column> columns = new ArrayList<>(Word.OUTPUTS.get(0).columns());
+    columns.add(new SinkContext.Column(NEW_COLUMN, SinkContext.Type.TEXT));
+    var outputs = List.of(new SinkContext.Output("words", columns), Word.OUTPUTS.get(1));
+    return new SinkContext("job", OpenSink.JOB.jobId(), outputs);
+  }
+
   private static void assertRefused(ThrowingCallable change) {
     assertThat(String.valueOf(catchThrowable(change)))
         .as("the refusal of the other registry")
         .contains("kept the ids");
   }
 
-  private String addressWithRegistry(String topic, int firstId) {
+  private String addressWithRegistry(int firstId) {
     server.createContext(
         "/" + firstId,
         exchange -> {

@@ -6,14 +6,22 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static takt.kafka.SharedBroker.createTopic;
 import static takt.kafka.SharedBroker.newName;
 
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.Logs;
 import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** Settings of a sink's topics that change while the job runs. */
 @Timeout(180)
@@ -107,7 +115,6 @@ class SinkReviewTest {
 
   /** The check fails at the topic of rejects, which no marker needs. */
   @Test
-  @KnownBug(id = "U3", failsWith = "[the refusal of a marker]")
   void norIfItsFirstCheckFails() throws Exception {
     String setting = "unclean.leader.election.enable";
     try (OpenSink first = OpenSink.begin(topic, "")) {
@@ -158,6 +165,41 @@ class SinkReviewTest {
       assertThat(PinnedSink.read(accepting.pinned()).risks())
           .containsExactly("flush.messages", "unclean.leader.election.enable");
     }
+  }
+
+  @Test
+  void aLoginThatMayNotReadTheSettingsIsRefusedAndListsNothing() throws Exception {
+    try (OpenSink first = OpenSink.begin(topic, "");
+        OpenSink sink = first.with(provider.completed(first.pinned(), first.address()))) {
+      var unused = sink.start(sink.listLog());
+      var denial =
+          new AclBinding(
+              new ResourcePattern(ResourceType.TOPIC, topic, PatternType.LITERAL),
+              new AccessControlEntry(
+                  "User:*", "*", AclOperation.DESCRIBE_CONFIGS, AclPermissionType.DENY));
+      var rest =
+          new AclBinding(
+              denial.pattern(),
+              new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW));
+      SharedBroker.ADMIN.createAcls(List.of(rest, denial)).all().get();
+      while (!refusalOfAMarker(sink).contains("a check of the settings")) {
+        Thread.sleep(100);
+      }
+
+      assertThatThrownBy(() -> sink.reconnect("")).hasMessageContaining("lacks DescribeConfigs");
+    }
+  }
+
+  @Test
+  void aTopicThatTheSinkMakesTakesARowOfEightMegabytes() throws Exception {
+    byte[] noise = new byte[6 << 20];
+    new Random(1).nextBytes(noise);
+    String large = Base64.getEncoder().encodeToString(noise);
+    try (OpenSink sink = OpenSink.begin(topic, "")) {
+      assertThat(sink.logs().logOf(0, 0, new Word(large), NARROW, 0)).isZero();
+      sink.append(sink.start(0), large);
+    }
+    assertThat(SharedBroker.values(topic)).map(String::length).containsExactly(large.length());
   }
 
   private static String refusalOfAMarker(OpenSink sink) {

@@ -67,9 +67,6 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
    * @return whether it has rows or topics of the exported job
    */
   boolean check(Endpoint.Member sink, List<OutputSchema> taken, Opener opener) throws IOException {
-    if (sink.scheme().equals(KafkaAddress.SCHEME)) {
-      ExportedTopics.requireListingsInSight(sink.pinned(), from.sink());
-    }
     Filled filled = filled(opener, name);
     ShardProgress own = filled.progress();
     requireSeam(sink, own);
