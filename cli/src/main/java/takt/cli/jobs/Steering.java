@@ -1,7 +1,10 @@
 package takt.cli.jobs;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,6 +15,7 @@ import takt.client.TaktException;
 import takt.engine.job.DeleteOption;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
+import takt.engine.job.SinkRoute;
 
 /** The commands that start and end a job's work. */
 public final class Steering {
@@ -90,10 +94,25 @@ public final class Steering {
   public static final class Upgrade extends JobCommand {
     @Mixin CodeOptions code;
 
+    @Option(
+        names = "--sink",
+        paramLabel = "OUTPUT=store",
+        description = "Keeps an output that this code adds out of the job's sink. May be repeated.")
+    List<String> toStore = new ArrayList<>();
+
     @Override
     void run(TaktClient client) throws IOException {
+      Map<String, String> options = code.options();
+      Map<String, String> stored = byName("--sink", toStore);
+      if (stored.containsKey("") || !stored.values().stream().allMatch("store"::equals)) {
+        throw misuse(
+            "an upgrade takes only --sink OUTPUT=store; for another sink, export the job and submit it with --from");
+      }
+      if (!stored.isEmpty()) {
+        options.put(SinkRoute.STORED_OPTION, String.join(",", stored.keySet()));
+      }
       String sinks = client.job(name).sink();
-      JobStatus job = client.upgrade(name, code.name(), code.jar(), code.options());
+      JobStatus job = client.upgrade(name, code.name(), code.jar(), options);
       tell(name + ": " + job.stateName() + ", upgraded to revision " + job.revision());
       if (!job.sink().equals(sinks)) {
         tell(name + ": its new outputs stay in the store; the sinks are now " + job.sink());

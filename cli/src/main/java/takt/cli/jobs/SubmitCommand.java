@@ -54,6 +54,15 @@ public final class SubmitCommand extends JobCommand {
           "Goes on from what 'takt export' wrote, or from an archive, with the same source. It may be s3://BUCKET/PREFIX. JOB may then be left out.")
   @Nullable String from;
 
+  @Option(
+      names = "--output-order",
+      paramLabel = "OUTPUT",
+      split = ",",
+      order = 4,
+      description =
+          "The order in which a jar's sink has its outputs, for an export that does not say.")
+  List<String> outputOrder = new ArrayList<>();
+
   // Gains a job that outlives its cluster. Off because it needs a bucket. Turn it on for any job
   // whose state matters. See journal/archive.md.
   @Option(
@@ -73,7 +82,7 @@ public final class SubmitCommand extends JobCommand {
 
   @Override
   void run(TaktClient client) throws IOException {
-    ExportFolder folder = from == null ? null : new ExportPlace(from).open();
+    ExportFolder folder = openExport();
     Map<String, String> namedSources = byName("--source", sources);
     String source = requireNonNullElse(namedSources.remove(""), "");
     Map<String, String> namedSinks = byName("--sink", sinks);
@@ -114,6 +123,18 @@ public final class SubmitCommand extends JobCommand {
                 + " before its end; 'takt resume' goes on with it");
       }
     }
+  }
+
+  private @Nullable ExportFolder openExport() throws IOException {
+    ExportFolder folder = from == null ? null : new ExportPlace(from).open();
+    if (outputOrder.isEmpty()) {
+      return folder;
+    }
+    if (folder == null) {
+      throw misuse("--output-order is about an export, so it needs --from");
+    }
+    return new ExportFolder(
+        folder.store(), new ExportedSinks(folder.export()).inOrder(outputOrder));
   }
 
   private Settings settingsAfter(Export export) {

@@ -24,7 +24,6 @@ import takt.runtime.Counts;
 import takt.runtime.Drops;
 import takt.runtime.OutputSchema;
 import takt.runtime.ParameterFiles;
-import takt.runtime.Programs;
 import takt.store.BlockRef;
 import takt.store.placement.Shelves;
 
@@ -80,7 +79,8 @@ public record Export(
    * @param options the names of those that were given
    * @param dropped see {@link Code#dropped}
    * @param inputFields see {@link Code#inputFields}
-   * @param outputs as in {@link Growth#outputs}; none if they are the shape's, and in an archive
+   * @param outputs as in {@link Growth#outputs}; none in an archive. Up to 2b5a7ad3 also none if
+   *     they are the shape's, and up to c9991584 always
    * @param fingerprint of the options' values; empty if unknown, and outside of an archive
    * @param hasStrictJar whether it has a jar, which ran by strict semantics
    */
@@ -271,9 +271,7 @@ public record Export(
 
   /** With all outputs that the job has had, as in its record. */
   public Export withOutputs(List<OutputSchema> all) {
-    return all.equals(Programs.outputs(code.shape))
-        ? this
-        : with(code.with(all, code.fingerprint), growth, connectors);
+    return with(code.with(all, code.fingerprint), growth, connectors);
   }
 
   public Export withCode(CodeNote note) {

@@ -84,6 +84,51 @@ public record ExportedSinks(Export from) {
     return List.copyOf(all);
   }
 
+  /**
+   * Refuses to go on in a sink that numbers its outputs, if the export may hide that an upgrade has
+   * reordered or dropped some. A sink with a name has only one.
+   */
+  public void requireKnownOrder(Endpoint.Member sink) {
+    // A job with a strict jar was exported by a release that notes any other order than the code's.
+    boolean isKnown =
+        from.growth() != null || !from.code().outputs().isEmpty() || from.code().hasStrictJar();
+    if (sink.name().isEmpty() && !isKnown) {
+      throw new IllegalArgumentException(
+          ("the export is of an earlier release, and does not say in which order %s has its outputs, so one could get another's rows."
+                  + " Export the job again with this release, or give their order at its first submit, with any that an upgrade has dropped. If none has changed it, that is --output-order %s")
+              .formatted(sink.label(), String.join(",", withoutRejects(namesOf(outputsOf(""))))));
+    }
+  }
+
+  /**
+   * The export, with the order of outputs that an operator states for the sink without a name. One
+   * that the code no longer defines only holds its index, and has no columns.
+   */
+  public Export inOrder(List<String> stated) {
+    List<OutputSchema> all = outputs();
+    List<String> had = withoutRejects(namesOf(outputsOf("")));
+    boolean isNoted = from.growth() != null || !from.code().outputs().isEmpty();
+    boolean fits =
+        isNoted
+            ? stated.equals(had)
+            : stated.containsAll(had)
+                && Set.copyOf(stated).size() == stated.size()
+                && stated.stream()
+                    .allMatch(name -> had.contains(name) || !namesOf(all).contains(name));
+    if (!fits) {
+      throw new IllegalArgumentException(
+          "--output-order does not fit the export, whose sink without a name has the outputs "
+              + had);
+    }
+    List<OutputSchema> ordered = new ArrayList<>();
+    for (String name : stated) {
+      int index = namesOf(all).indexOf(name);
+      ordered.add(index < 0 ? new OutputSchema(name, List.of()) : all.get(index));
+    }
+    all.stream().filter(output -> !stated.contains(output.name())).forEach(ordered::add);
+    return isNoted ? from : from.withOutputs(ordered);
+  }
+
   /** Refuses outputs for a sink that has rows, if one of its indexes would mean another output. */
   public void requireSameIndexes(Endpoint.Member sink, List<OutputSchema> taken) {
     List<String> had = withoutRejects(namesOf(outputsOf(sink.name())));

@@ -13,6 +13,9 @@ import takt.runtime.OutputSchema;
  * @param outputs in the job's order
  */
 public record SinkRoute(int index, Endpoint.Member sink, List<OutputSchema> outputs) {
+  /** The option of an upgrade that lists, with commas, the new outputs that go to the store. */
+  public static final String STORED_OPTION = "takt.store";
+
   /** A sink without a name takes the outputs that no other names. */
   public static List<SinkRoute> of(Endpoint sinks, List<OutputSchema> all) {
     List<String> names = sinks.parts().stream().map(Endpoint.Member::name).toList();

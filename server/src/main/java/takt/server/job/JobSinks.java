@@ -242,6 +242,7 @@ final class JobSinks {
     boolean isContinued =
         seam.check(part, taken, its -> provider.open(part.pinned(), asName.apply(its)));
     if (isContinued && !(provider instanceof HeritableLogs.Provider)) {
+      new ExportedSinks(from).requireKnownOrder(part);
       new ExportedSinks(from).requireSameIndexes(part, taken);
     }
     return new Part(part, isContinued);

@@ -4,6 +4,9 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,7 @@ public final class JobUpgrade {
 
   private boolean hasEnded;
 
+  private Set<String> storedOutputs = Set.of();
   private List<String> earlierFields = List.of();
   private List<String> inputFields = List.of();
   private List<String> droppedParameters = List.of();
@@ -65,8 +69,11 @@ public final class JobUpgrade {
     from = old.latestCode();
   }
 
-  public void apply(String name, byte[] jar, Map<String, String> options) {
+  public void apply(String name, byte[] jar, Map<String, String> given) {
     requireUpgradable(old);
+    Map<String, String> options = new TreeMap<>(given);
+    String toStore = options.remove(SinkRoute.STORED_OPTION);
+    storedOutputs = toStore == null ? Set.of() : new TreeSet<>(List.of(toStore.split(",", -1)));
     JobSpec next =
         old.spec()
             .with(
@@ -138,7 +145,12 @@ public final class JobUpgrade {
               jar);
         },
         onInput::activity,
-        tried -> maybeArchive(tried.spec().code(), () -> preload(tried)),
+        tried ->
+            new SinkTurns(term, done::completeExceptionally)
+                .beforeUpgrade(
+                    old.spec(),
+                    tried.spec(),
+                    () -> maybeArchive(tried.spec().code(), () -> preload(tried))),
         done::completeExceptionally);
   }
 
@@ -169,7 +181,8 @@ public final class JobUpgrade {
     JobSpec spec = tried.spec();
     JobLoader loader = term.context().loader();
     loader.checkSinks(spec, jar, SinkRoute.of(old));
-    UpgradedOutputs next = UpgradedOutputs.of(old, tried.traits().outputs(), loader, spec, jar);
+    UpgradedOutputs next =
+        UpgradedOutputs.of(old, tried.traits().outputs(), storedOutputs, loader, spec, jar);
     return new Tried(
         spec.with(new JobLoader.Pinned(spec.source(), next.sink())),
         old.withOutputs(next.outputs()).traits(),
