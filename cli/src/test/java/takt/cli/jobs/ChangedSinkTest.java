@@ -15,8 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import takt.engine.job.SinkRoute;
-import takt.knownbugs.KnownBug;
 
 @ExtendWith(Shared.class)
 @Timeout(180)
@@ -94,7 +92,7 @@ class ChangedSinkTest {
         jar(
             "wide",
             "all.output(\"more\"); all.output(\"p\"); all.map(Wide.class, t -> new Wide(t.txnId(), t.card())).output(\"o\");");
-    takt("upgrade", "--name=locked", wide).ok();
+    takt("upgrade", "--name=locked", wide, "--sink=more=store").ok();
     takt("reconnect", "--name=locked", address + "?second-secret").ok();
     Shared.awaitBatches("locked", 3);
     takt("stop", "--name=locked").ok();
@@ -112,8 +110,7 @@ class ChangedSinkTest {
   }
 
   @Test
-  @KnownBug(id = "U4", failsWith = "the sink's outputs")
-  void aJarsSinkGetsAnOutputThatAnUpgradeAdds() throws IOException {
+  void anOutputThatAJarsSinkCannotTakeMustBeGivenToTheStore() throws IOException {
     Path sink = Files.createDirectory(folder.resolve("sink"));
     Files.writeString(sink.resolve("password"), "secret");
     String source = "--source=" + new SampleTraffic(3, 600).paced();
@@ -127,14 +124,15 @@ class ChangedSinkTest {
         .ok();
     Shared.awaitBatches("locked-grows", 1);
     takt("stop", "--name=locked-grows").ok();
-    takt("upgrade", "--name=locked-grows", jar("two", one + "all.output(\"more\");")).ok();
-    List<SinkRoute> routes = SinkRoute.of(Shared.client().catalog().jobOrThrow("locked-grows"));
-    takt("delete", "--name=locked-grows").ok();
+    String two = jar("two", one + "all.output(\"more\");");
 
-    assertThat(routes)
-        .flatMap(SinkRoute::outputs)
-        .as("the sink's outputs")
-        .anyMatch(output -> output.name().equals("more"));
+    takt("upgrade", "--name=locked-grows", two).failsWith("add --sink more=store");
+    takt("upgrade", "--name=locked-grows", two, "--sink=o=store").failsWith("for life");
+    takt("upgrade", "--name=locked-grows", two, "--sink=mroe=store").failsWith("no output 'mroe'");
+    assertThat(Shared.client().job("locked-grows").revision()).isZero();
+    takt("upgrade", "--name=locked-grows", two, "--sink=more=store").ok();
+    assertThat(Shared.client().job("locked-grows").sink()).endsWith(" more=store");
+    takt("delete", "--name=locked-grows").ok();
   }
 
   private String jar(String name, String body) throws IOException {

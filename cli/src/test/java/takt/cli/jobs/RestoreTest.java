@@ -22,7 +22,6 @@ import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
-import takt.knownbugs.KnownBug;
 
 /** A job from an export gets all that the exported job had, or is refused. */
 @ExtendWith(Shared.class)
@@ -99,7 +98,8 @@ class RestoreTest {
   @Test
   void aSinkKeepsEachOutputAtItsIndex() throws IOException {
     start("indexes", "--option=outputs=a,b,c", "--sink=" + sink);
-    takt("upgrade", "--name=indexes", jar, "--option=outputs=d,c,b", "--drop=a").ok();
+    takt("upgrade", "--name=indexes", jar, "--option=outputs=d,c,b", "--drop=a", "--sink=d=store")
+        .ok();
     export();
 
     restore("--option=outputs=d,c,b", "--sink=" + sink, "--sink=b=store")
@@ -113,18 +113,34 @@ class RestoreTest {
   }
 
   @Test
-  @KnownBug(id = "R4-D4", failsWith = "[the sink's outputs]")
   void alsoFromAnExportOfAnEarlierRelease() throws IOException {
     start("swapped", "--option=outputs=a,b", "--sink=" + sink);
     takt("upgrade", "--name=swapped", jar, "--option=outputs=b,a").ok();
     export();
     forgetOrderOfOutputs(folder.resolve("export").resolve(ExportStore.DESCRIPTION));
 
-    restore("--option=outputs=b,a", "--sink=" + sink).ok();
+    restore("--option=outputs=b,a", "--sink=" + sink).failsWith("--output-order");
+    restore("--option=outputs=b,a", "--sink=" + sink, "--output-order=a").failsWith("does not fit");
+    restore("--option=outputs=b,a", "--sink=" + sink, "--output-order=a,b").ok();
     Shared.awaitBatches("swapped-2", 1);
     takt("stop", "--name=swapped-2").ok();
     Path notes = folder.resolve("" + client().catalog().jobOrThrow(job).id());
     assertThat(Files.readString(notes)).as("the sink's outputs").endsWith("[a, b, rejects]");
+  }
+
+  @Test
+  void andOneThatAnUpgradeHasDroppedKeepsItsIndexThere() throws IOException {
+    start("dropped", "--option=outputs=a,b", "--sink=" + sink);
+    takt("upgrade", "--name=dropped", jar, "--option=outputs=b", "--drop=a").ok();
+    export();
+    forgetOrderOfOutputs(folder.resolve("export").resolve(ExportStore.DESCRIPTION));
+
+    restore("--option=outputs=b", "--sink=" + sink).failsWith("--output-order");
+    restore("--option=outputs=b", "--sink=" + sink, "--output-order=a,b").ok();
+    Shared.awaitBatches("dropped-2", 1);
+    takt("stop", "--name=dropped-2").ok();
+    Path notes = folder.resolve("" + client().catalog().jobOrThrow(job).id());
+    assertThat(Files.readString(notes)).endsWith("[a, b, rejects]");
   }
 
   /** Leaves what version 3 of an export has. */
