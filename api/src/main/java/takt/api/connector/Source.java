@@ -125,11 +125,6 @@ public interface Source extends Closeable {
   /** Hears, about once a second and in one process, how far committed output has read. */
   default void committed(List<Position> positions) throws IOException {}
 
-  /**
-   * Hears how far the job has committed, while a sink that is behind holds {@link #committed} back.
-   */
-  default void reached(List<Position> positions) throws IOException {}
-
   /** Hears that no recovery will read anything before these positions. */
   default void released(List<Position> positions) throws IOException {}
 

@@ -163,6 +163,21 @@ public final class FileLoader implements JobLoader {
   }
 
   @Override
+  public boolean lacksPinOfCuts(Endpoint source) {
+    return loader.lacksPinOfCuts(source);
+  }
+
+  @Override
+  public Endpoint pinCuts(Endpoint source) throws IOException {
+    return loader.pinCuts(source);
+  }
+
+  @Override
+  public void recallCuts(Submission submission, List<Endpoint> others) throws IOException {
+    loader.recallCuts(submission, others);
+  }
+
+  @Override
   public List<String> landmarks(Endpoint source, List<Position> cuts) throws IOException {
     return loader.landmarks(source, cuts);
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.engine.coordinator.admission.SemanticsUpgrader;
 import takt.engine.coordinator.admission.SinkUpkeep;
+import takt.engine.coordinator.admission.SourceUpkeep;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Jobs;
 import takt.engine.job.JobSpec;
@@ -33,6 +34,7 @@ final class LeadingCoordinator {
           (term, job) -> {
             new SemanticsUpgrader(term, job).review();
             new SinkUpkeep(term, job).begin();
+            new SourceUpkeep(term, job).begin();
           });
   private final LeaderTerm term;
   private final Reign reign;

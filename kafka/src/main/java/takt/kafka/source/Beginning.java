@@ -269,21 +269,30 @@ final class Beginning implements Fetches.Subject {
 
   /** It believes a timestamp as far as a live job does that reads these ends now. */
   private TopicRange rangeOf(List<Long> ends, long endMs) {
-    long readMs = nowMs + (System.nanoTime() - madeNanos) / 1_000_000;
+    long readMs = nowMs + elapsedMs();
     return new TopicRange(ends, endMs, readMs + CutRules.MAX_AHEAD_MS, null, false, null, null);
   }
 
-  /** Where the partitions end for a reader of committed records: before any open transaction. */
+  /** Since it was made. */
+  long elapsedMs() {
+    return (System.nanoTime() - madeNanos) / 1_000_000;
+  }
+
   private List<Long> stableEnds() throws IOException {
+    return stableEnds(topics, topic.name(), topic.partitions().size());
+  }
+
+  /** Where the partitions end for a reader of committed records: before any open transaction. */
+  static List<Long> stableEnds(Topics topics, String topic, int partitions) throws IOException {
     // Waits until the brokers know the topic, which may be new.
-    List<Long> ends = new ArrayList<>(offsets(OffsetSpec.latest()));
+    List<Long> ends = new ArrayList<>();
+    topics.offsets(topic, partitions, OffsetSpec.latest()).forEach(end -> ends.add(end.offset()));
     Map<TopicPartition, OffsetSpec> all = new HashMap<>();
-    Topics.partitions(topic.name(), ends.size()).forEach(at -> all.put(at, OffsetSpec.latest()));
+    Topics.partitions(topic, ends.size()).forEach(at -> all.put(at, OffsetSpec.latest()));
     var committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
     topics
         .askAnyBroker(
-            "find the end of topic '" + topic.name() + "'",
-            any -> any.listOffsets(all, committed).all())
+            "find the end of topic '" + topic + "'", any -> any.listOffsets(all, committed).all())
         .forEach((at, end) -> ends.set(at.partition(), end.offset()));
     return ends;
   }

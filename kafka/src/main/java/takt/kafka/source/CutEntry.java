@@ -39,6 +39,9 @@ record CutEntry(
   private static final int MAX_HEAD_BYTES = 50;
   private static final int MAX_SEAL_BYTES = 25;
 
+  /** The grace of a writer that closes no batch by its clock. */
+  private static final long NO_GRACE = Integer.MAX_VALUE;
+
   CutEntry {
     untilMs = Math.max(untilMs, highestMs(seals));
   }
@@ -53,6 +56,16 @@ record CutEntry(
     Map<Integer, Seal> marks = new HashMap<>();
     lostBefore.forEach((partition, offset) -> marks.put(partition, new Seal(offset, 0)));
     return new CutEntry(origin, 0, 0, marks, 0, 0);
+  }
+
+  /** The entry with which a range seals its end. */
+  static CutEntry ofRange(TopicOrigin origin, int logs, int partitions, Map<Integer, Seal> seals) {
+    return new CutEntry(origin, logs, partitions, seals, 0, NO_GRACE);
+  }
+
+  /** Whether a job wrote it that seals its input batch by batch. */
+  boolean isOfLiveJob() {
+    return !isOffer() && graceMs != NO_GRACE;
   }
 
   boolean isOffer() {

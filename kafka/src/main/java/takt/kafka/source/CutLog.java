@@ -126,8 +126,8 @@ final class CutLog {
     for (CutEntry entry : entries) {
       if (!entry.isOffer() && entry.logs() != logs) {
         throw new IOException(
-            "the topic of cuts has %d partitions, but was written with %d. Delete it; running jobs then go on"
-                .formatted(logs, entry.logs()));
+            "the topic of cuts has %d partitions, but was written with %d. Delete it, and reconnect its jobs with accept=%s"
+                .formatted(logs, entry.logs(), LostCuts.RISK));
       }
       if (entry.isOffer() && !writer.acceptsLoss()) {
         requireNoLoss(entry);

@@ -19,6 +19,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.api.connector.InputLostException;
 import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
@@ -37,19 +38,25 @@ final class CutTopic implements Closeable {
   private static final int FETCH_BYTES = 256 << 10;
   private static final Duration MAX_AHEAD = Duration.ofHours(27);
 
+  /** How many entries at each end of a log are searched for a job's own. */
+  private static final int SEARCHED_ENTRIES = 256;
+
   /** So many of the input's partitions share a log, at least. */
   private static final int PARTITIONS_A_LOG = 4;
 
   /**
    * What a job stores of it.
    *
-   * @param settings with which it is made, or made again
+   * @param settings with which it is made, or made again once its loss is accepted
    * @param home a hash of its brokers' cluster id, which tells other jobs where the cuts are
-   * @param acceptsLoss whether the job may read input whose earlier cuts are {@link LostCuts lost}
+   * @param acceptsLoss whether the job may read input whose cuts were {@link LostCuts lost} before
+   *     this topic began
    * @param acceptsOtherAnswers see {@link DeedLog#acceptsOtherAnswers}. It gains a way on in the
    *     same sink. It is off because callers may have other rows of that batch. A reconnect turns
    *     it on, if the forebear is known to have been stuck too. See
    *     journal/N723-fence-in-the-cuts.md.
+   * @param topicId the job uses no other topic of that name. Null before version 6, and for a
+   *     range, which has it in {@link TopicRange#cuts}.
    */
   record Pin(
       KafkaConnection connection,
@@ -58,9 +65,31 @@ final class CutTopic implements Closeable {
       TopicOrigin origin,
       int home,
       boolean acceptsLoss,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acceptsOtherAnswers) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acceptsOtherAnswers,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String topicId) {
     Pin acceptingLoss() {
-      return new Pin(connection, topic, settings, origin, home, true, acceptsOtherAnswers);
+      return new Pin(connection, topic, settings, origin, home, true, acceptsOtherAnswers, topicId);
+    }
+
+    Pin withId(@Nullable String id) {
+      return new Pin(
+          connection, topic, settings, origin, home, acceptsLoss, acceptsOtherAnswers, id);
+    }
+
+    /** Whether the job may use the topic of that name that has this id. */
+    boolean allows(Uuid id) {
+      return topicId == null || topicId.equals(id.toString());
+    }
+
+    /**
+     * @param fate what has become of the topic
+     */
+    String lost(String fate) {
+      return ("the job's cuts are lost: their topic '%s' at %s %s. Without them it could put records"
+              + " in other batches than another job on its input, or go on beside a job that was"
+              + " restored from its archive. To accept that, give 'takt reconnect' its source's"
+              + " address with accept=%s, and resume it")
+          .formatted(topic, connection, fate, LostCuts.RISK);
     }
 
     String notHome() {
@@ -101,18 +130,16 @@ final class CutTopic implements Closeable {
     @Override
     public IOException unreadable(int partition, long offset, String flaws) {
       return new IOException(
-          "cannot read partition %d of %s: %s. If this lasts, delete that topic; running jobs then go on"
-              .formatted(partition, wire, flaws));
+          "cannot read partition %d of %s: %s. If this lasts, delete that topic, and reconnect its jobs with accept=%s"
+              .formatted(partition, wire, flaws, LostCuts.RISK));
     }
   }
 
   final Links links;
   final Pin pin;
 
-  /** The topic whose logs are known to have begun. */
-  private volatile @Nullable Uuid begun;
-
-  private @Nullable CutRescue rescue;
+  /** The topic that was last found to be the job's. */
+  private volatile @Nullable Uuid verified;
 
   CutTopic(Pin pin) {
     this.pin = pin;
@@ -134,57 +161,72 @@ final class CutTopic implements Closeable {
     return Math.max(1, Math.min(partitions / PARTITIONS_A_LOG, brokers * brokers));
   }
 
-  /** Makes it fit for readers, for an input of so many partitions. That can take several calls. */
-  void provideFor(InputTopic input, int partitions) throws IOException {
+  /**
+   * Makes sure that the topic is the job's own, and gives its id.
+   *
+   * @throws InputLostException if that is gone
+   */
+  Uuid verify(InputTopic input) throws IOException {
     Topics topics = links.topics();
     TopicDescription found = topics.describe(pin.topic()).orElse(null);
-    boolean mustBeHome = found == null || (knowsHome(input) && !found.topicId().equals(begun));
-    if (mustBeHome && topics.clusterId().hashCode() != pin.home()) {
+    if (found != null && found.topicId().equals(verified)) {
+      return found.topicId();
+    }
+    if (topics.clusterId().hashCode() != pin.home() && (found == null || !hasMoved(input))) {
       throw new IOException(pin.notHome());
     }
-    if (found == null) {
-      LOG.warn("Making '{}', without the cuts of the batches so far", pin.topic());
-      found = topics.createIfMissing(pin.topic(), usualLogs(topics, partitions), pin.settings());
+    if (pin.topicId() == null && input.pinned.isVersion1()) {
+      found = CutLogStarts.afterLoss(topics, pin, input);
+    } else if (found == null) {
+      SecondOpinion.confirmMissing(topics, pin.topic());
+      throw new InputLostException(pin.lost("has been deleted"));
+    } else if (!pin.allows(found.topicId())
+        || (pin.topicId() == null && !CutLogStarts.haveBegun(topics, found))) {
+      throw new InputLostException(pin.lost("has been deleted and made anew"));
     }
-    if (!found.topicId().equals(begun) || found.topicId().equals(Uuid.ZERO_UUID)) {
-      int logs = found.partitions().size();
-      if (!CutRescue.haveBegun(topics, pin.topic(), logs)) {
-        Optional<String> why =
-            LostCuts.whyUnknown(input.topics(), input.pinned.topicId(), topics, pin.topic());
-        if (why.isPresent()) {
-          throw new IOException(why.get());
-        }
-      }
-      try (BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic())) {
-        if (rescue(input).begin(topics, wire, found.topicId(), logs, input.topics())) {
-          begun = found.topicId();
-        }
-      }
+    verified = found.topicId();
+    return found.topicId();
+  }
+
+  /** Throws unless what a wire has found is the job's own topic. It blocks only in doubt. */
+  void verify(InputTopic input, BrokerRequests wire) throws IOException {
+    if (!wire.knowsTopic()) {
+      return;
+    }
+    String cluster = wire.clusterId();
+    Uuid id = wire.topicId();
+    boolean isHome = cluster == null || cluster.hashCode() == pin.home();
+    if (isHome ? pin.allows(id) : pin.topicId() == null && id.equals(verified)) {
+      return;
+    }
+    wire.refresh(); // Its next user must see that the address leads back.
+    if (!verify(input).equals(id) || (!isHome && knowsHome(input))) {
+      throw new IOException(isHome ? wire + " has been made anew" : pin.notHome());
     }
   }
 
   /** Before version 5, a reconnect that moved the cuts left their home as it was. */
-  private static boolean knowsHome(InputTopic input) {
-    return input.pinned.accepted() != null;
+  private boolean knowsHome(InputTopic input) {
+    return pin.topicId() != null || input.pinned.accepted() != null;
   }
 
-  /** Throws if a wire has found the topic on another cluster than the job's cuts are. */
-  void requireHome(InputTopic input, BrokerRequests wire) throws IOException {
-    String cluster = wire.clusterId();
-    if (cluster != null
-        && cluster.hashCode() != pin.home()
-        && knowsHome(input)
-        && wire.knowsTopic()) {
-      wire.refresh(); // Its next user must see that the address leads back.
-      throw new IOException(pin.notHome());
+  /** Whether such a reconnect has led the job here, where its entries then have its origin. */
+  private boolean hasMoved(InputTopic input) throws IOException {
+    if (knowsHome(input)) {
+      return false;
     }
-  }
-
-  private synchronized CutRescue rescue(InputTopic input) {
-    if (rescue == null) {
-      rescue = new CutRescue(input.pinned.topic(), pin.home(), pin.origin());
+    long start = links.topics().offsets(pin.topic(), 1, OffsetSpec.earliest()).get(0).offset();
+    long end = links.topics().offsets(pin.topic(), 1, OffsetSpec.latest()).get(0).offset();
+    try (BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic());
+        Fetches fetches = new Fetches(wire, new Incarnation(wire), System::currentTimeMillis)) {
+      for (long from : List.of(start, Math.max(start, end - SEARCHED_ENTRIES))) {
+        if (CutEntry.readAll(fetches.awaitRecords(cursor(0, from))).stream()
+            .anyMatch(entry -> !entry.isOffer() && entry.origin().equals(pin.origin()))) {
+          return true;
+        }
+      }
     }
-    return rescue;
+    return false;
   }
 
   /**

@@ -52,19 +52,22 @@ final class CutTopicSetup {
       new TopicRisks(topics, cuts).asInput(rereadMs).refuseUnless(address.accepted());
       refuseIfUnfit(name, topics.settings(name));
       TopicOrigin offered = origins.choose(firstEntries(topics, wire));
-      int home = topics.clusterId().hashCode();
-      CutRescue rescue = new CutRescue(input.name(), home, offered);
-      while (!rescue.begin(topics, wire, cuts.topicId(), cuts.partitions().size(), inputTopics)) {
-        Pause.briefly("the jobs on topic '" + input.name() + "' restored their cuts");
+      if (!CutLogStarts.haveBegun(topics, cuts)) {
+        var lost = LostCuts.beforeNewTopic(inputTopics, input.name(), partitions, topics, name);
+        CutLogStarts.begin(topics, cuts, offered, lost);
       }
-      PlainWrites.append(
+      // Only now, or a submit beside this one would take the new topic for a replacement.
+      CutMark.make(topics, name);
+      PlainWrites.appendTo(
+          cuts.topicId(),
           wire,
           connection,
           0,
           CutEntry.offering(offered, Map.of()).toRecord(System.currentTimeMillis()));
       // Another submit may have offered an origin meanwhile, and both must take the first.
       TopicOrigin origin = origins.choose(firstEntries(topics, wire));
-      return Optional.of(pinOf(address, topics, name, settings, origin));
+      return Optional.of(
+          pinOf(address, topics, name, settings, origin).withId(cuts.topicId().toString()));
     } catch (KafkaFailure e) {
       if (!e.is(AuthorizationException.class) && !e.is(PolicyViolationException.class)) {
         throw e;
@@ -73,7 +76,7 @@ final class CutTopicSetup {
           ("%s\nTakt keeps the cuts of topic '%s' in '%s', so that every run makes the same"
                   + " batches. Allow it Create, DescribeConfigs, Read and Write on topics"
                   + " that start with %s, or name other brokers for the cuts with cuts=HOST:PORT."
-                  + " With cuts=none instead, no backfill can repeat this job.")
+                  + " With cuts=none instead, the job goes by timestamps alone, and another may make other batches.")
               .formatted(e.getMessage(), input.name(), name, Groups.PREFIX),
           e);
     }
@@ -139,7 +142,8 @@ final class CutTopicSetup {
         origin,
         topics.clusterId().hashCode(),
         address.accepted().contains(LostCuts.RISK),
-        false);
+        false,
+        null);
   }
 
   /**
@@ -148,7 +152,7 @@ final class CutTopicSetup {
    * a second job may then make other batches. Turn it on if no brokers can take the cuts and no job
    * need agree with this one. See journal/kafka-cuts.md.
    */
-  private static @Nullable KafkaConnection brokers(KafkaAddress address) {
+  static @Nullable KafkaConnection brokers(KafkaAddress address) {
     Optional<String> elsewhere = address.option("cuts");
     if (address.option("cuts_config").isPresent() && elsewhere.orElse("none").equals("none")) {
       throw new IllegalArgumentException("cuts_config needs cuts=HOST:PORT");
@@ -174,7 +178,8 @@ final class CutTopicSetup {
         new TopicOrigin(pinned.originMs(), TopicOrigin.UNKNOWN),
         pinned.ownCluster().hashCode(),
         true,
-        false);
+        false,
+        null);
   }
 
   static String name(TopicDescription input) {

@@ -3,12 +3,12 @@ package takt.kafka.source;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.HeritableCuts.Deed;
 import takt.api.connector.Position;
 import takt.kafka.BrokerRequests;
-import takt.kafka.Topics;
 
 /** Log 0 of a topic of cuts, which has the deeds and the seals of the input's partition 0. */
 record DeedLog(PinnedTopic input, CutTopic.Pin pin) implements HeritableCuts {
@@ -17,36 +17,30 @@ record DeedLog(PinnedTopic input, CutTopic.Pin pin) implements HeritableCuts {
 
   @Override
   public void file(Deed deed, long timeMs) throws IOException {
-    try (Topics topics = new Topics(pin.connection());
+    try (InputTopic topic = new InputTopic(input);
+        CutTopic cuts = new CutTopic(pin);
         BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic())) {
-      // A log's first entry must be the one that says which cuts are lost.
-      if (!hasBegun(topics)) {
-        try (InputTopic topic = new InputTopic(input);
-            CutTopic cuts = new CutTopic(pin)) {
-          cuts.provideFor(topic, topic.verify());
-        }
-        if (!hasBegun(topics)) {
-          throw new IOException(wire + " is empty, since its cuts have yet to be restored");
-        }
-      }
-      PlainWrites.append(
-          wire, pin.connection(), 0, new SimpleRecord(timeMs, DeedEntry.toBytes(deed)));
+      var record = new SimpleRecord(timeMs, DeedEntry.toBytes(deed));
+      PlainWrites.appendTo(cuts.verify(topic), wire, pin.connection(), 0, record);
     }
-  }
-
-  private boolean hasBegun(Topics topics) throws IOException {
-    return topics.describeAtOnce(pin.topic()).isPresent()
-        && CutRescue.haveBegun(topics, pin.topic(), 1);
   }
 
   @Override
   public Tail readFrom(long timeMs) throws IOException {
-    try (Topics topics = new Topics(pin.connection());
+    try (InputTopic topic = new InputTopic(input);
+        CutTopic cuts = new CutTopic(pin);
         BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic());
         Fetches fetches =
             new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis)) {
-      long first = TimeSearch.firstFrom(topics, pin.topic(), 1, false, timeMs).get(0).offset();
-      return first < 0 ? new Tail(List.of(), 0) : readToEnd(fetches, CutTopic.cursor(0, first));
+      Uuid id = cuts.verify(topic);
+      long first =
+          TimeSearch.firstFrom(cuts.links.topics(), pin.topic(), 1, false, timeMs).get(0).offset();
+      Tail tail =
+          first < 0 ? new Tail(List.of(), 0) : readToEnd(fetches, CutTopic.cursor(0, first));
+      if (!cuts.verify(topic).equals(id)) {
+        throw new IOException(wire + " has been made anew");
+      }
+      return tail;
     }
   }
 

@@ -136,7 +136,7 @@ final class DueRecords {
     List<List<TopicRecord>> taken = new ArrayList<>();
     long roomBytes = capBytes;
     long late = 0;
-    while (runs.getFirst().due <= batch) {
+    while (runs.getFirst().due <= batch && runs.getFirst().due != Cut.ENDED) {
       Run run = takeFirst(roomBytes);
       taken.add(run.messages);
       roomBytes -= run.weightBytes;

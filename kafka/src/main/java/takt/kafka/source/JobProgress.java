@@ -1,7 +1,5 @@
 package takt.kafka.source;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,7 +9,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,14 +28,12 @@ final class JobProgress {
       Pattern.compile(Groups.PREFIX + "(hold|reach|reached|origin|census)-.*");
   private static final String OWN_PREFIX = "takt-reach-";
   private static final String ALIVE = ".alive";
-  private static final String SEALS = ".seals";
 
   private final InputTopic topic;
   private final PinnedTopic pinned;
   private final long jobId;
   private final String ownGroup;
   private final String lagGroup;
-  private final Uuid process = Uuid.randomUuid();
   private final CutTopic.@Nullable Pin cuts;
   private volatile long aliveAtNanos = System.nanoTime() - ALIVE_EVERY.toNanos();
   private volatile boolean metStranger;
@@ -81,11 +76,6 @@ final class JobProgress {
     return OWN_PREFIX + jobName + "-" + jobId;
   }
 
-  /** Whether a group holds what a job has handed in for a {@link CutRescue}. */
-  static boolean hasSeals(String group) {
-    return group.startsWith(OWN_PREFIX) && group.endsWith(SEALS);
-  }
-
   /** By job, the last sign of life of those that keep a topic's cuts in this home. */
   static Map<Long, Long> aliveAtMs(
       Map<String, Map<TopicPartition, OffsetAndMetadata>> groups, String topic, int home)
@@ -125,22 +115,6 @@ final class JobProgress {
   private Map<TopicPartition, OffsetAndMetadata> sign(CutTopic.Pin pin) {
     OffsetAndMetadata note = Groups.noted(0, jobId, pin.home(), System.currentTimeMillis());
     return Map.of(new TopicPartition(pinned.topic(), 0), note);
-  }
-
-  /**
-   * Stores this process's last seals, for the new topic of cuts that has this id.
-   *
-   * @param read the partitions that it reads now
-   */
-  void handIn(Uuid id, Map<Integer, List<Seal>> seals, Set<Integer> read) throws IOException {
-    int home = requireNonNull(cuts).home();
-    Map<TopicPartition, OffsetAndMetadata> notes = new HashMap<>();
-    seals.forEach(
-        (partition, its) ->
-            notes.put(
-                new TopicPartition(pinned.topic(), partition),
-                CutRescue.note(jobId, home, id, read.contains(partition), its)));
-    write(ownGroup + "." + process + SEALS, notes);
   }
 
   /** A range stores nothing, since that would tell later jobs that it has cut the input. */

@@ -35,7 +35,6 @@ final class KafkaSource implements Source {
   private final @Nullable CutTopic cuts;
   private final @Nullable SharedCuts shared;
   private final JobProgress progress;
-  private final @Nullable ReachLog reach;
   private final long openedAtMs = System.currentTimeMillis();
   private final long openedAtNanos = System.nanoTime();
   private volatile @Nullable InputHold hold;
@@ -52,11 +51,9 @@ final class KafkaSource implements Source {
     }
     CutTopic.Pin pin = pinned.sharedCuts();
     progress = new JobProgress(topic, job.jobName(), job.jobId());
-    reach = pin == null ? null : new ReachLog(pin.connection(), pin.topic());
     CutTopic.Pin read = pinned.range() == null ? pin : pinned.cuts();
     cuts = read == null ? null : new CutTopic(read);
-    shared =
-        cuts == null || pin == null ? null : new SharedCuts(cuts, topic, progress, job.jobId());
+    shared = cuts == null || pin == null ? null : new SharedCuts(cuts, topic, job.jobId());
     schemas = new SchemaLog(topic);
   }
 
@@ -67,7 +64,7 @@ final class KafkaSource implements Source {
       return pinned.range().endOffsets().size();
     }
     if (cuts != null) {
-      cuts.provideFor(topic, partitions);
+      var unused = cuts.verify(topic);
       stayAlive();
       if (pinned.usesRegistry()) {
         SchemaLog.provide(cuts);
@@ -207,18 +204,7 @@ final class KafkaSource implements Source {
 
   @Override
   public void committed(List<Position> positions) throws IOException {
-    try {
-      progress.store(positions);
-    } finally {
-      reached(positions);
-    }
-  }
-
-  @Override
-  public void reached(List<Position> positions) throws IOException {
-    if (reach != null) {
-      reach.raiseTo(positions);
-    }
+    progress.store(positions);
   }
 
   @Override
@@ -256,9 +242,6 @@ final class KafkaSource implements Source {
     }
     topic.close();
     schemas.close();
-    if (reach != null) {
-      reach.close();
-    }
     if (cuts != null) {
       cuts.close();
     }

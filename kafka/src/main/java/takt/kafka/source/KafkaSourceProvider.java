@@ -1,7 +1,5 @@
 package takt.kafka.source;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -11,18 +9,22 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.MirroredLogs;
 import takt.api.connector.Position;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.kafka.KafkaAddress;
+import takt.kafka.KafkaFailure;
 import takt.kafka.ReservedTopics;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
 /** Serves {@code kafka://HOST:PORT/TOPIC} as a source. See docs/kafka-options.md. */
 public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Provider {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaSourceProvider.class);
   private static final List<String> OPTIONS =
       List.of(
           "format",
@@ -98,7 +100,8 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
     Beginning.Start start = Beginning.parse(address.option("start").orElse("earliest"));
     Optional<Long> endMs = address.option("end").map(end -> Beginning.parseEnd(end, start));
     if (endMs.isPresent() && address.option("cut_logs").isPresent()) {
-      throw new IllegalArgumentException("a range with end= stores no cuts; remove cut_logs");
+      throw new IllegalArgumentException(
+          "a range with end= stores only its last cut; remove cut_logs");
     }
     if (endMs.isEmpty()) {
       ReservedTopics.refuseAsLiveInput(address.topic());
@@ -117,7 +120,8 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
         InputHold.takeOnTrial(topics, topic.name(), job.jobName(), job.jobId());
       }
       LongSupplier clockMs = ClockCheck.ofSubmit(topics, timestamps, System::currentTimeMillis);
-      Beginning beginning = new Beginning(topics, topic, gaps, clockMs.getAsLong());
+      long beganMs = clockMs.getAsLong();
+      Beginning beginning = new Beginning(topics, topic, gaps, beganMs);
       List<Long> offsets = exported == null ? beginning.offsets(start, group) : List.of();
       OriginChoice origins = new OriginChoice(topics, topic, gaps, clockMs.getAsLong());
       TopicRange range = endMs.isPresent() ? beginning.rangeUntil(endMs.get()) : null;
@@ -129,18 +133,25 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
       CutTopic.Pin cuts = null;
       if (range == null) {
         cuts = CutTopicSetup.pin(address, topics, topic, origins, job.rereadMs()).orElse(null);
+        if (cuts != null && !job.semantics().atLeastV6()) {
+          cuts = cuts.withId(null);
+        }
+        if (exported == null && start == Beginning.Place.LATEST) {
+          // A new topic of cuts may have counted all up to now as lost.
+          offsets = beginning.offsets(start, group);
+        }
       } else if (exported == null || TopicFacts.followsCuts(exported)) {
         CutTopicSetup.Found found = CutTopicSetup.find(address, topic, origins);
-        cuts = found == null ? null : found.pin();
-        range = range.following(found == null ? null : found.stored());
         TopicFacts same =
             known != null && known.topicId().equals(topic.topicId().toString()) ? known : null;
-        boolean isNewRange = same == null || !same.endsLike(range);
-        if (found != null && isNewRange && timestamps == Timestamps.PRODUCERS) {
-          range =
-              new UncutRecords(beginning, same == null ? offsets : same.firstOffsets(), clockMs)
-                  .await(range, () -> requireNonNull(CutTopicSetup.find(address, topic, origins)));
+        if (found != null && (same == null || !same.endsLike(range))) {
+          var times = new LatestTimes(topics, topic.name(), beginning, timestamps, beganMs);
+          found =
+              new RangeEndSeal(address, topics, topic, origins, times, job.rereadMs())
+                  .store(range, same == null ? offsets : same.firstOffsets(), found);
         }
+        cuts = found == null ? null : found.pin();
+        range = range.following(found == null ? null : found.stored());
       } else if (exported.isEmpty() && !address.option("cuts").orElse("").equals("none")) {
         range = range.presumedWithoutCuts();
       }
@@ -248,6 +259,34 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
   public Optional<HeritableCuts> cutsOf(String pinned) throws IOException {
     PinnedTopic input = PinnedTopic.read(pinned);
     return Optional.ofNullable(input.sharedCuts()).map(pin -> new DeedLog(input, pin));
+  }
+
+  /** Whether {@link #pinCuts} has something to add. Connects to nothing. */
+  public boolean lacksPinOfCuts(String pinned) {
+    try {
+      return CutTopicPins.isMissingIn(PinnedTopic.read(pinned));
+    } catch (IOException e) {
+      return false; // The job says so when it is loaded.
+    }
+  }
+
+  /** Ties a source of an earlier release to the topic of cuts that it uses now. */
+  public String pinCuts(String pinned) throws IOException {
+    return CutTopicPins.added(pinned);
+  }
+
+  /**
+   * Tells the brokers of an address that its topic has been cut, if one of these pinned sources
+   * shows that. Call it before {@link #pin}, which explains whatever is wrong with the address.
+   */
+  public void recallCuts(String address, List<String> others) throws IOException {
+    try {
+      CutTopicPins.recall(KafkaAddress.parse(address, OPTIONS), others);
+    } catch (KafkaFailure e) {
+      Groups.passIfNotAllowed(e);
+    } catch (IllegalArgumentException e) {
+      LOG.debug("The address is left to the submit: {}", e.getMessage());
+    }
   }
 
   @Override

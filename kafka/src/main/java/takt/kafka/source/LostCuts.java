@@ -18,7 +18,7 @@ import takt.kafka.Topics;
 /**
  * Finds input that an earlier job has cut, and whose cuts are not in the topic of cuts. A job that
  * read it could make other batches. Earlier jobs are known by their consumer groups, of which a
- * {@link DeletedJobs trace} outlasts them, and by the {@link ReachLog}.
+ * {@link DeletedJobs trace} outlasts them, and by the {@link CutMark}.
  */
 final class LostCuts {
   /**
@@ -35,8 +35,28 @@ final class LostCuts {
 
   private LostCuts() {}
 
-  /** By partition, how far any job has read the input. */
-  static Map<Integer, Long> readSoFar(
+  /**
+   * By partition, the offset before which a topic of cuts that begins now lacks earlier jobs' cuts.
+   * If the input has had such a topic, nothing says how far that one had come.
+   */
+  static Map<Integer, Long> beforeNewTopic(
+      Topics inputs, String input, int partitions, Topics cuts, String topicOfCuts)
+      throws IOException {
+    return CutMark.exists(cuts, topicOfCuts)
+        ? all(inputs, input, partitions)
+        : readSoFar(Groups.all(inputs), input);
+  }
+
+  /** By partition, the furthest that a job can have cut the input by now. */
+  static Map<Integer, Long> all(Topics inputs, String input, int partitions) throws IOException {
+    Map<Integer, Long> offsets = new HashMap<>();
+    Beginning.stableEnds(inputs, input, partitions)
+        .forEach(end -> offsets.put(offsets.size(), end));
+    return offsets;
+  }
+
+  /** By partition, how far the groups show that any job has read the input. */
+  private static Map<Integer, Long> readSoFar(
       Map<String, Map<TopicPartition, OffsetAndMetadata>> groups, String topic) throws IOException {
     Map<Integer, Long> offsets = new HashMap<>();
     reaches(groups, topic, home -> true)
@@ -47,13 +67,12 @@ final class LostCuts {
   /**
    * A message for the user if the login may not read earlier jobs' groups, which brokers then leave
    * out of their lists. A login whose cuts are kept elsewhere need only read the input, if it may
-   * read the {@link ReachLog} there.
+   * see the {@link CutMark} there.
    */
   static Optional<String> whyUnknown(Topics inputs, String topicId, Topics cuts, String topicOfCuts)
       throws IOException {
     try {
-      if (cuts.connection().equals(inputs.connection())
-          || !ReachLog.addTo(new HashMap<>(), cuts, topicOfCuts)) {
+      if (cuts.connection().equals(inputs.connection()) || !CutMark.isVisible(cuts, topicOfCuts)) {
         var unused = Groups.offsets(inputs, DeletedJobs.TRACE_PREFIX + topicId);
       }
       return Optional.empty();
@@ -93,13 +112,13 @@ final class LostCuts {
       }
     }
     Topics topics = cuts.links.topics();
-    ReachLog.addTo(read, topics, cuts.pin.topic());
     int logs = input.pinned.isRangeWithoutCuts() ? 0 : cuts.logs();
     if (logs == 0) {
       from.forEach(at -> refuseBefore(read.getOrDefault(at.partition(), 0L), at, BEFORE_TOPIC));
       return;
     }
     List<Topics.Offset> starts = topics.offsets(cuts.pin.topic(), logs, OffsetSpec.earliest());
+    Map<Integer, Long> expired = null;
     try (BrokerRequests wire = new BrokerRequests(cuts.pin.connection(), cuts.pin.topic())) {
       Fetches fetches =
           new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis);
@@ -111,10 +130,14 @@ final class LostCuts {
             continue;
           }
           if (start > 0) {
-            long lost =
-                first.stream().allMatch(CutEntry::isOffer)
-                    ? read.getOrDefault(at.partition(), 0L)
-                    : firstSealed(first, at.partition());
+            long lost = firstSealed(first, at.partition());
+            if (first.stream().noneMatch(CutEntry::isOfLiveJob)) {
+              expired = expired == null ? olderThanAllCuts(input, cuts) : expired;
+              lost =
+                  Math.max(
+                      read.getOrDefault(at.partition(), 0L),
+                      expired.getOrDefault(at.partition(), 0L));
+            }
             refuseBefore(lost, at, "they have expired from the topic of cuts");
           } else if (first.isEmpty()) {
             refuseBefore(read.getOrDefault(at.partition(), 0L), at, BEFORE_TOPIC);
@@ -126,8 +149,32 @@ final class LostCuts {
     }
   }
 
+  /**
+   * By partition, the offset before which records may have had cuts, in a log that has lost all its
+   * seals. Unless those have expired, that is any record.
+   */
+  private static Map<Integer, Long> olderThanAllCuts(InputTopic input, CutTopic cuts)
+      throws IOException {
+    String topic = input.pinned.topic();
+    int partitions = input.verify();
+    Map<Integer, Long> offsets = all(input.topics(), topic, partitions);
+    long keptMs =
+        Long.parseLong(
+            cuts.links.topics().settings(cuts.pin.topic()).getOrDefault("retention.ms", "-1"));
+    if (keptMs >= 0) {
+      long fromMs = Math.max(0, System.currentTimeMillis() - keptMs);
+      var young = TimeSearch.firstFrom(input.topics(), topic, partitions, input.hasGaps(), fromMs);
+      offsets.replaceAll(
+          (partition, end) ->
+              young.get(partition).offset() < 0
+                  ? end
+                  : Math.min(end, young.get(partition).offset()));
+    }
+    return offsets;
+  }
+
   static String explain(int partition, long from, long to, String why) {
-    return ("an earlier job has cut offsets %d to %d of the input's partition %d into batches, and"
+    return ("an earlier job may have cut offsets %d to %d of the input's partition %d into batches, and"
             + " those cuts are lost: %s. This job could put late records in other batches, and so"
             + " give other rows.")
         .formatted(from, to - 1, partition, why);
@@ -145,7 +192,7 @@ final class LostCuts {
   private static long firstSealed(List<CutEntry> entries, int partition) {
     for (CutEntry entry : entries) {
       Seal seal = entry.sealOf(partition);
-      if (seal != null && seal.offset() > 0) {
+      if (entry.isOfLiveJob() && seal != null && seal.offset() > 0) {
         return seal.offset();
       }
     }

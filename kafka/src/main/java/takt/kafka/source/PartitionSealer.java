@@ -41,9 +41,6 @@ final class PartitionSealer {
   /** Brokers refuse an entry whose timestamp is an hour ahead. */
   private static final long MAX_UNTIL_MS = 1_800_000;
 
-  /** How many seals are remembered. As text they must fit a consumer group's note, of 4 KiB. */
-  static final int REMEMBERED_SEALS = 150;
-
   private final CutRules rules;
   private final boolean neverCut;
 
@@ -73,9 +70,6 @@ final class PartitionSealer {
 
   /** The last seal, or else one that stands for the reader's start. */
   private Seal last;
-
-  /** The seals from its start up to {@link #last}, without a gap. */
-  private final Deque<Seal> earlier = new ArrayDeque<>();
 
   /** The highest offset that a stored seal has named, or -1 before the first seal. */
   private long storedOffset = -1;
@@ -180,9 +174,6 @@ final class PartitionSealer {
   void add(List<Seal> seals) {
     for (Seal seal : seals) {
       if (seal.timeMs() >= last.timeMs()) {
-        if (seal.timeMs() >= startMs) {
-          rememberLast();
-        }
         last = new Seal(Math.max(seal.offset(), last.offset()), seal.timeMs(), seal.implied());
         ahead.add(last);
         own.stored(last);
@@ -195,13 +186,6 @@ final class PartitionSealer {
   /** Hears that another reader wrote this seal. */
   void rivalSealed(Seal seal) {
     rivals.sealed(seal);
-  }
-
-  /** The last seals that it has taken. The first may stand for its start. */
-  List<Seal> lastSeals() {
-    List<Seal> seals = new ArrayList<>(earlier);
-    seals.add(lastFromStart());
-    return seals;
   }
 
   /** Whether only a further seal can let this batch be cut. */
@@ -369,17 +353,6 @@ final class PartitionSealer {
   /** Stands for the last seal until one has been read. */
   private Seal standIn(long offset) {
     return new Seal(offset, mayHaveHistory ? Math.min(startMs, rules.ownOriginMs()) : startMs);
-  }
-
-  private Seal lastFromStart() {
-    return last.timeMs() < startMs ? new Seal(last.offset(), startMs) : last;
-  }
-
-  private void rememberLast() {
-    if (earlier.size() == REMEMBERED_SEALS) {
-      earlier.removeFirst();
-    }
-    earlier.add(lastFromStart());
   }
 
   private long graceMs() {

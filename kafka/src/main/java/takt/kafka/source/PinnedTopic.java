@@ -30,8 +30,8 @@ import takt.kafka.RegistrySettings;
  * @param backlogEndMs see {@link TopicOrigin#firstSubmitMs}; 0 in version 1
  * @param gaps whether offsets may be missing, since the user has accepted compaction; null in
  *     version 1
- * @param cuts where the cuts are shared; null if the job keeps them to itself, and in version 1. A
- *     range only reads them.
+ * @param cuts where the cuts are shared; null if the job keeps them to itself, and in version 1
+ *     until they are pinned. A range only reads them.
  * @param range null unless the job ends
  * @param startMs each partition begins with its first record of this time or later; 0 if the job
  *     does not begin at a time, and before version 3
@@ -67,7 +67,7 @@ record PinnedTopic(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String firstRegistry,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takesKeyless,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> accepted) {
-  private static final int VERSION = 5;
+  static final int VERSION = 6;
 
   PinnedTopic {
     connection = ownCluster.isEmpty() ? connection : asTakt(connection);
@@ -86,7 +86,8 @@ record PinnedTopic(
   }
 
   String write() throws IOException {
-    return Pins.write(accepted == null ? 4 : VERSION, this);
+    boolean pinsCuts = cuts != null && cuts.topicId() != null;
+    return Pins.write(pinsCuts ? VERSION : accepted == null ? 4 : 5, this);
   }
 
   boolean usesRegistry() {
@@ -123,7 +124,7 @@ record PinnedTopic(
     if (range != null) {
       return null;
     }
-    return isVersion1() ? CutTopicSetup.ofVersion1(this) : cuts;
+    return cuts == null && isVersion1() ? CutTopicSetup.ofVersion1(this) : cuts;
   }
 
   Position start(int partition) {

@@ -353,13 +353,6 @@ final class ReaderPartitions {
     return new Proposal(batch, true, seals, untilMs);
   }
 
-  /** By partition, as in {@link PartitionSealer#lastSeals}. */
-  synchronized Map<Integer, List<Seal>> lastSeals() {
-    Map<Integer, List<Seal>> seals = new HashMap<>();
-    all.forEach((number, partition) -> seals.put(number, partition.sealer.lastSeals()));
-    return seals;
-  }
-
   long graceMs() {
     return rules.graceMs();
   }

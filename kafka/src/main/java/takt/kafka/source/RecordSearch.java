@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -41,6 +42,25 @@ final class RecordSearch implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /** The highest timestamp between two offsets, up to a limit; 0 for none. Empty if time is up. */
+  OptionalLong latestMs(int partition, long from, long to, long limitMs) throws IOException {
+    Cursor cursor = new Cursor(partition, from, gaps, Fetches.limitBytes(1));
+    long latestMs = 0;
+    while (cursor.offset() < to) {
+      List<TopicRecord> records =
+          System.nanoTime() - endNanos < 0 ? fetches.awaitRecords(cursor) : null;
+      if (records == null || (records.isEmpty() && cursor.offset() < to)) {
+        return OptionalLong.empty();
+      }
+      for (TopicRecord record : records) {
+        if (record.offset() < to && record.timeMs() <= limitMs) {
+          latestMs = Math.max(latestMs, record.timeMs());
+        }
+      }
+    }
+    return OptionalLong.of(latestMs);
   }
 
   /**

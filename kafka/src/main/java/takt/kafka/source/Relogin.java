@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
 import takt.api.connector.SourceContext;
@@ -85,20 +86,22 @@ final class Relogin {
       next = Pins.with(next, "", "cuts", cuts.acceptingLoss());
     }
     try (Topics topics = new Topics(toCuts)) {
-      if (!old.isRangeWithoutCuts() && topics.describe(cuts.topic()).isEmpty()) {
-        if (old.range() != null || !acceptsLoss) {
-          throw new IllegalArgumentException(topics.missing(cuts.topic()));
-        }
-        int logs = CutTopic.usualLogs(topics, old.firstOffsets().size());
-        var unused = topics.createIfMissing(cuts.topic(), logs, cuts.settings());
-      }
       int home = old.isRangeWithoutCuts() ? cuts.home() : topics.clusterId().hashCode();
       if (home != cuts.home()) {
         boolean isMoved = !toCuts.bootstrap().equals(cuts.connection().bootstrap());
-        if (!isMoved && !acceptsLoss && old.accepted() != null) {
+        if (!isMoved && !acceptsLoss && (old.accepted() != null || cuts.topicId() != null)) {
           throw new IllegalArgumentException(cuts.notHome());
         }
         next = Pins.with(next, "/cuts", "home", home);
+      }
+      if (old.range() == null) {
+        String id = topicOfCuts(topics, cuts, PinnedTopic.read(next), acceptsLoss);
+        // Under older semantics, some nodes may not read the id.
+        if (cuts.topicId() != null || job.semantics().atLeastV6()) {
+          next = CutTopicPins.withId(next, id);
+        }
+      } else if (!old.isRangeWithoutCuts() && topics.describe(cuts.topic()).isEmpty()) {
+        throw new IllegalArgumentException(topics.missing(cuts.topic()));
       }
     }
     boolean acceptsOtherAnswers = address.accepted().contains(DeedLog.RISK);
@@ -106,6 +109,28 @@ final class Relogin {
       next = Pins.with(next, "/cuts", "accepts_other_answers", acceptsOtherAnswers);
     }
     return Pins.with(next, "/cuts", "connection", toCuts);
+  }
+
+  /** The id of the topic with which the job goes on. That is another only if it accepts a loss. */
+  private static String topicOfCuts(
+      Topics topics, CutTopic.Pin cuts, PinnedTopic source, boolean acceptsLoss)
+      throws IOException {
+    TopicDescription found = topics.describe(cuts.topic()).orElse(null);
+    if (found != null && cuts.allows(found.topicId()) && CutLogStarts.haveBegun(topics, found)) {
+      return found.topicId().toString();
+    }
+    if (!acceptsLoss) {
+      throw new IllegalArgumentException(
+          "the job's cuts are lost: the brokers at %s have %s topic '%s'. To go on without them, add accept=%s to the address"
+              .formatted(
+                  topics.connection(),
+                  found == null ? "no" : "another",
+                  cuts.topic(),
+                  LostCuts.RISK));
+    }
+    try (InputTopic input = new InputTopic(source)) {
+      return CutLogStarts.afterLoss(topics, cuts, input).topicId().toString();
+    }
   }
 
   private static void requireSameEnd(KafkaAddress address, @Nullable TopicRange range) {

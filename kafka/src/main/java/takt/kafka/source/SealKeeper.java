@@ -144,8 +144,8 @@ final class SealKeeper {
 
   /** Makes one step of progress, with a brief poll of the wire. */
   void step() throws IOException {
+    cuts.verify(wire);
     incarnation.doubted();
-    cuts.requireHome(wire);
     if (logs.isEmpty()) {
       findLogs();
     }
@@ -334,10 +334,7 @@ final class SealKeeper {
       }
       if (log.task == Task.FIND_END && outcome.offset() == 0) {
         // A log's first entry must be the one that says which cuts are lost.
-        delays.failed(log.partition, "the cuts to be restored in " + wire + ", which is empty");
-        if (writer.exact() && isTimeToMend()) {
-          cuts.rescue(readers, incarnation.id());
-        }
+        delays.failed(log.partition, "the first entry of " + wire + ", which has been made anew");
         continue;
       }
       delays.end(log.partition);

@@ -14,7 +14,8 @@ import takt.api.connector.SourceReader;
 
 /**
  * Reads a {@link TopicRange} of a topic that other jobs have cut, as fast as it can, and makes the
- * batches that they made. Records that no job had cut at the submit go by their timestamps.
+ * batches that they made. Its {@linkplain RangeEndSeal submit} has sealed the rest. In a range of
+ * an earlier release, that rest goes by its timestamps.
  */
 final class SealedRangeReader implements SourceReader {
   private final class Partition {

@@ -62,10 +62,6 @@ final class SharedKeeper {
 
   private synchronized void fail(IOException cause) {
     failure = cause;
-    if (writer.exact()) {
-      // The next attempt's readers may open before these are closed.
-      readers.forEach(cuts::remember);
-    }
     readers.forEach(reader -> reader.fail(cause));
   }
 
@@ -78,7 +74,6 @@ final class SharedKeeper {
     private final CutTopic.Incarnation incarnation;
     private List<ReaderPartitions> served = readers;
     private SealKeeper keeper;
-    private boolean wasGone;
 
     Shifts(BrokerRequests wire) {
       this.wire = wire;
@@ -92,24 +87,7 @@ final class SharedKeeper {
         served = readers;
         keeper = new SealKeeper(cuts, wire, incarnation, served, writer, clockMs);
       }
-      try {
-        keeper.step();
-      } finally {
-        handInIfGone();
-      }
-    }
-
-    /**
-     * The job's next attempt may do without this process, and so cannot be left to hand in its
-     * seals.
-     */
-    private void handInIfGone() throws IOException {
-      boolean isGone =
-          wire.missesTopic() || (wire.knowsTopic() && !wire.topicId().equals(incarnation.id()));
-      if (isGone && !wasGone && writer.exact()) {
-        cuts.handIn(served);
-      }
-      wasGone = isGone;
+      keeper.step();
     }
 
     @Override

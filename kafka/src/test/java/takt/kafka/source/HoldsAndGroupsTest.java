@@ -258,7 +258,7 @@ class HoldsAndGroupsTest {
     try (ReaderRun run =
         new ReaderRun(
             SharedBroker.address(topic, "group=" + group),
-            pin -> pin.replace("\"version\":5", "\"version\":3"))) {
+            pin -> ReaderRun.ofVersion5(pin).replace("\"version\":5", "\"version\":3"))) {
       var offsets = Map.of(partition, Groups.noted(3, run.job.jobId()));
       ADMIN.alterConsumerGroupOffsets(group, offsets).all().get();
       run.until(10).report();

@@ -414,6 +414,12 @@ class InputSafetyTest {
     String added = ",\"start_ms\":0,\"first_witnesses\":null,\"time_units\":null}";
     assertThat(PinnedTopic.read(golden).write())
         .isEqualTo(golden.replace("\"version\":2", "\"version\":4").replaceAll("}$", added));
+    String version6 =
+        golden
+            .replace("\"version\":2", "\"version\":6")
+            .replace("false}}", "false,\"topic_id\":\"cut id\"}}");
+    assertThat(CutTopicPins.withId(golden, "cut id")).isEqualTo(version6);
+    assertThat(PinnedTopic.read(version6).write()).isEqualTo(version6.replaceAll("}$", added));
     CutEntry entry =
         new CutEntry(
             new TopicOrigin(3, 4), 2, 6, Map.of(1, new Seal(7, 100), 5, new Seal(0, 99)), 103, 50);

@@ -30,7 +30,7 @@ final class ReaderRun implements AutoCloseable {
   record Word(String text) {}
 
   final SourceContext job;
-  final String pinned;
+  String pinned;
   Source source;
   long originMs;
 
@@ -237,18 +237,29 @@ final class ReaderRun implements AutoCloseable {
     return this;
   }
 
-  /** Starts a new attempt, and one more if that still knew an earlier topic of cuts. */
+  /** Starts a new attempt. */
   ReaderRun recoverUntil(int count) throws IOException, InterruptedException {
-    try {
-      reopen();
-      return until(count);
-    } catch (IOException e) {
-      if (!String.valueOf(e.getMessage()).endsWith("made anew")) {
-        throw e;
-      }
-      reopen();
-      return until(count);
-    }
+    reopen();
+    return until(count);
+  }
+
+  /** Does what {@code takt reconnect} does. It goes on once it is reopened. */
+  ReaderRun reconnect(String options) throws IOException {
+    String address = SharedBroker.address(PinnedTopic.read(pinned).topic(), options);
+    return repinned(new KafkaSourceProvider().repin(pinned, address, job));
+  }
+
+  ReaderRun repinned(String next) throws IOException {
+    pinned = next;
+    moveToAnotherWorker();
+    return this;
+  }
+
+  /** A source as release 2b5a7ad3 stored it. */
+  static String ofVersion5(String pinned) {
+    return pinned
+        .replace("\"version\":6", "\"version\":5")
+        .replaceFirst("(\"accepts_loss\":\\w+),\"topic_id\":\"[^\"]*\"", "$1");
   }
 
   /** Cuts every batch that has opened by now. */

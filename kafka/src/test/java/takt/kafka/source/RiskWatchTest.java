@@ -91,7 +91,8 @@ class RiskWatchTest {
     return new ReaderRun(
         SharedBroker.address(topic, "accept=flush.messages"),
         pin ->
-            pin.replace("\"version\":5", "\"version\":4")
+            ReaderRun.ofVersion5(pin)
+                .replace("\"version\":5", "\"version\":4")
                 .replace(",\"accepted\":[\"flush.messages\"]", ""));
   }
 

@@ -113,6 +113,22 @@ public interface JobLoader {
     return null;
   }
 
+  /** Whether {@link #pinCuts} has something to add. This call does not block. */
+  default boolean lacksPinOfCuts(Endpoint source) {
+    return false;
+  }
+
+  /** Ties sources of an earlier release to the stored cuts that they use now. */
+  default Endpoint pinCuts(Endpoint source) throws IOException {
+    return source;
+  }
+
+  /**
+   * Lets a submission's sources know of the cuts that other jobs' sources have had, so that a loss
+   * of those shows. It comes before {@link #pin}.
+   */
+  default void recallCuts(Submission submission, List<Endpoint> others) throws IOException {}
+
   /** The first heritable cuts of a job's sources, and the job's number for their partition. */
   record InputCuts(HeritableCuts cuts, int partition) {}
 

@@ -203,11 +203,6 @@ public final class CombinedSource implements Source {
   }
 
   @Override
-  public void reached(List<Position> positions) throws IOException {
-    report(positions, Source::reached);
-  }
-
-  @Override
   public void released(List<Position> positions) throws IOException {
     report(positions, Source::released);
   }

@@ -90,6 +90,21 @@ public final class Loader implements JobLoader {
   }
 
   @Override
+  public boolean lacksPinOfCuts(Endpoint source) {
+    return StoredCuts.lackPin(source);
+  }
+
+  @Override
+  public Endpoint pinCuts(Endpoint source) throws IOException {
+    return StoredCuts.pin(source);
+  }
+
+  @Override
+  public void recallCuts(Submission submission, List<Endpoint> others) throws IOException {
+    StoredCuts.recall(submission, others);
+  }
+
+  @Override
   public List<String> landmarks(Endpoint source, List<Position> cuts) throws IOException {
     return Mirrors.landmarks(source, cuts);
   }

@@ -98,7 +98,6 @@ final class JobPublisher {
     reporter = next;
     reports.add(
         RepeatingTask.start(task("Reporting the progress"), TELL_EVERY_MS, next::tellCommitted));
-    reports.add(RepeatingTask.start(task("Reporting the reach"), TELL_EVERY_MS, next::tellReached));
     reports.add(
         RepeatingTask.start(task("Releasing the input"), RELEASE_EVERY_MS, next::tellReleased));
   }

@@ -20,8 +20,6 @@ final class Reporter {
   private final List<SinkFiller> sinks;
   private final Semaphore rounds = new Semaphore(0);
   private volatile long told = -1;
-  private long committedBefore = -1;
-  private long toldReached = -1;
 
   Reporter(JobLog log, Source source, List<SinkFiller> sinks) {
     this.log = log;
@@ -40,19 +38,6 @@ final class Reporter {
       told = done;
     }
     rounds.release();
-  }
-
-  /** Tells of committed batches that a sink has kept from {@link #tellCommitted} for a round. */
-  void tellReached() throws IOException {
-    long committed = log.head().committed();
-    if (committedBefore > Math.max(told, toldReached)) {
-      List<Position> cuts = log.cutsAfter(committed);
-      if (!cuts.isEmpty()) {
-        source.reached(cuts);
-      }
-      toldReached = committed;
-    }
-    committedBefore = committed;
   }
 
   /** Waits for the next {@link #tellCommitted} to end. */

@@ -21,6 +21,8 @@ public final class SimCuts implements HeritableCuts {
 
   private Consumer<Deed> beforeFiling = deed -> {};
   private long decidedMs;
+  private long latestDeedMs;
+  private boolean isDeleted;
   private boolean acceptsOtherAnswers;
 
   /** Has a job decide the cuts up to this time, or follow those that are decided. */
@@ -33,14 +35,17 @@ public final class SimCuts implements HeritableCuts {
 
   @Override
   public void file(Deed deed, long timeMs) {
+    requireTopic();
     beforeFiling.accept(deed);
     deeds.add(deed);
+    latestDeedMs = Math.max(latestDeedMs, timeMs);
     deed.forebears().forEach(job -> fencedAtMs.putIfAbsent(job, decidedMs));
   }
 
   @Override
   public Tail readFrom(long timeMs) {
-    return new Tail(List.copyOf(deeds), decidedMs);
+    requireTopic();
+    return new Tail(timeMs > latestDeedMs ? List.of() : List.copyOf(deeds), decidedMs);
   }
 
   @Override
@@ -53,7 +58,19 @@ public final class SimCuts implements HeritableCuts {
     return acceptsOtherAnswers;
   }
 
-  /** As when the topic is deleted, and a job restores the cuts. */
+  /** As when the topic is deleted. No job makes it again unasked. */
+  public void delete() {
+    loseDeeds();
+    isDeleted = true;
+  }
+
+  private void requireTopic() {
+    if (isDeleted) {
+      throw new IllegalStateException("the job's cuts are lost");
+    }
+  }
+
+  /** As when they have expired. */
   public void loseDeeds() {
     deeds.clear();
     fencedAtMs.clear();

@@ -111,12 +111,15 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
     long askedAtMs = term.context().clock().millis();
     CodeTrial codeTrial = new CodeTrial(term, submission.jar());
     AtomicBoolean keepsTime = new AtomicBoolean();
+    List<Endpoint> otherSources =
+        jobs.all().stream().map(job -> job.record().spec().source()).toList();
     Callable<Tried> trial =
         () -> {
           Settings asked =
               importer == null ? submission.settings() : importer.fit(submission.settings());
           Settings settings =
               asked.keyGroups() == Settings.AUTOMATIC ? asked.withKeyGroups(keyGroups) : asked;
+          term.context().loader().recallCuts(submission, otherSources);
           JobLoader.Pinned pinned = term.context().loader().pin(id, submission, code.semantics());
           if (importer != null && pinned.moved() != null) {
             importer.moveTo(pinned.moved());

@@ -106,7 +106,10 @@ public final class Deeds {
     }
     Deed deed = deedOf(heir.spec(), growth);
     HeritableCuts.Tail tail = fileAndRead(input, deed, timeMs, openMs(taken));
-    if (before(deed, tail).anyMatch(one -> supplants(one, deed.forebears()))) {
+    // A job looks only for recent bids, so a change that came long after this one may have won.
+    List<Deed> late = input.cuts().readFrom(timeMs + ArchiveTuning.RECENT_DEEDS_MS / 2).deeds();
+    if (before(deed, tail).anyMatch(one -> supplants(one, deed.forebears()))
+        || outdate(before(deed, tail).filter(late::contains).toList(), taken)) {
       return OptionalLong.empty();
     }
     // Where the forebear has left no cuts, as in a mirror, only the submit tells how far it came.
