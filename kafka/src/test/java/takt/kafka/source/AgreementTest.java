@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -26,9 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
-import takt.api.connector.SourceReader;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** Jobs on one topic make the same batches, or one of them is refused. */
 @Timeout(120)
@@ -79,90 +76,64 @@ class AgreementTest {
   }
 
   @Test
-  void twoRunningJobsBothGoOnAndAgreeAfterTheCutsAreDeleted() throws Exception {
+  void allJobsStopByNameOnceTheCutsAreDeletedAndGoOnWhenThatIsAccepted() throws Exception {
     String topic = newTopic(1);
     try (ReaderRun behind = new ReaderRun(topic, "").untilNow();
         ReaderRun ahead = overtake(behind, topic)) {
       deleteCuts(topic);
+      assertStops(behind);
+      assertStops(ahead);
+      assertThat(TOPICS.exists(cutsOf(topic))).isFalse();
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> ahead.reconnect(""))
+          .withMessageContaining(ACCEPT);
+
+      ahead.reconnect(ACCEPT).reopen();
+      assertStops(behind);
+      behind.reconnect(ACCEPT).recoverUntil(2).untilNow();
+      ahead.untilNow();
       send(topic, 0, ahead.originMs, "later");
-      FutureTask<ReaderRun> other = new FutureTask<>(() -> ahead.recoverUntil(3));
-      new Thread(other).start();
-      assertThat(behind.recoverUntil(3).records).isEqualTo(other.get().records);
+
+      assertThat(behind.until(3).values()).containsExactly("first", "late", "later");
+      assertThat(ahead.until(3).records.get(2)).isEqualTo(behind.records.get(2));
+      assertRefused(topic);
     }
   }
 
   @Test
-  void alsoIfTheJobAheadGoesOnWithoutTheWorkerThatHasItsSeals() throws Exception {
+  void anAcceptedLossDoesNotCoverTheNext() throws Exception {
     String topic = newTopic(1);
-    try (ReaderRun behind = new ReaderRun(topic, "").untilNow();
-        ReaderRun ahead = overtake(behind, topic)) {
-      deleteCuts(topic);
-      SourceReader stuck = ahead.reopenWith(1);
-      while (!stuck.waitingFor().contains("which is missing")) {
-        boolean unused = stuck.ready(ahead.nextBatch());
-        Thread.sleep(10);
+    try (ReaderRun run = withALateRecord(topic, ACCEPT)) {
+      for (int loss = 0; loss < 2; loss++) {
+        run.pause();
+        deleteCuts(topic);
+        assertStops(run);
+        run.reconnect(ACCEPT).reopen();
+        run.untilNow();
       }
-      ahead.moveToAnotherWorker();
-      send(topic, 0, ahead.originMs, "later");
-      FutureTask<ReaderRun> other = new FutureTask<>(() -> ahead.recoverUntil(3));
-      new Thread(other).start();
-      assertThat(behind.recoverUntil(3).records).isEqualTo(other.get().records);
     }
   }
 
-  /** Its coordinator counts the partitions meanwhile, which gives the signs of life. */
+  /** Its coordinator may be away. */
   @Test
-  void alsoIfItsRecoveryOutlastsTheWaitForAJobThatIsDown() throws Exception {
+  void aWorkerUsesNoTopicOfCutsThatASubmitHasMadeAnew() throws Exception {
     String topic = newTopic(1);
-    try (ReaderRun behind = new ReaderRun(topic, "").untilNow();
-        ReaderRun ahead = overtake(behind, topic)) {
+    try (ReaderRun run = withALateRecord(topic, "")) {
+      run.moveToAnotherWorker();
       deleteCuts(topic);
-      send(topic, 0, ahead.originMs, "later");
-      FutureTask<ReaderRun> other = new FutureTask<>(() -> behind.recoverUntil(3));
-      new Thread(other).start();
-      for (int second = 0; second < 18; second++) {
-        assertThat(ahead.source.partitions()).isOne();
-        Thread.sleep(1_000);
-      }
-      assertThat(ahead.recoverUntil(3).records).isEqualTo(other.get().records);
-    }
-  }
+      new ReaderRun(topic, "start=latest").untilNow().close();
 
-  @Test
-  void aSealThatAnEarlierRescueLeftOutDoesNotComeBack() {
-    List<Seal> stale = List.of(new Seal(1, 100), new Seal(2, 200), new Seal(3, 310));
-    List<Seal> followed = List.of(new Seal(2, 200), new Seal(5, 300), new Seal(6, 400));
-    assertThat(SealRuns.joined(List.of(stale, followed)))
-        .containsExactly(new Seal(1, 100), new Seal(2, 200), new Seal(5, 300), new Seal(6, 400));
-  }
-
-  @Test
-  void sealsOfSeveralReadersAreJoinedUpToAGap() {
-    Seal[] all = {
-      new Seal(1, 100), new Seal(2, 200), new Seal(2, 300), new Seal(5, 400), new Seal(6, 500)
-    };
-    List<Seal> behind = List.of(all[0], all[1]);
-    List<Seal> moved = List.of(new Seal(1, 150), all[1], all[2], all[3]);
-    List<Seal> ahead = List.of(new Seal(4, 400), all[3], all[4]);
-    assertThat(SealRuns.joined(List.of(ahead, behind, moved))).containsExactly(all);
-    assertThat(SealRuns.joined(List.of(ahead, behind))).isEqualTo(ahead);
-  }
-
-  @Test
-  void ifTheJobAheadIsDownTheOtherFailsByNameUntilItAcceptsTheLoss() throws Exception {
-    String topic = newTopic(1);
-    try (ReaderRun behind = new ReaderRun(topic, "").untilNow()) {
-      overtake(behind, topic).close();
-      deleteCuts(topic);
-      assertThatThrownBy(() -> behind.recoverUntil(2))
+      run.reopenWith(1);
+      assertThatThrownBy(run::untilNow)
           .isInstanceOf(InputLostException.class)
-          .hasMessageContainingAll("cuts are lost", "takt reconnect");
-      String address = SharedBroker.address(topic, ACCEPT);
-      String accepting = new KafkaSourceProvider().repin(behind.pinned, address, behind.job);
-      try (ReaderRun resumed = new ReaderRun(address, unused -> accepting)) {
-        assertThat(resumed.until(2).values()).containsExactly("first", "late");
-      }
+          .hasMessageContaining("made anew");
     }
+  }
+
+  private static void assertStops(ReaderRun run) {
+    assertThatThrownBy(run::reopen)
+        .isInstanceOf(InputLostException.class)
+        .hasMessageContainingAll("cuts are lost", "takt reconnect", ACCEPT);
   }
 
   @Test
@@ -399,24 +370,6 @@ class AgreementTest {
     try (ReaderRun backfill = new ReaderRun(untraced, "").until(2)) {
       assertThat(backfill.records).hasSize(2);
       assertThat(gapBatches(backfill)).as("by their timestamps").isZero();
-    }
-  }
-
-  @Test
-  @KnownBug(id = "N811", failsWith = "cuts are lost")
-  void aJobThatIsFarBehindAnotherGoesOnAfterTheCutsAreDeleted() throws Exception {
-    String topic = newTopic(1);
-    try (ReaderRun behind = new ReaderRun(topic, "").untilNow();
-        ReaderRun ahead = overtake(behind, topic)) {
-      ahead.moveToAnotherWorker(); // It then has as few of the seals as after 150 batches.
-      deleteCuts(topic);
-      FutureTask<ReaderRun> other = new FutureTask<>(() -> ahead.recoverUntil(2).untilNow());
-      new Thread(other).start();
-      try {
-        assertThat(behind.recoverUntil(2).records).hasSize(2);
-      } finally {
-        other.cancel(true);
-      }
     }
   }
 

@@ -261,13 +261,13 @@ class CutsTest {
   }
 
   @Test
-  void aJobGoesOnIfItsCutsAreDeletedAndTheyCanBeKeptOnOtherBrokers() throws Exception {
+  void aJobGoesOnOnceTheLossOfItsCutsIsAcceptedAndTheyCanBeKeptOnOtherBrokers() throws Exception {
     String topic = newTopic(1);
     try (ReaderRun run = new ReaderRun(topic, "cuts=" + SharedBroker.BOOTSTRAP).untilNow()) {
       String cuts = CutTopicSetup.name(TOPICS.describe(topic).orElseThrow());
       SharedBroker.deleteTopic(cuts);
-      run.source.partitions();
-      assertThatIOException().isThrownBy(() -> run.until(2)).withMessageContaining("made anew");
+      assertThatIOException().isThrownBy(run.source::partitions).withMessageContaining("deleted");
+      run.reconnect("accept=lost_cuts");
       send(topic, 0, past, "late");
       run.reopen();
       assertThat(run.until(1).values()).containsExactly("late");
@@ -293,9 +293,9 @@ class CutsTest {
               "offsets 0 to 0 of the input's partition 0", "accept=lost_cuts");
       assertThatThrownBy(() -> behind.recoverUntil(1))
           .isInstanceOf(InputLostException.class)
-          .hasMessageContaining("offsets 0 to 0");
+          .hasMessageContaining("cuts are lost");
       send(topic, 0, past, "later");
-      live.recoverUntil(2).report();
+      live.reconnect("accept=lost_cuts").recoverUntil(2).report();
       Groups.delete(TOPICS, "takt-" + live.job.jobName());
       assertThatIllegalArgumentException().isThrownBy(() -> new ReaderRun(topic, ""));
       try (ReaderRun accepting = new ReaderRun(topic, "accept=lost_cuts").until(2);

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Timeout;
 import takt.api.connector.HeritableCuts;
 import takt.api.connector.HeritableCuts.Deed;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** A forebear makes no cut that was decided after its heir's deed. */
 @Timeout(120)
@@ -79,33 +78,34 @@ class DeedLogTest {
     }
   }
 
+  /** The deed of a restored job may have gone with them. */
   @Test
-  void aJobAtRestFilesItsDeedThoughTheCutsWereDeletedAndThenGoesOn() throws Exception {
+  void aJobAtRestFilesNoDeedOnceTheCutsAreDeletedUntilThatIsAccepted() throws Exception {
     String topic = newTopic(1);
     send(topic, 0, System.currentTimeMillis(), "a");
+    new ReaderRun(topic, "").close();
     try (ReaderRun run = new ReaderRun(topic, "").until(1).report()) {
       run.moveToAnotherWorker();
-      SharedBroker.deleteTopic(requireNonNull(PinnedTopic.read(run.pinned).cuts()).topic());
+      String cuts = requireNonNull(PinnedTopic.read(run.pinned).cuts()).topic();
+      SharedBroker.deleteTopic(cuts);
       Deed deed = new Deed(run.job.jobId(), 1, 0, List.of());
 
-      cutsOf(run).file(deed, System.currentTimeMillis());
+      assertNeitherFilesNorReads(run, deed);
+      assertThat(SharedBroker.TOPICS.exists(cuts)).isFalse();
+      new ReaderRun(topic, "start=latest").close();
+      assertNeitherFilesNorReads(run, deed);
 
+      cutsOf(run.reconnect("accept=lost_cuts")).file(deed, System.currentTimeMillis());
       assertThat(cutsOf(run).readFrom(run.originMs).deeds()).containsExactly(deed);
       send(topic, 0, System.currentTimeMillis(), "b");
       assertThat(run.recoverUntil(2).values()).containsExactly("a", "b");
     }
   }
 
-  @Test
-  @KnownBug(id = "R4-T36", failsWith = "have yet to be restored")
-  void soDoesOneThatSharesItsInput() throws Exception {
-    String topic = newTopic(1);
-    new ReaderRun(topic, "").close();
-    try (ReaderRun run = new ReaderRun(topic, "").untilNow()) {
-      run.moveToAnotherWorker();
-      SharedBroker.deleteTopic(requireNonNull(PinnedTopic.read(run.pinned).cuts()).topic());
-      assertThat(fence(run)).as("no batch is decided").isNegative();
-    }
+  private static void assertNeitherFilesNorReads(ReaderRun run, Deed deed) {
+    assertThatThrownBy(() -> cutsOf(run).file(deed, System.currentTimeMillis()))
+        .hasMessageContaining("cuts are lost");
+    assertThatThrownBy(() -> cutsOf(run).readFrom(0)).hasMessageContaining("cuts are lost");
   }
 
   private static long fence(ReaderRun forebear) throws IOException {

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -141,7 +143,7 @@ class SealedRangeTest {
   }
 
   @Test
-  void aRangeOfATopicWithoutCutsMakesNoneAndCanBeReconnected() throws Exception {
+  void aRangeOfAnEmptyTopicMakesNoCutsAndCanBeReconnected() throws Exception {
     String topic = newTopic(1);
     try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd()) {
       String address = SharedBroker.address(topic, "end=latest");
@@ -152,32 +154,120 @@ class SealedRangeTest {
   }
 
   @Test
-  void aRangeIsRefusedUntilItAgreesWithAJobThatCutsItsRecordsLater() throws Exception {
+  void aJobFollowsARangeOverARecordThatIsStampedInTheFuture() throws Exception {
     String topic = newTopic(1);
     long nowMs = System.currentTimeMillis();
     send(topic, 0, nowMs - 60_000, "old");
     send(topic, 0, nowMs + 20_000, "in the future");
-    assertThatThrownBy(() -> new ReaderRun(topic, "end=latest").close())
-        .hasMessageContaining("offset 1 of partition 0 is stamped in the future");
-    try (ReaderRun live = new ReaderRun(topic, "").until(2);
-        ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd()) {
+    try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd();
+        ReaderRun live = new ReaderRun(topic, "").until(2)) {
       assertThat(range.records).as("the range's batches").isEqualTo(live.records);
     }
   }
 
+  /** Each of that job's seals is later than any that the range has seen. */
   @Test
-  void aRangeFromAnExportIsRefusedLikewiseUnlessItKeepsItsEnd() throws Exception {
+  void alsoOneThatRunsAndHoldsTheRecordBack() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
+      send(topic, 0, System.currentTimeMillis() + 28_000, "in the future");
+      FutureTask<ReaderRun> running = new FutureTask<>(() -> live.until(1));
+      new Thread(running).start();
+      try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd()) {
+        assertThat(range.records).isEqualTo(running.get().records);
+      }
+    }
+  }
+
+  @Test
+  void alsoARangeFromAnExportUnlessItKeepsItsEnd() throws Exception {
     String topic = newTopic(1);
     send(topic, 0, System.currentTimeMillis(), "cut");
     try (ReaderRun live = new ReaderRun(topic, "").until(1);
         ReaderRun range = new ReaderRun(topic, "end=latest")) {
       live.pause();
       send(topic, 0, System.currentTimeMillis() + 28_000, "in the future");
-      assertThatThrownBy(() -> live.heir("end=latest", true).close())
-          .hasMessageContaining("offset 1 of partition 0 is stamped in the future");
+      try (ReaderRun heir = live.heir("end=latest", true).untilEnd()) {
+        assertThat(heir.records).containsExactly(live.recoverUntil(2).records.get(1));
+      }
       try (ReaderRun heir = range.heir("end=latest", true).untilEnd()) {
         assertThat(heir.values()).containsExactly("cut");
       }
+    }
+  }
+
+  /** The last record of each part is a late one, so the seal's time is not its timestamp. */
+  @ParameterizedTest
+  @ValueSource(longs = {10, LatestTimes.FEW_RECORDS + 10})
+  void itsSealMakesNoRecordLateNorAnyHistoryThatIsLoadedAfterIt(long count) throws Exception {
+    String topic = newTopic(3);
+    long startMs = System.currentTimeMillis() / 1000 * 1000 - 3_600_000;
+    List<String> expected = new ArrayList<>();
+    for (int part = 0; part < 2; part++) {
+      try (var producer = SharedBroker.producer(Map.of())) {
+        for (long i = 0; i <= count; i++) {
+          long atMs = part * 10_000 + Math.min(i, count - 1) * 1_000 / count;
+          long stampMs = i == count ? startMs : startMs + atMs;
+          var unused = producer.send(record(topic, 1, stampMs, "r" + i));
+          expected.add(atMs / ReaderRun.INTERVAL_MS + " 1 r" + i);
+        }
+      }
+      try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd()) {
+        assertThat(range.records).isEqualTo(expected);
+      }
+    }
+    try (ReaderRun live = new ReaderRun(topic, "").until(expected.size())) {
+      assertThat(live.records).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void whereBrokersStampTheStampsStillDecideOnBothSidesOfItsEnd() throws Exception {
+    String topic = SharedBroker.newName();
+    new ReaderRun(topic, "partitions=1&cuts=none").close();
+    for (int i = 0; i < 3; i++) {
+      send(topic, 0, 1, "r" + i);
+      new ReaderRun(topic, "end=latest").untilEnd().close();
+    }
+    try (ReaderRun live = new ReaderRun(topic, "").until(3)) {
+      assertThat(live.records)
+          .isEqualTo(
+              SharedBroker.consume(topic).stream()
+                  .map(
+                      its ->
+                          (its.timestamp() - live.originMs) / ReaderRun.INTERVAL_MS
+                              + " 0 r"
+                              + its.offset())
+                  .toList());
+    }
+  }
+
+  @Test
+  void aLoginThatMayOnlyReadTakesARangeOfWhatIsCutOrGoesByTimestamps() throws Exception {
+    String topic = newTopic(1);
+    send(topic, 0, System.currentTimeMillis(), "cut");
+    new ReaderRun(topic, "").until(1).untilNow().close();
+    String cuts = CutTopicSetup.name(TOPICS.describe(topic).orElseThrow());
+    var resource = new ResourcePattern(ResourceType.TOPIC, cuts, PatternType.LITERAL);
+    var all = new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW);
+    var write = new AccessControlEntry("User:*", "*", AclOperation.WRITE, AclPermissionType.DENY);
+    var acls = List.of(new AclBinding(resource, all), new AclBinding(resource, write));
+    SharedBroker.ADMIN.createAcls(acls).all().get();
+    while (!TOPICS
+        .lacking(cuts, Set.of(AclOperation.READ, AclOperation.WRITE))
+        .equals(List.of(AclOperation.WRITE))) {
+      Thread.sleep(10);
+    }
+    try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd()) {
+      assertThat(range.values()).containsExactly("cut");
+    }
+
+    send(topic, 0, System.currentTimeMillis(), "uncut");
+
+    assertThatThrownBy(() -> new ReaderRun(topic, "end=latest").close())
+        .hasMessageContainingAll("Write", "cuts=none");
+    try (ReaderRun range = new ReaderRun(topic, "end=latest&cuts=none").untilEnd()) {
+      assertThat(range.values()).containsExactly("cut", "uncut");
     }
   }
 
@@ -255,7 +345,7 @@ class SealedRangeTest {
   }
 
   @Test
-  void aRangeWaitsForATimestampThatIsALittleAhead() throws Exception {
+  void aJobFollowsARangeOverATimestampThatIsALittleAhead() throws Exception {
     String topic = newTopic(1);
     send(topic, 0, System.currentTimeMillis() - 60_000, "old");
     send(topic, 0, System.currentTimeMillis() + 2_000, "from a fast clock");
@@ -266,7 +356,6 @@ class SealedRangeTest {
   }
 
   @Test
-  @KnownBug(id = "E3", failsWith = "[the range's batches]")
   void aRangeAgreesWithASealThatAFrozenWorkerSendsAfterItsSubmit() throws Exception {
     String topic = newTopic(1);
     try (ReaderRun live = new ReaderRun(topic, "").untilNow().untilNow()) {

@@ -11,14 +11,18 @@ import static takt.kafka.SharedBroker.send;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -26,14 +30,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import takt.api.connector.Position;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Source;
 import takt.connectors.Pins;
+import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaConnection;
 import takt.kafka.SharedBroker;
 import takt.kafka.Topics;
-import takt.knownbugs.KnownBug;
 
 /** Cuts and traces that a job cannot see do not count as absent. */
 @Timeout(120)
@@ -52,9 +55,6 @@ class UnknownCutsTest {
       assertThat(live.source.partitions()).as("while its cuts are whole").isOne();
       deleteCuts(pinned);
 
-      assertThatThrownBy(live.source::partitions)
-          .isInstanceOf(IOException.class)
-          .hasMessageContaining(THE_ACL);
       for (String options : List.of("", "end=latest")) {
         assertThatThrownBy(() -> new ReaderRun(topic, options).close())
             .hasMessageContaining(THE_ACL);
@@ -94,23 +94,72 @@ class UnknownCutsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T15", failsWith = "[the refusal of the other cluster]")
-  void alsoFromAJobOfTheLastRelease(@TempDir Path dir) throws Exception {
-    try (ReaderRun live = new ReaderRun(newTopic(1), "");
+  void alsoFromAJobWhoseHomeMayBeStaleUnlessItHasMovedThere(@TempDir Path dir) throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun live = new ReaderRun(topic, "");
         PlainKafka other = new PlainKafka(dir);
         Topics there = new Topics(new KafkaConnection(other.bootstrap, Map.of()))) {
       String misled =
-          Pins.with(live.pinned, "/cuts", "connection", there.connection())
+          Pins.with(ReaderRun.ofVersion5(live.pinned), "/cuts", "connection", there.connection())
               .replace("\"version\":5", "\"version\":4")
-              .replace(",\"accepted\":[]", "");
+              .replaceFirst(",\"accepted\":\\[[^]]*]", "");
       CutTopic.Pin cuts = requireNonNull(PinnedTopic.read(misled).cuts());
-      var unused = there.createIfMissing(cuts.topic(), 1, cuts.settings());
+      var theirs = there.createIfMissing(cuts.topic(), 1, cuts.settings());
+      CutLogStarts.begin(there, theirs, new TopicOrigin(1, 2), Map.of());
 
-      try (Source source = provider.open(misled, live.job)) {
-        assertThat(String.valueOf(catchThrowable(source::partitions)))
-            .as("the refusal of the other cluster")
-            .contains("another Kafka cluster");
+      live.repinned(misled);
+      assertThatThrownBy(live.source::partitions).hasMessageContaining("another Kafka cluster");
+      assertThatThrownBy(() -> provider.pinCuts(misled))
+          .hasMessageContaining("another Kafka cluster");
+      live.reopenWith(1);
+      assertThatThrownBy(live::untilNow).hasMessageContaining("another Kafka cluster");
+
+      try (var wire = new BrokerRequests(there.connection(), cuts.topic())) {
+        var own = new CutEntry(cuts.origin(), 1, 1, Map.of(0, new Seal(0, live.originMs)), 0, 50);
+        PlainWrites.append(wire, there.connection(), 0, own.toRecord(live.originMs));
       }
+      live.reopen();
+      live.untilNow();
+      CutTopic.Pin moved = requireNonNull(PinnedTopic.read(provider.pinCuts(misled)).cuts());
+      assertThat(moved.topicId()).isEqualTo(theirs.topicId().toString());
+      assertThat(moved.home()).isEqualTo(there.clusterId().hashCode());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aJobOfAnEarlierReleaseGetsItsPinAndGoesOn(int version) throws Exception {
+    String topic = newTopic(1);
+    send(topic, 0, System.currentTimeMillis(), "a");
+    try (ReaderRun old =
+        version == 1
+            ? ReaderRun.ofVersion1(topic)
+            : new ReaderRun(SharedBroker.address(topic, ""), ReaderRun::ofVersion5)) {
+      assertThat(provider.lacksPinOfCuts(old.until(1).pinned)).isTrue();
+
+      old.repinned(provider.pinCuts(old.pinned));
+
+      assertThat(provider.lacksPinOfCuts(old.pinned)).isFalse();
+      assertThat(Pins.version(old.pinned)).isEqualTo(6);
+      send(topic, 0, System.currentTimeMillis(), "b");
+      assertThat(old.recoverUntil(2).values()).containsExactly("a", "b");
+      old.pause();
+      deleteCuts(PinnedTopic.read(old.pinned));
+      new ReaderRun(topic, "start=latest").close();
+      assertThatThrownBy(old::reopen).hasMessageContaining("cuts are lost");
+      old.reconnect("accept=lost_cuts").reopen();
+      old.untilNow();
+    }
+  }
+
+  @Test
+  void oneWithoutItsPinMakesNoTopicOfCutsEither() throws Exception {
+    String address = SharedBroker.address(newTopic(1), "");
+    try (ReaderRun old = new ReaderRun(address, ReaderRun::ofVersion5).untilNow()) {
+      old.pause();
+      deleteCuts(PinnedTopic.read(old.pinned));
+      assertThatThrownBy(old::reopen).hasMessageContaining("cuts are lost");
+      assertThatThrownBy(() -> provider.pinCuts(old.pinned)).hasMessageContaining("cuts are lost");
     }
   }
 
@@ -130,29 +179,26 @@ class UnknownCutsTest {
         .hasMessageContaining("those cuts are lost");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"ALL", "READ"})
-  void aLoginWithRightsOnlyOnTheCutsGoesByTheGroups(AclOperation denied) throws Exception {
+  @Test
+  void aLoginWithRightsOnlyOnTheCutsGoesOnAndSubmitsNoNewJob() throws Exception {
     String topic = newTopic(1);
     send(topic, 0, System.currentTimeMillis(), "cut");
     String elsewhere = "cuts=%1$s,%1$s".formatted(TOPICS.connection().bootstrap());
-    try (ReaderRun live = new ReaderRun(topic, elsewhere).until(1).report()) {
-      live.pause();
+    try (ReaderRun live =
+        new ReaderRun(SharedBroker.address(topic, elsewhere), ReaderRun::ofVersion5)) {
+      live.until(1).untilNow().report().pause();
       PinnedTopic pinned = PinnedTopic.read(live.pinned);
-      String cuts = requireNonNull(pinned.cuts()).topic();
-      deny(
-          ResourceType.TOPIC, cuts.replace(CutTopicSetup.PREFIX, DeletedJobs.TRACE_PREFIX), denied);
-      while (ReachLog.addTo(new HashMap<>(), TOPICS, cuts)) {
+      deny(ResourceType.TOPIC, traceOf(pinned), AclOperation.ALL);
+      while (CutMark.isVisible(TOPICS, requireNonNull(pinned.cuts()).topic())) {
         Thread.sleep(10);
       }
       try (ReaderRun range = new ReaderRun(topic, elsewhere + "&end=latest").untilEnd()) {
         assertThat(range.records).isEqualTo(live.records);
       }
-      deleteCuts(pinned);
-      assertThat(live.source.partitions()).isOne();
-      assertThatThrownBy(() -> new ReaderRun(topic, elsewhere).close())
-          .hasMessageContaining("those cuts are lost");
+      assertThat(live.repinned(provider.pinCuts(live.pinned)).source.partitions()).isOne();
 
+      assertThatThrownBy(() -> new ReaderRun(topic, elsewhere).close())
+          .hasMessageContaining("on topics that start with takt-");
       deny(DeletedJobs.TRACE_PREFIX + pinned.topicId());
       assertThatThrownBy(() -> new ReaderRun(topic, elsewhere).close())
           .hasMessageContaining(THE_ACL);
@@ -170,34 +216,83 @@ class UnknownCutsTest {
   }
 
   @Test
-  @KnownBug(id = "E1", failsWith = "[the backfill's refusal]")
-  void alsoIfTheTraceIsDeletedToo() throws Exception {
+  void alsoIfTheMarkIsDeletedTooAndAJobOfTheClusterHasHadTheCuts() throws Exception {
     String topic = newTopic(1);
     PinnedTopic pinned = readByAJobWhoseGroupsHaveExpired(topic);
     deleteCuts(pinned);
     SharedBroker.deleteTopic(traceOf(pinned));
 
+    provider.recallCuts(SharedBroker.address(topic, ""), List.of(pinned.write()));
+
     assertNoBackfillOf(topic);
   }
 
-  /** While a sink is away, the source hears what is reached, and nothing of what is committed. */
+  /** All is then as if no job had read the topic. */
   @Test
-  @KnownBug(id = "R4-T59", failsWith = "[the backfill's refusal]")
-  void aLossShowsThoughTheSinkIsAwayAndTheLoginMayWriteNoTrace() throws Exception {
+  void withoutSuchAJobNewJobsAreTakenAndAgree() throws Exception {
+    String topic = newTopic(1);
+    PinnedTopic pinned = readByAJobWhoseGroupsHaveExpired(topic);
+    deleteCuts(pinned);
+    SharedBroker.deleteTopic(traceOf(pinned));
+
+    try (ReaderRun unrelated = new ReaderRun(newTopic(1), "")) {
+      provider.recallCuts(SharedBroker.address(topic, ""), List.of(unrelated.pinned));
+    }
+
+    try (ReaderRun first = new ReaderRun(topic, "").until(1).untilNow()) {
+      send(topic, 0, first.originMs, "late");
+      first.until(2);
+      try (ReaderRun second = new ReaderRun(topic, "").until(2)) {
+        assertThat(second.records).isEqualTo(first.records);
+      }
+    }
+  }
+
+  /** As when its sink is away, or the cuts go just after the commit. */
+  @Test
+  void aLossShowsThoughTheJobHasReportedNothing() throws Exception {
     String topic = newTopic(1);
     send(topic, 0, System.currentTimeMillis(), "cut");
     PinnedTopic pinned;
     try (ReaderRun live = new ReaderRun(topic, "").until(1)) {
       pinned = PinnedTopic.read(live.pinned);
-      deny(ResourceType.TOPIC, traceOf(pinned), AclOperation.ALL);
-      while (ReachLog.addTo(new HashMap<>(), TOPICS, requireNonNull(pinned.cuts()).topic())) {
-        Thread.sleep(10);
-      }
-      var unused = catchThrowable(() -> live.source.reached(live.positions()));
     }
     deleteCuts(pinned);
 
     assertNoBackfillOf(topic);
+    assertThatThrownBy(() -> new ReaderRun(topic, "end=latest").close())
+        .hasMessageContaining("those cuts are lost");
+  }
+
+  /** Cuts outlast their records, so younger records have had none. */
+  @Test
+  void cutsThatHaveAllExpiredBarOnlyRecordsThatAreAsOld() throws Exception {
+    for (long ageMs : List.of(0L, Duration.ofDays(400).toMillis())) {
+      String topic = newTopic(1);
+      String cuts;
+      try (ReaderRun idle = new ReaderRun(topic, "").untilNow()) {
+        cuts = requireNonNull(PinnedTopic.read(idle.pinned).cuts()).topic();
+      }
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, cuts);
+      var kept = new ConfigEntry("retention.ms", "86400000");
+      var set = new AlterConfigOp(kept, AlterConfigOp.OpType.SET);
+      ADMIN.incrementalAlterConfigs(Map.of(resource, List.of(set))).all().get();
+      while (!kept.value().equals(TOPICS.settings(cuts).get(kept.name()))) {
+        Thread.sleep(10);
+      }
+      var all = Map.of(new TopicPartition(cuts, 0), RecordsToDelete.beforeOffset(-1));
+      ADMIN.deleteRecords(all).all().get();
+      send(topic, 0, System.currentTimeMillis() - ageMs, "a");
+
+      if (ageMs > 0) {
+        assertNoBackfillOf(topic);
+      } else {
+        try (ReaderRun range = new ReaderRun(topic, "end=latest").untilEnd();
+            ReaderRun live = new ReaderRun(topic, "").until(1)) {
+          assertThat(range.records).isEqualTo(live.records);
+        }
+      }
+    }
   }
 
   private static void assertNoBackfillOf(String topic) {
@@ -224,23 +319,6 @@ class UnknownCutsTest {
       }
     }
     return pinned;
-  }
-
-  @Test
-  void theTraceKeepsTheFurthestOffsetsWhileASlowerJobWritesOn() throws Exception {
-    String input = SharedBroker.newName();
-    String cuts = CutTopicSetup.PREFIX + input;
-    try (ReachLog slow = new ReachLog(TOPICS.connection(), cuts);
-        ReachLog ahead = new ReachLog(TOPICS.connection(), cuts)) {
-      for (int offset = 1; offset <= 100; offset++) {
-        slow.raiseTo(List.of(new Position(0, offset, 0), new Position(1, offset, 0)));
-        ahead.raiseTo(List.of(new Position(1, 500, 0)));
-      }
-    }
-    Map<Integer, Long> read = new HashMap<>();
-    ReachLog.addTo(read, TOPICS, cuts);
-    assertThat(read).isEqualTo(Map.of(0, 100L, 1, 500L));
-    assertThat(SharedBroker.values("takt-reached-" + input)).endsWith("takt1 100 500");
   }
 
   private static void deleteCuts(PinnedTopic pinned) throws Exception {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import takt.api.connector.HeritableCuts.Deed;
 import takt.engine.job.Growth;
 import takt.engine.policy.ArchiveTuning;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.SimCuts;
 
 /** A replica of an archive gives an heir only if it has all changes and heirs so far. */
@@ -112,9 +111,8 @@ class StaleReplicaTest {
   }
 
   @Test
-  @KnownBug(id = "U6", failsWith = "[the forebear's refusal]")
   void norJustAfterTheTopicOfCutsWasDeleted() {
-    assertTheForebearRefusesAfter(heir -> cuts.loseDeeds());
+    assertTheForebearRefusesAfter(heir -> cuts.delete());
   }
 
   /** The bid comes after the job has looked for one. */
@@ -149,6 +147,33 @@ class StaleReplicaTest {
 
     assertThatThrownBy(run::heirOfTheReplica).hasMessageContaining(STALE);
     assertFillsTheSink(run.trial);
+  }
+
+  /** The job no longer finds so old a bid, and confirms its change. */
+  @Test
+  void anHeirThatFreezesAfterItsBidFailsIfTheJobWasChangedMeanwhile() {
+    changeBetweenBidAndDeed(Long.MAX_VALUE);
+
+    assertThat(run.awaitEnd(run.heirOfTheReplica())).contains("has just been changed");
+  }
+
+  /** The job finds the bid, and does not confirm its change. */
+  @Test
+  void oneThatIsPromptGoesOn() {
+    changeBetweenBidAndDeed(0);
+
+    assertFillsTheSink(run.heirOfTheReplica());
+  }
+
+  private void changeBetweenBidAndDeed(long timeMs) {
+    Growth before = run.bucket.description().growth();
+    cuts.beforeFiling(
+        deed -> {
+          if (deed.forebears().contains(before.owner())) {
+            cuts.beforeFiling(later -> {});
+            cuts.file(new Deed(before.owner(), before.serial() + 1, 7, List.of()), timeMs);
+          }
+        });
   }
 
   private void assertTheForebearRefusesAfter(Consumer<Trial> step) {
