@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Node;
@@ -28,12 +29,17 @@ import takt.kafka.TopicEnds;
  * those first. A broker whose answers have ticks waits for the append by itself.
  */
 final class EndQuestions {
+  /** What a producer takes in a list. */
+  private static final int PRODUCER_BYTES = 37;
+
   private final BrokerRequests wire;
   private final boolean mayTick;
   private final Set<Node> ticking = new HashSet<>();
 
   /** The questions of brokers that have listed the producers. */
   private final Map<Node, Runnable> halfAsked = new HashMap<>();
+
+  private final Map<Integer, Long> listedBytes = new HashMap<>();
 
   /**
    * @param mayTick whether the brokers are Takt's. Others may mean anything by an end's timestamp.
@@ -68,6 +74,11 @@ final class EndQuestions {
         halfAsked.remove(each.getKey());
       }
     }
+  }
+
+  /** The size of a partition's last list of producers; 0 if none has come since the last call. */
+  long takeListedBytes(int partition) {
+    return Objects.requireNonNullElse(listedBytes.remove(partition), 0L);
   }
 
   boolean mayAsk(Node broker) {
@@ -109,7 +120,13 @@ final class EndQuestions {
           }
           answer.data().topics().stream()
               .flatMap(topic -> topic.partitions().stream())
-              .forEach(part -> unlocked.put(part.partitionIndex(), part.errorCode()));
+              .forEach(
+                  part -> {
+                    unlocked.put(part.partitionIndex(), part.errorCode());
+                    listedBytes.put(
+                        part.partitionIndex(),
+                        (long) PRODUCER_BYTES * part.activeProducers().size());
+                  });
           halfAsked.put(broker, () -> askForEnds(broker, epochs, unlocked, answered));
         });
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import takt.api.connector.Position;
 import takt.kafka.BrokerRequests;
@@ -42,6 +43,8 @@ final class Fetcher implements FetchThread.Work {
   private final Fetches fetches;
   private final PartitionEnds ends;
   private final PartitionCount.Watch count;
+  private final CappedBatchCount capped;
+  private final IdleProofs idle;
   private final List<Cursor> cursors = new ArrayList<>();
   private final Map<Integer, Long> fetchedTo = new HashMap<>();
 
@@ -78,6 +81,8 @@ final class Fetcher implements FetchThread.Work {
       cursors.add(topic.cursor(at, from.size()));
       fetchedTo.put(at.partition(), at.offset());
     }
+    capped = new CappedBatchCount(count, partitions, cursors);
+    idle = new IdleProofs(topic);
     ends = new PartitionEnds(wire, topic, pauses, count, cursors, clockMs);
     for (Position at : from) {
       if (!Marks.isUncut(at)) {
@@ -96,14 +101,20 @@ final class Fetcher implements FetchThread.Work {
         fetches.rest(cursor.partition);
       }
     }
-    count.ask(withheld.isEmpty() ? open : cursors);
+    count.ask(capped.isWanted(clockMs.getAsLong()) || !withheld.isEmpty() ? cursors : open);
     if (count.isOutgrown()) {
       open.forEach(cursor -> fetches.rest(cursor.partition));
       open.clear();
     }
     askedForSetting = askedForSetting || topic.timestamps.ask(wire, open, pauses, clockMs);
     long nowMs = clockMs.getAsLong();
-    ends.ask(partitions.quietBy(open, nowMs)::contains);
+    Set<Cursor> quiet = partitions.quietBy(open, nowMs);
+    for (Cursor cursor : idle.isResting() ? cursors : List.<Cursor>of()) {
+      if (idle.rests(cursor.partition, partitions.nextOpenMs(cursor.partition), nowMs)) {
+        quiet.remove(cursor);
+      }
+    }
+    ends.ask(quiet::contains);
     List<Fetches.Fetched> answers = fetches.poll(open, together -> hold(together, nowMs));
     askedForSetting &= answers.isEmpty();
     for (Fetches.Fetched each : answers) {
@@ -118,8 +129,12 @@ final class Fetcher implements FetchThread.Work {
     }
     for (Fetches.Fetched each : ends.vouchFor(answers)) {
       withheld.add(new Withheld(each, count.neededNanos(each.partition())));
+      if (each.atEnd()) {
+        idle.proven(each.partition(), ends.takeListedBytes(each.partition()), nowMs);
+      }
     }
     handOn();
+    capped.handOn();
   }
 
   private boolean mayCloseRecentBatch(Fetches.Fetched fetched, long nowMs) {
@@ -154,7 +169,8 @@ final class Fetcher implements FetchThread.Work {
   public boolean isPatient() {
     return count.isOutgrown()
         || fetches.awaitsOnlySlowBrokers()
-        || (ends.isPatient() && fetches.waitingFor().isEmpty());
+        || ((ends.isPatient() || (idle.isResting() && ends.waitingFor().isEmpty()))
+            && fetches.waitingFor().isEmpty());
   }
 
   @Override

@@ -30,6 +30,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
   final Links links;
   final TopicHistory history;
   final PartitionCount count;
+  final TopicActivity activity;
   final TimestampsWatch timestamps = new TimestampsWatch();
   private final AtomicInteger fetchesShrunk = new AtomicInteger(1);
   private volatile @Nullable Boolean gaps;
@@ -42,6 +43,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
     links = new Links(pinned.connection(), pinned.topic());
     history = new TopicHistory(links);
     count = new PartitionCount(pinned.topicId());
+    activity = new TopicActivity(links, pinned.topic(), count);
   }
 
   Topics topics() throws IOException {

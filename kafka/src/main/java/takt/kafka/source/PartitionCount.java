@@ -53,6 +53,11 @@ final class PartitionCount {
       this.clockMs = clockMs;
     }
 
+    /** False for a reader whose job need not read all partitions. */
+    boolean isNeeded() {
+      return jobPartitions > 0;
+    }
+
     boolean isOutgrown() {
       return jobPartitions > 0 && partitions > jobPartitions;
     }

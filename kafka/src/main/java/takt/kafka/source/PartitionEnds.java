@@ -338,6 +338,11 @@ final class PartitionEnds implements AutoCloseable {
     return vouched;
   }
 
+  /** See {@link EndQuestions#takeListedBytes}. */
+  long takeListedBytes(int partition) {
+    return requests.takeListedBytes(partition);
+  }
+
   /** Whether an end was asked for too soon after a pause, and must be asked for again. */
   private boolean defers(Watch watch, End end, long nowMs) {
     watch.deferredSinceMs = Math.min(watch.deferredSinceMs, nowMs);
@@ -381,7 +386,13 @@ final class PartitionEnds implements AutoCloseable {
               .formatted(place(watch), watch.refusal);
         }
         if (end == null && watch.leader != null && wire.isOutOfReach(watch.leader)) {
-          return wire.describeSilence(watch.cursor.partition);
+          String remedy =
+              ownBrokers
+                  ? ""
+                  : " (no other can say where the partition ends; let the workers reach it, or"
+                      + " move the lead with kafka-reassign-partitions.sh and"
+                      + " kafka-leader-election.sh)";
+          return wire.describeSilence(watch.cursor.partition) + remedy;
         }
         return end != null && !watch.deposed && !hasReached(watch, end)
             ? "the brokers to replicate the last records of " + place(watch)

@@ -211,6 +211,11 @@ final class PartitionSealer {
     return known ? new Seal(0, seal.timeMs()) : seal;
   }
 
+  /** A seal that changes nothing, for an entry that only says how far the cap may cut. */
+  Seal repeatedSeal() {
+    return new Seal(last.offset(), last.timeMs());
+  }
+
   /** Hears that the {@link #proposal} may be sent. */
   void bind(long batch) {
     Seal seal = lacksOwnStart() ? null : own.choose(freshSeal(batch));

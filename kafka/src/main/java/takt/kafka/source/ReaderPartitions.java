@@ -55,7 +55,7 @@ final class ReaderPartitions {
    * @param batch the one that waits for a seal of these partitions, or {@link #NO_BATCH}
    * @param whole whether each partition for which it waits has a seal here, or has no room to get
    *     one
-   * @param untilMs see {@link PartitionSealer#cappedUntilMs}
+   * @param untilMs up to which the cap may end batches; see {@link PartitionSealer#cappedUntilMs}
    */
   record Proposal(long batch, boolean whole, Map<Integer, Seal> seals, long untilMs) {
     static final long NO_BATCH = Long.MAX_VALUE;
@@ -81,6 +81,9 @@ final class ReaderPartitions {
     /** The next batch's cut, if that was made ahead to make room. */
     DueRecords.@Nullable Taken madeAhead;
 
+    /** The highest time of a stored entry in its log. */
+    long storedUntilMs = Long.MIN_VALUE;
+
     Partition(Position from) {
       firstOffset = from.offset();
       at = from;
@@ -94,7 +97,35 @@ final class ReaderPartitions {
     }
 
     boolean needsSeal() {
-      return madeAhead == null && sealer.needsSeal(openBatch());
+      return madeAhead == null && (sealer.needsSeal(openBatch()) || awaitsEntry());
+    }
+
+    /**
+     * The cap can end a batch before its time, when a partition could still be added with records
+     * of it. So such a batch waits for an entry of that time, which says that none was.
+     */
+    boolean canCut(long batch) {
+      long untilMs = storesSeals ? storedUntilMs : countedUntilMs;
+      return due.canCut(batch) && Math.max(untilMs, sealer.sealedMs()) >= rules.closeMs(batch);
+    }
+
+    /** Whether its next batch lacks only that entry. */
+    boolean awaitsEntry() {
+      return begun && due.canCut(openBatch()) && !canCut(openBatch());
+    }
+
+    @Nullable Seal proposal() {
+      Seal seal = sealer.proposal(openBatch());
+      return seal == null && awaitsEntry() && countedUntilMs >= rules.closeMs(openBatch())
+          ? sealer.repeatedSeal()
+          : seal;
+    }
+
+    /** See {@link Proposal#untilMs}. */
+    long untilMs() {
+      long closeMs = awaitsEntry() ? rules.closeMs(openBatch()) : 0;
+      return Math.max(
+          0, Math.min(countedUntilMs, Math.max(closeMs, sealer.cappedUntilMs(openBatch()))));
     }
 
     /** Whether the next batch needs more of it, or a seal. */
@@ -115,7 +146,7 @@ final class ReaderPartitions {
       if (early.isEmpty()
           && foreseen == null
           && madeAhead == null
-          && due.canCut(next)
+          && canCut(next)
           && due.recordsDueBy(next) >= shareRecords) {
         Cut cut = due.cut(next, at).cut();
         madeAhead = new DueRecords.Taken(List.of(), cut);
@@ -130,7 +161,7 @@ final class ReaderPartitions {
       if (foreseen == null && storesSeals && cutPartitions == 0) {
         foreseen = sealer.foresee(next, at, leastGraceMs);
       }
-      return foreseen != null || due.canCut(next);
+      return foreseen != null || canCut(next);
     }
 
     DueRecords.Taken cut(long batch) {
@@ -191,6 +222,9 @@ final class ReaderPartitions {
 
   /** The shortest grace of this job and of all jobs whose seals it has read. */
   private long leastGraceMs;
+
+  /** Up to this time the job is known to have read all partitions that there were. */
+  private long countedUntilMs = Long.MAX_VALUE;
 
   private @Nullable IOException failure;
 
@@ -315,6 +349,11 @@ final class ReaderPartitions {
     return partition(number).sealer.nextCloseMs();
   }
 
+  /** When the first batch opens that neither a record nor a seal has closed. */
+  synchronized long nextOpenMs(int number) {
+    return nextCloseMs(number) - rules.intervalMs();
+  }
+
   synchronized boolean isAnyBusy(List<Cursor> cursors) {
     return cursors.stream().anyMatch(cursor -> partition(cursor.partition).sealer.isBusy());
   }
@@ -337,7 +376,7 @@ final class ReaderPartitions {
     long untilMs = 0;
     for (int number : numbers) {
       Partition partition = partition(number);
-      Seal seal = partition.sealer.proposal(partition.openBatch());
+      Seal seal = partition.proposal();
       if (seal != null) {
         seals.put(number, seal);
       } else if (partition.openBatch() == batch
@@ -345,12 +384,29 @@ final class ReaderPartitions {
           && !partition.isHeldBack()) {
         return new Proposal(batch, false, Map.of(), 0);
       }
-      untilMs = Math.max(untilMs, partition.sealer.cappedUntilMs(partition.openBatch()));
+      untilMs = Math.max(untilMs, partition.untilMs());
     }
     for (int number : seals.keySet()) {
       partition(number).sealer.bind(partition(number).openBatch());
     }
     return new Proposal(batch, true, seals, untilMs);
+  }
+
+  /** The end of the first batch that the cap ends, and that no count of partitions covers. */
+  synchronized long uncountedCloseMs() {
+    long closeMs = Long.MAX_VALUE;
+    for (Partition partition : all.values()) {
+      long itsMs = rules.closeMs(partition.openBatch());
+      if (begun && partition.sealer.heldBytes() >= rules.capBytes() && itsMs > countedUntilMs) {
+        closeMs = Math.min(closeMs, itsMs);
+      }
+    }
+    return closeMs;
+  }
+
+  /** Hears that no partition had been added by this time. */
+  void countedUntil(long timeMs) {
+    change(() -> countedUntilMs = timeMs);
   }
 
   long graceMs() {
@@ -392,12 +448,14 @@ final class ReaderPartitions {
   void addSeals(List<Integer> numbers, List<CutEntry> entries) {
     change(
         () -> {
+          long untilMs = entries.stream().mapToLong(CutEntry::untilMs).max().orElse(0);
           for (CutEntry entry : entries) {
             leastGraceMs = entry.isOffer() ? leastGraceMs : Math.min(leastGraceMs, entry.graceMs());
           }
           for (int number : numbers) {
             var seals = entries.stream().map(entry -> entry.sealOf(number));
             partition(number).sealer.add(seals.filter(Objects::nonNull).toList());
+            partition(number).storedUntilMs = Math.max(partition(number).storedUntilMs, untilMs);
           }
         });
   }
@@ -499,7 +557,7 @@ final class ReaderPartitions {
         for (Seal seal; (seal = sealer.proposal(next)) != null; ) {
           sealer.add(List.of(seal));
         }
-      } else if (partition.needsSeal() && sealer.proposal(partition.openBatch()) != null) {
+      } else if (partition.needsSeal() && partition.proposal() != null) {
         return true;
       }
     }

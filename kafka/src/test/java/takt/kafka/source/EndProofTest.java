@@ -100,6 +100,18 @@ class EndProofTest extends ScriptedPartition {
   }
 
   @Test
+  void aQuietLeaderThatIsOutOfReachIsNamedWithTheRemedy() throws Exception {
+    startStampedBy(LOG_APPEND_TIME);
+    hidden.add(0);
+    long stampMs = clock.addAndGet(200);
+    appending.add(stampMs);
+    cutUntil(() -> waitsFor("move the lead") || batch > batchOf(stampMs));
+    assertThat(reader.waitingFor()).contains("the broker at", "which leads partition 0");
+    hidden.clear();
+    assertIsInBatchOf(stampMs);
+  }
+
+  @Test
   void aCopyWithoutItsDiskDoesNotStopTheJob() throws Exception {
     startStampedBy(LOG_APPEND_TIME);
     othersSay = Errors.KAFKA_STORAGE_ERROR;

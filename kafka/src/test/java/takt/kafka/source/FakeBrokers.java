@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
@@ -93,6 +94,11 @@ abstract class FakeBrokers implements Closeable {
     return false;
   }
 
+  /** How many it lists. */
+  int producers() {
+    return 0;
+  }
+
   /** The brokers that have a copy. */
   List<Integer> copies() {
     return COPIES;
@@ -161,7 +167,11 @@ abstract class FakeBrokers implements Closeable {
       case DESCRIBE_CLUSTER -> allBrokers();
       case DESCRIBE_PRODUCERS -> {
         lockLog();
-        var part = new DescribeProducersResponseData.PartitionResponse();
+        var part =
+            new DescribeProducersResponseData.PartitionResponse()
+                .setActiveProducers(
+                    Collections.nCopies(
+                        producers(), new DescribeProducersResponseData.ProducerState()));
         var topic = new DescribeProducersResponseData.TopicResponse().setName(topic());
         yield new DescribeProducersResponseData()
             .setTopics(List.of(topic.setPartitions(List.of(part))));

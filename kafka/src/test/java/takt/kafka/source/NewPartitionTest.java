@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** A partition's first records are in the batches of their stamps, however soon they come. */
 @Timeout(120)
@@ -75,11 +75,11 @@ class NewPartitionTest {
     return reason;
   }
 
-  @Test
-  @KnownBug(id = "R4-T39", failsWith = "[the new partition's record]")
-  void norDoesOneThatTheCapEnds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&cuts=none"})
+  void norDoesOneThatTheCapEnds(String cuts) throws Exception {
     String topic = SharedBroker.newName();
-    try (ReaderRun run = new ReaderRun(topic, "partitions=1&cap_bytes=1").untilNow();
+    try (ReaderRun run = new ReaderRun(topic, "partitions=1&cap_bytes=1" + cuts).untilNow();
         var producer = SharedBroker.producer(Map.of("linger.ms", 1_000))) {
       for (int i = 0; i < 100; i++) {
         var unused = producer.send(SharedBroker.record(topic, 0, 1, "old"));

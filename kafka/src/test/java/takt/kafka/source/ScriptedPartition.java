@@ -49,6 +49,8 @@ abstract class ScriptedPartition {
   final Set<Integer> askedForEnd = ConcurrentHashMap.newKeySet();
   final AtomicInteger fetchesAtEnd = new AtomicInteger();
   final AtomicInteger askedForSettings = new AtomicInteger();
+  final AtomicInteger askedForProducers = new AtomicInteger();
+  volatile int producers;
   volatile int epoch = 1;
   volatile boolean probed;
   volatile boolean pausesAll;
@@ -300,6 +302,12 @@ abstract class ScriptedPartition {
       if (outOfReach) {
         sitOutPause(id);
       }
+    }
+
+    @Override
+    int producers() {
+      askedForProducers.incrementAndGet();
+      return producers;
     }
 
     @Override
