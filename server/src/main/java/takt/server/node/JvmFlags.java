@@ -169,6 +169,10 @@ public final class JvmFlags {
   /** The JVM would size its own threads for the whole machine, which nodes may share. */
   private static List<String> shortPauses(int threads, String... more) {
     List<String> flags = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
+    // JAVA_TOOL_OPTIONS may have chosen one of these for all JVMs, and a JVM refuses two.
+    for (String other : List.of("Serial", "Parallel", "Z", "Shenandoah")) {
+      flags.add("-XX:-Use" + other + "GC");
+    }
     flags.add("-XX:ParallelGCThreads=" + threads);
     flags.add("-XX:CICompilerCount=" + Math.min(4, threads + 1));
     flags.addAll(List.of(more));
