@@ -38,8 +38,10 @@ class UserCodeTest {
   private static final String BODY =
       """
       String file = options.text("model", "");
+      String early = options.text("early", "");
       Parameter<Long> divisor = pipeline.parameter("divisor", Long.class, 1L);
       pipeline.source(Txn.class)
+          .filter(txn -> early.isEmpty() || score(early, 0, 1) >= 0)
           .keyBy(Txn::card)
           .map(StateSpec.of("seen", Long.class), Long.class, (txn, state, context) -> {
             state.set(state.get() == null ? 1 : state.get() + 1);
@@ -90,8 +92,14 @@ class UserCodeTest {
   void noRecordIsLostToAnOutageABadUpgradeOrABadParameter() throws IOException {
     Path model = folder.resolve("model");
     String jar = submit("outage", model);
-    takt("upgrade", "--name", "outage", jar, "--option", "model=" + folder.resolve("typo"))
+    Path typo = folder.resolve("typo");
+    takt("upgrade", "--name=outage", jar, "--option=model=" + model, "--option=early=" + typo)
         .failsWith("keeps its old code", "NoSuchFileException");
+    // The trial cannot run a keyed step, so there the same mistake holds a batch.
+    takt("upgrade", "--name=outage", jar, "--option=model=" + typo).ok();
+    awaitReason("outage", "NoSuchFileException");
+    takt("rollback", "--name=outage").ok();
+    Shared.awaitBatches("outage", 2);
 
     Files.delete(model);
     awaitReason("outage", "NoSuchFileException");
