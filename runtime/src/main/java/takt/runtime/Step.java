@@ -25,7 +25,7 @@ public record Step(
     LIVE,
     /** To get what its semantics gave when they were the latest. */
     REPLAY,
-    /** To see how often new code throws. The state is empty, so a few throws show nothing. */
+    /** To see how often new code throws. It gets only a sample, so a few throws show nothing. */
     TRIAL
   }
 

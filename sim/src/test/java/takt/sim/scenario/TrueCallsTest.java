@@ -15,7 +15,6 @@ import takt.api.Context;
 import takt.api.Job;
 import takt.api.Parameter;
 import takt.api.StateSpec;
-import takt.knownbugs.KnownBug;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
@@ -137,11 +136,26 @@ class TrueCallsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-T1", failsWith = "[calls of the trial]")
   void inTheTrialOfNewCode() {
     upgrade(Map.of("other", "yes"));
 
     assertThat(job.untrueCalls()).as("calls of the trial").isEmpty();
+  }
+
+  @Test
+  void alsoJustAfterAParameterWasSet() {
+    Run run = submit(Traffic.steady(6, 120, 5)).until(50);
+    run.owner().setParameter("step", "2");
+    run.until(54);
+    SimJob its = run.owner().job();
+    Map<String, String> options = Map.of("other", "yes");
+    assertThat(
+            Runs.refusalOf(
+                trial, admin -> admin.upgrade(its.name(), its.name(), its.jar(), options)))
+        .isNull();
+    run.finish();
+
+    assertThat(job.untrueCalls()).isEmpty();
   }
 
   /** Its table gets its only row in the first batches. */

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import takt.api.connector.InputLostException;
@@ -35,14 +36,14 @@ import takt.engine.policy.WarmUpTuning;
  */
 record RecentInput(List<Manifest> manifests) {
   /** One record. */
-  record Sample(int partition, long offset, Metadata metadata, byte[] bytes) {}
+  record Sample(long batch, int partition, long offset, Metadata metadata, byte[] bytes) {}
 
   /** What one batch took of one partition. */
-  private record Range(Position from, Position to) {}
+  private record Range(long batch, Position from, Position to) {}
 
   /**
    * Looks further back the less input the last batches had. Code that the job has had gets none: it
-   * has been tried or has run, and could fail here only for the trial's empty state or its machine.
+   * has been tried or has run, and could fail here only for the trial's machine.
    */
   static void find(
       LeaderTerm term,
@@ -96,6 +97,14 @@ record RecentInput(List<Manifest> manifests) {
         / Math.max(1, records());
   }
 
+  /** What the batch before has handed on. Empty for the job's first. */
+  Optional<byte[]> carryInto(long batch) {
+    return manifests.stream()
+        .filter(m -> m.lastBatch() == batch - 1)
+        .map(Manifest::carry)
+        .findAny();
+  }
+
   private long records() {
     return manifests.stream().mapToLong(m -> m.totals().records()).sum();
   }
@@ -143,7 +152,7 @@ record RecentInput(List<Manifest> manifests) {
                     long offset, Metadata with, byte[] bytes, int start, int length) {
                   if (hasRoom.getAsBoolean()) {
                     byte[] value = Arrays.copyOfRange(bytes, start, start + length);
-                    its.add(new Sample(range.to().partition(), offset, with, value));
+                    its.add(new Sample(range.batch(), range.to().partition(), offset, with, value));
                     sizeBytes[0] +=
                         length + (Objects.toString(with.key(), "") + with.headers()).length();
                   }
@@ -167,7 +176,7 @@ record RecentInput(List<Manifest> manifests) {
         Position from = before.computeIfAbsent(to.partition(), source::start);
         before.put(to.partition(), to);
         if (startKnown && to.offset() > from.offset()) {
-          ranges.add(new Range(from, to));
+          ranges.add(new Range(manifests.get(i).batch(), from, to));
         }
       }
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +31,6 @@ import takt.runtime.Errors;
 import takt.runtime.GateBudget;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
-import takt.runtime.Program;
 import takt.runtime.Routing;
 import takt.runtime.Skip;
 import takt.runtime.StageResult;
@@ -41,11 +38,15 @@ import takt.runtime.Step;
 import takt.store.Blocks;
 
 /**
- * Runs new code on a job's recent input, from empty state, and throws all its results away.
+ * Runs the first stage of new code on a job's recent input, and throws all its results away.
+ *
+ * <p>The code may keep or act on what it sees, so it gets only calls that the job could make too:
+ * each record has its batch's own number, parameters and skips. The later stages need state that is
+ * not here.
  *
  * <p>It takes up to 20,000 records and 3 s. The code is refused if it meets an I/O failure, if its
- * other exceptions pass their budget, or if its first stage rejects over half of the records more
- * than the old code did.
+ * other exceptions pass their budget, or if it rejects over half of the records more than the old
+ * code did.
  */
 final class UpgradeTrial {
   private final JobRecord job;
@@ -55,12 +56,11 @@ final class UpgradeTrial {
   private final ByteBufAllocator allocator;
   private final Map<String, String> parameters;
   private final Map<String, byte[]> files = new TreeMap<>();
+  private final Map<Long, Map<String, String>> valuesByBatch = new TreeMap<>();
   private volatile @Nullable Lane running;
   private Errors errors = Errors.NONE;
   private long records;
-
-  /** The rejects of the first stage, which do not depend on the trial's empty state. */
-  private long firstStageRejects;
+  private long rejects;
 
   UpgradeTrial(LeaderTerm term, JobRecord job, RecentInput input) {
     this.job = job;
@@ -68,12 +68,7 @@ final class UpgradeTrial {
     loop = term.scope().world().loop();
     clock = term.context().clock();
     allocator = term.scope().world().allocator();
-    parameters = new TreeMap<>(Parameter.valuesAt(job.parameters(), Long.MAX_VALUE));
-    // The recent input may have records whose skips have ended.
-    job.parameters().stream()
-        .map(Parameter::name)
-        .filter(Skip::isParameter)
-        .forEach(skip -> parameters.put(skip, Skip.PARAMETER_VALUE));
+    parameters = Parameter.valuesAt(job.parameters(), Long.MAX_VALUE);
   }
 
   /**
@@ -132,9 +127,8 @@ final class UpgradeTrial {
           "the new code cannot be tried, since recent input cannot be read: " + e.getMessage(), e);
     }
     code.program().readFilesFrom(this::file);
-    try (Lane lane = code.program().newLane(1, code.source(), allocator)) {
-      running = lane;
-      runAll(code.program(), lane, samples);
+    try {
+      runAll(code, samples.stream().filter(this::hasLatestValues).toList());
     } catch (IOException | JobFailedException e) {
       throw refusal(String.valueOf(e.getMessage()));
     } catch (UncheckedIOException e) {
@@ -151,53 +145,72 @@ final class UpgradeTrial {
       throw refusal(GateBudget.complaint(errors));
     }
     if (records >= WarmUpTuning.TRIAL_FEW_RECORDS
-        && firstStageRejects > (input.rejectedShare() + 0.5) * records) {
+        && rejects > (input.rejectedShare() + 0.5) * records) {
       throw refusal(
           "it rejects %d of %d records in its first stage, of which the old code took most"
-              .formatted(firstStageRejects, records));
+              .formatted(rejects, records));
     }
   }
 
+  /** The new code need not take a value that has been replaced. */
+  private boolean hasLatestValues(RecentInput.Sample sample) {
+    return withoutSkips(valuesAt(sample.batch())).equals(withoutSkips(parameters));
+  }
+
+  private Map<String, String> valuesAt(long batch) {
+    return valuesByBatch.computeIfAbsent(batch, its -> Parameter.valuesAt(job.parameters(), its));
+  }
+
+  private static Map<String, String> withoutSkips(Map<String, String> values) {
+    Map<String, String> own = new TreeMap<>(values);
+    own.keySet().removeIf(Skip::isParameter);
+    return own;
+  }
+
   /**
-   * Runs the samples in batches that start small and grow, so that even slow code stops near the
-   * time limit. Without any it runs an empty batch, which opens the parameters' files.
+   * Runs the samples in steps that start small and grow, so that even slow code stops near the time
+   * limit. Without any it runs an empty batch, which opens the parameters' files.
    */
-  private void runAll(Program program, Lane lane, List<RecentInput.Sample> samples)
-      throws IOException {
-    lane.discardRows();
-    lane.assign(BitSet.valueOf(new long[] {1}), new Routing(new int[1], 1), false);
+  private void runAll(LoadedJob code, List<RecentInput.Sample> samples) throws IOException {
+    byte[] firstCarry = code.program().firstCarry();
     long startedNanos = loop.nanos();
-    byte[] carry = program.firstCarry();
-    long batch = samples.isEmpty() ? 0 : input.manifests().get(0).batch();
     int at = 0;
     do {
-      int end = Math.min(samples.size(), at + Math.min(WarmUpTuning.TRIAL_STEP_RECORDS, at + 8));
-      Step step =
-          new Step(
-              batch,
-              job.spec().settings().intervalMs(),
-              carry,
-              parameters,
-              Step.UNDATED,
-              Step.Purpose.TRIAL);
-      byte[] partial = run(program, lane, step, samples.subList(at, end));
-      if (!readsATable(program)) {
-        carry = program.advance(step, partial, false).carry();
-        lane.committed(batch);
+      try (Lane lane = code.program().newLane(1, code.source(), allocator)) {
+        running = lane;
+        lane.discardRows();
+        lane.assign(BitSet.valueOf(new long[] {1}), new Routing(new int[1], 1), false);
+        if (samples.isEmpty()) {
+          run(lane, step(0, firstCarry, parameters, Step.UNDATED), samples);
+        }
+        // A lane runs no batch twice, so the rest of a batch goes to a new one.
+        long last = -1;
+        while (at < samples.size() && samples.get(at).batch() > last && hasTime(startedNanos)) {
+          long batch = samples.get(at).batch();
+          List<RecentInput.Sample> some =
+              samples.subList(at, samples.size()).stream()
+                  .limit(Math.min(WarmUpTuning.TRIAL_STEP_RECORDS, at + 8))
+                  .takeWhile(sample -> sample.batch() == batch)
+                  .toList();
+          byte[] carry = input.carryInto(batch).orElse(firstCarry);
+          run(lane, step(batch, carry, valuesAt(batch), job.originMs()), some);
+          at += some.size();
+          last = batch;
+        }
       }
-      batch++;
-      at = end;
-    } while (at < samples.size() && loop.nanos() - startedNanos < WarmUpTuning.TRIAL_LIMIT_NANOS);
+    } while (at < samples.size() && hasTime(startedNanos));
   }
 
-  /** Then only the first stage runs, since an empty table would fail code that relies on it. */
-  private static boolean readsATable(Program program) {
-    return !program.replaysInPart();
+  private boolean hasTime(long startedNanos) {
+    return records == 0 || loop.nanos() - startedNanos < WarmUpTuning.TRIAL_LIMIT_NANOS;
   }
 
-  /** Returns the batch's partial. */
-  private byte[] run(Program program, Lane lane, Step step, List<RecentInput.Sample> samples)
-      throws IOException {
+  private Step step(long batch, byte[] carry, Map<String, String> values, long originMs) {
+    long intervalMs = job.spec().settings().intervalMs();
+    return new Step(batch, intervalMs, carry, values, originMs, Step.Purpose.TRIAL);
+  }
+
+  private void run(Lane lane, Step step, List<RecentInput.Sample> samples) throws IOException {
     var byPartition =
         samples.stream()
             .collect(
@@ -217,26 +230,12 @@ final class UpgradeTrial {
                               0,
                               sample.bytes().length));
                 });
-    byte[] partial = {};
-    List<Parcel> made = new ArrayList<>();
-    try {
-      List<Parcel> parcels = List.of();
-      int stages = readsATable(program) ? 1 : program.stages(step.carry()).size();
-      for (int stage = 0; stage < stages; stage++) {
-        StageResult result =
-            stage == 0 ? lane.runFirst(step, feed) : lane.run(step, stage, parcels);
-        result.rows().release();
-        parcels = result.parcels();
-        made.addAll(parcels);
-        partial = program.merge(step.carry(), partial, result.partial());
-        errors = errors.plus(result.errors());
-        records += result.records();
-        firstStageRejects += stage == 0 ? result.rejects() : 0;
-      }
-    } finally {
-      Parcels.release(made);
-    }
-    return partial;
+    StageResult result = lane.runFirst(step, feed);
+    result.rows().release();
+    Parcels.release(result.parcels());
+    errors = errors.plus(result.errors());
+    records += result.records();
+    rejects += result.rejects();
   }
 
   private static IllegalArgumentException refusal(String why) {
