@@ -1,6 +1,7 @@
 package takt.server.job;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.Enumeration;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -61,6 +63,14 @@ final class JarClassLoader extends URLClassLoader implements JobEnds.Classes {
   /** A jar that first ran before semantics V5 may rely on the node's libraries. */
   private final boolean borrowsLibraries;
 
+  private final Manifest manifest;
+
+  /** Before semantics V6, a package knows nothing of the manifest. */
+  private final boolean describesPackages;
+
+  /** Set before any class is loaded. */
+  private volatile @Nullable LoadedOnce loadedOnce;
+
   private volatile @Nullable Closeable drivers;
 
   private volatile long job = -1;
@@ -70,15 +80,32 @@ final class JarClassLoader extends URLClassLoader implements JobEnds.Classes {
         Strand.JOB_LOADER, new URL[] {file.toUri().toURL()}, JarClassLoader.class.getClassLoader());
     this.file = file;
     this.jar = jar;
+    manifest = manifestOf(jar);
+    describesPackages = semantics.atLeastV6();
     source = new CodeSource(file.toUri().toURL(), (CodeSigner[]) null);
     borrowsLibraries = !semantics.isStrict();
+  }
+
+  /** A jar whose manifest is missing or damaged runs all the same. */
+  private static Manifest manifestOf(JarFile jar) {
+    try {
+      return requireNonNullElseGet(jar.getManifest(), Manifest::new);
+    } catch (IOException e) {
+      return new Manifest();
+    }
   }
 
   static JarClassLoader open(String name, byte[] bytes, Semantics semantics, Path scratch)
       throws IOException {
     try {
       JarClassLoader classes = openCopy(name, bytes, semantics, scratch);
-      classes.registerDrivers();
+      try {
+        classes.loadedOnce = LoadedOnce.of(name, classes.jar, classes.manifest, scratch);
+        classes.registerDrivers();
+      } catch (IOException | RuntimeException e) {
+        classes.close();
+        throw e;
+      }
       return classes;
     } catch (IOException e) {
       throw new IOException(
@@ -129,9 +156,15 @@ final class JarClassLoader extends URLClassLoader implements JobEnds.Classes {
       if (loaded != null) {
         return loaded;
       }
+      if (name.equals(JarNatives.class.getName())) {
+        return defineCopyOf(JarNatives.class);
+      }
       JarEntry entry = isShared(name) ? null : entry(name.replace('.', '/') + ".class");
       if (entry != null) {
-        return define(name, entry);
+        LoadedOnce once = loadedOnce;
+        return once != null && once.has(entry.getName())
+            ? once.classes().loadClass(name)
+            : define(name, entry);
       }
       return lenderOf(name.replace('.', '/')).loadClass(name);
     }
@@ -217,17 +250,23 @@ final class JarClassLoader extends URLClassLoader implements JobEnds.Classes {
   }
 
   /** See {@link JarDrivers}. One that cannot be loaded fails only the code that asks for it. */
-  void registerDrivers() throws IOException {
+  void registerDrivers() {
     if (entry("META-INF/services/java.sql.Driver") == null) {
       return;
     }
-    try (InputStream in = requireNonNull(JarDrivers.class.getResourceAsStream("JarDrivers.class"));
-        var unused = new ContextLoader(this)) {
-      byte[] bytes = in.readAllBytes();
-      Class<?> copy = defineClass(JarDrivers.class.getName(), bytes, 0, bytes.length);
-      drivers = (Closeable) copy.getConstructor().newInstance();
+    try (var unused = new ContextLoader(this)) {
+      drivers = (Closeable) defineCopyOf(JarDrivers.class).getConstructor().newInstance();
     } catch (ReflectiveOperationException e) {
       LOG.warn("Cannot load a jar's JDBC drivers: {}", String.valueOf(e.getCause()));
+    }
+  }
+
+  private Class<?> defineCopyOf(Class<?> own) throws ClassNotFoundException {
+    try (InputStream in = requireNonNull(own.getResourceAsStream(own.getSimpleName() + ".class"))) {
+      byte[] bytes = in.readAllBytes();
+      return defineClass(own.getName(), bytes, 0, bytes.length, source);
+    } catch (IOException e) {
+      throw new ClassNotFoundException(own.getName(), e);
     }
   }
 
@@ -248,10 +287,23 @@ final class JarClassLoader extends URLClassLoader implements JobEnds.Classes {
 
   private Class<?> define(String name, JarEntry entry) throws ClassNotFoundException {
     try (InputStream in = jar.getInputStream(entry)) {
-      byte[] bytes = JobExits.redirected(in.readNBytes(MAX_CLASS_BYTES));
+      byte[] bytes = Redirections.appliedTo(in.readNBytes(MAX_CLASS_BYTES));
+      if (describesPackages && name.contains(".")) {
+        describePackage(name.substring(0, name.lastIndexOf('.')));
+      }
       return defineClass(name, bytes, 0, bytes.length, source);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  /** It seals none, since a jar that holds others often has the manifest of one of them. */
+  private void describePackage(String name) {
+    // Not on this loader, whose lock the job's code may hold.
+    synchronized (manifest) {
+      if (getDefinedPackage(name) == null) {
+        var unused = definePackage(name, manifest, null);
+      }
     }
   }
 
