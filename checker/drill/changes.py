@@ -40,7 +40,7 @@ def rollback(site: Site, findings: Findings) -> None:
         job.must_change("upgrade", code=2, seen="long", bonus="yes")
         job.set("bonus", 7)
         job.must_move((33,), "after a parameter was set")
-        job.must_change("rollback")
+        job.must_change("rollback", "--drop", "*")
         job.must_move((35,), "after a rollback")
         job.must_change("upgrade", code=3, seen="long")
         job.must_move((35,), "after an upgrade")

@@ -8,8 +8,8 @@ import takt.runtime.state.DropCounts;
 
 /**
  * What an upgrade may remove, as the user has named it: {@code STATE}, {@code STATE.FIELD}, {@code
- * OUTPUT}, {@code PARAMETER}, or {@code *} for all. Without that, a renamed field would lose its
- * values in silence.
+ * OUTPUT}, {@code PARAMETER}, a {@link Skip.Joined}, or {@code *} for all. Without that, a renamed
+ * field would lose its values in silence.
  *
  * @param earlier what upgrades have removed so far
  */
@@ -27,6 +27,9 @@ public record Drops(Set<String> names, DropCounts earlier) {
 
   /** Among them, it lets the sums of former counters go that find no room. */
   public static final String COUNTERS = "takt.counters";
+
+  /** Among them, it lets each option that the new code is not given take its default. */
+  public static final String OPTIONS = "takt.options";
 
   public static final Drops ALL = parse("*", DropCounts.NONE);
 

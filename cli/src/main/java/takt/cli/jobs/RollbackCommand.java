@@ -21,7 +21,7 @@ import takt.runtime.Drops;
     name = "rollback",
     description = {
       "Goes on with the code and options of an earlier revision, keeping the state and all output.",
-      "States, fields and parameters that only the later code has are lost."
+      "As in an upgrade, what only the later code has must be named with --drop."
     })
 public final class RollbackCommand extends JobCommand {
   @Option(
@@ -29,6 +29,13 @@ public final class RollbackCommand extends JobCommand {
       paramLabel = "REVISION",
       description = "By default, the one that the last upgrade has replaced.")
   @Nullable Integer to;
+
+  @Option(
+      names = "--drop",
+      paramLabel = "NAME",
+      description =
+          "A STATE, STATE.FIELD, OUTPUT or PARAMETER that only the later code has, and that is to be lost. May be repeated.")
+  List<String> drops = new ArrayList<>();
 
   @Override
   void run(TaktClient client) {
@@ -41,7 +48,10 @@ public final class RollbackCommand extends JobCommand {
       jar = history.jar(code);
     }
     Map<String, String> options = new TreeMap<>(code.options());
-    options.put(Drops.OPTION, "*");
+    // Going back to that revision's options is what was asked for, and loses no data.
+    List<String> dropped = new ArrayList<>(drops);
+    dropped.add(Drops.OPTIONS);
+    options.put(Drops.OPTION, String.join(",", dropped));
     JobStatus job = client.upgrade(seen, code.name(), jar, options);
     tell("%s: %s, with the code of revision %d".formatted(name, job.stateName(), code.revision()));
   }

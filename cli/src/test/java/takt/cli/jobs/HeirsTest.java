@@ -114,6 +114,22 @@ class HeirsTest {
   }
 
   @Test
+  void aRollbackLosesOnlyWhatItIsToldToDrop() throws IOException {
+    submit("guarded");
+    upgrade("none", "without");
+    upgrade("all", "with");
+    on("set", "factor", "7").ok();
+
+    on("rollback").failsWith("--drop seen");
+    on("rollback", "--drop=seen").failsWith("--drop");
+    assertThat(options()).contains("--option=tag=with");
+    on("rollback", "--drop=*").ok();
+
+    assertThat(options()).containsExactlyInAnyOrder("--option=parts=none", "--option=tag=without");
+    on("cancel").ok();
+  }
+
+  @Test
   void aCancelledJobGoesBackToAnUpgradeThatNeverRan() throws IOException {
     submit("twice");
     Shared.awaitBatches(job, 1);
@@ -155,7 +171,8 @@ class HeirsTest {
         case 0 -> upgrade("all", "v" + step);
         case 1 -> upgrade(hasParts ? "none" : "all", "v" + step);
         case 2 ->
-            assertThat(on("rollback").exit() == 0).isEqualTo(client().job(job).revision() > 0);
+            assertThat(on("rollback", "--drop=*").exit() == 0)
+                .isEqualTo(client().job(job).revision() > 0);
         case 3 -> assertThat(on("set", "factor", "" + step).exit() == 0).isEqualTo(hasParts);
         case 4 -> assertThat(trySetFile("m" + step).exit() == 0).isEqualTo(hasParts);
         case 5 -> on("stop").ok();

@@ -46,7 +46,8 @@ class ModelTest {
     takt("rollback", "--name", "trees").failsWith("earlier revisions are []");
     takt("upgrade", "--name", "trees", "trees", "--option", "features=1").ok();
     Shared.awaitBatches("trees", 2);
-    takt("rollback", "--name", "trees").ok();
+    takt("rollback", "--name", "trees").failsWith("--drop features");
+    takt("rollback", "--name", "trees", "--drop=features").ok();
     Shared.awaitBatches("trees", 2);
     takt("stop", "--name", "trees").ok();
 
