@@ -96,6 +96,12 @@ public interface Program {
    */
   boolean dropsParameter(String name);
 
+  /**
+   * Whether a skip ends as this program takes over from one with that shape. Throws {@link
+   * IllegalArgumentException} if it might miss its record, and is not among the {@link Drops}.
+   */
+  boolean endsSkip(Skip skip, String olderShape);
+
   /** Like {@link #checkParameter}, for a file parameter. It opens the file, so it may take long. */
   void checkFile(String name, byte[] file);
 

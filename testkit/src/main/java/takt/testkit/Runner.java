@@ -78,6 +78,14 @@ final class Runner {
 
   void upgrade(Program next) {
     next.checkUpgrade(program.shape());
+    Map<String, String> kept = new HashMap<>(run.parameters());
+    kept.keySet()
+        .removeIf(
+            name ->
+                Skip.ofParameter(name)
+                    .filter(skip -> next.endsSkip(skip, program.shape()))
+                    .isPresent());
+    run.useParameters(Map.copyOf(kept));
     program.closeResources();
     program = next;
     saved = run.fullCheckpoint();

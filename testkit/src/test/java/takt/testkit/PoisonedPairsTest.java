@@ -29,6 +29,7 @@ import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
 import takt.knownbugs.KnownBug;
+import takt.runtime.Drops;
 import takt.runtime.ErrorBudget;
 import takt.runtime.GateBudget;
 import takt.runtime.LocalRun;
@@ -225,7 +226,11 @@ class PoisonedPairsTest {
 
   /** Holds a batch for a kept payment, and skips it by the widest name that is shown. */
   private static JobDriver<Event> afterOneSkip(Job job) {
-    JobDriver<Event> run = JobDriver.start(job, Event.class).send(Jobs.at(1000, 1002)).runBatch();
+    return afterOneSkip(JobDriver.start(job, Event.class));
+  }
+
+  private static JobDriver<Event> afterOneSkip(JobDriver<Event> started) {
+    JobDriver<Event> run = started.send(Jobs.at(1000, 1002)).runBatch();
     var held =
         catchThrowableOfType(JobDriver.HeldException.class, run.send(Jobs.at(1003))::runBatch);
     Matcher ofFirst = Pattern.compile("joined/\\w+").matcher(String.valueOf(held.getMessage()));
@@ -335,10 +340,43 @@ class PoisonedPairsTest {
   }
 
   @Test
-  @KnownBug(id = "N203", failsWith = "[the batch after the upgrade]")
-  void soItDoesIfTheFieldIsAPrimitive() {
-    assertASkipOutlastsTheUpgradeTo(
-        keeping(Tipped.class, event -> new Tipped(event.timeMs(), 0), Tipped::timeMs));
+  void anUpgradeThatAddsAPrimitiveIsRefusedUntilItEndsTheSkip() {
+    Job tipped = keeping(Tipped.class, event -> new Tipped(event.timeMs(), 0), Tipped::timeMs);
+    Job paid = keeping(Paid.class, event -> new Paid(event.timeMs()), Paid::timeMs);
+    JobDriver<Event> run = afterOneSkip(paid).runBatch();
+
+    String refusal =
+        catchThrowableOfType(IllegalArgumentException.class, () -> run.upgrade(tipped))
+            .getMessage();
+    assertThat(refusal).contains("join 'refunds'", "--drop joined/");
+    run.send(Jobs.at(1007)).runBatch();
+    assertThat(run.take("pairs", Pair.class)).hasSize(3).allMatch(pair -> pair.paymentMs == 1000);
+
+    String skip = refusal.replaceAll(".*--drop (\\S+).*", "$1");
+    JobDriver<Event> told =
+        afterOneSkip(JobDriver.of(paid, Event.class).option(Drops.OPTION, skip).start());
+    told.runBatch().upgrade(tipped);
+    told.send(Jobs.at(1007));
+    assertThat(catchThrowableOfType(JobDriver.HeldException.class, told::runBatch))
+        .hasMessageContaining("no price");
+  }
+
+  record Swapped(long tip, long timeMs) {}
+
+  @Test
+  void soIsOneThatMovesOrDropsAField() {
+    Job tipped = keeping(Tipped.class, event -> new Tipped(event.timeMs(), 0), Tipped::timeMs);
+    String field = "refunds.tip,refunds-first.tip";
+    JobDriver<Event> run =
+        afterOneSkip(JobDriver.of(tipped, Event.class).option(Drops.OPTION, field).start());
+
+    for (Job next :
+        List.of(
+            keeping(Swapped.class, event -> new Swapped(0, event.timeMs()), Swapped::timeMs),
+            keeping(Paid.class, event -> new Paid(event.timeMs()), Paid::timeMs))) {
+      assertThat(catchThrowableOfType(IllegalArgumentException.class, () -> run.upgrade(next)))
+          .hasMessageContaining("--drop joined/");
+    }
   }
 
   private static Pair priced(Pair pair) {

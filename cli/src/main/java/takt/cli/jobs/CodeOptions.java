@@ -46,7 +46,7 @@ final class CodeOptions {
       names = "--drop",
       paramLabel = "NAME",
       description =
-          "A STATE, STATE.FIELD, OUTPUT or PARAMETER of the earlier code that this code lacks, or an OPTION that is to take its default. May be repeated.")
+          "A STATE, STATE.FIELD, OUTPUT or PARAMETER of the earlier code that this code lacks, an OPTION that is to take its default, or a skip joined/... that is to end. May be repeated.")
   List<String> drops = new ArrayList<>();
 
   @Spec(Spec.Target.MIXEE)

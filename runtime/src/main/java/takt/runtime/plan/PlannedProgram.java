@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -190,7 +191,7 @@ final class PlannedProgram implements Program {
 
   @Override
   public boolean dropsParameter(String name) {
-    if (parameters.containsKey(name) || files.containsKey(name) || Skip.isParameter(name)) {
+    if (parameters.containsKey(name) || files.containsKey(name)) {
       return false;
     }
     Definition.require(
@@ -199,6 +200,22 @@ final class PlannedProgram implements Program {
         name,
         name);
     return true;
+  }
+
+  @Override
+  public boolean endsSkip(Skip skip, String olderShape) {
+    if (!(skip instanceof Skip.Joined)) {
+      return false;
+    }
+    // A skip's name does not show its join, so a change of any counts.
+    Optional<String> changed = JoinedNames.changedJoin(JobShape.parse(olderShape), jobShape());
+    Definition.require(
+        changed.isEmpty() || drops.has(skip.text()),
+        "The fields of the records that join '%s' keeps have changed, so the skip %s might no longer find its record; add only fields that can be null, or end the skip with --drop %s and have the new code reject that record",
+        changed.orElse(""),
+        skip.text(),
+        skip.text());
+    return changed.isPresent() || drops.names().contains(skip.text());
   }
 
   @Override
@@ -248,7 +265,7 @@ final class PlannedProgram implements Program {
                         .equals(defaultedOptions.get(name)))
             .toList();
     Definition.require(
-        forgotten.isEmpty(),
+        forgotten.isEmpty() || drops.has(Drops.OPTIONS),
         "The job has a value for %s, which the new code reads too; give each again with --option NAME=VALUE, or take its default with --drop NAME",
         String.join(", ", forgotten));
   }

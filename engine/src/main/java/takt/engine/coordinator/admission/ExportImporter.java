@@ -92,7 +92,7 @@ final class ExportImporter {
     try {
       job.program().checkUpgrade(from.code().shape());
       inputFields = job.inputFieldsAfter(from.code().inputFields());
-      parameters = ParameterChange.keptBy(job.program(), place.parameters());
+      parameters = ParameterChange.keptBy(job.program(), from.code().shape(), place.parameters());
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "the program does not fit the export: " + e.getMessage(), e);

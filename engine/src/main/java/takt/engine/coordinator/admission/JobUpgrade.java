@@ -165,7 +165,9 @@ public final class JobUpgrade {
     List<Parameter> coming =
         Parameter.notDropped(Parameter.neededFrom(old.parameters(), head.committed() + 1));
     List<String> kept =
-        ParameterChange.keptBy(program, coming).stream().map(Parameter::name).toList();
+        ParameterChange.keptBy(program, from.shape(), coming).stream()
+            .map(Parameter::name)
+            .toList();
     droppedParameters =
         coming.stream().map(Parameter::name).distinct().filter(p -> !kept.contains(p)).toList();
     // Workers learn of a parameter's end only from a new attempt.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.ParameterChanges;
@@ -15,6 +16,7 @@ import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.Parameter;
 import takt.runtime.Program;
+import takt.runtime.Skip;
 
 /**
  * One request to set a parameter. The job's latest code checks the value, off the loop, and no
@@ -43,8 +45,13 @@ public final class ParameterChange {
   }
 
   /** The values that new code goes on with. Throws if it can neither take nor drop one. Blocks. */
-  static List<Parameter> keptBy(Program program, List<Parameter> values) {
-    List<Parameter> kept = values.stream().filter(p -> !program.dropsParameter(p.name())).toList();
+  static List<Parameter> keptBy(Program program, String olderShape, List<Parameter> values) {
+    Predicate<Parameter> ends =
+        value ->
+            Skip.ofParameter(value.name())
+                .map(skip -> program.endsSkip(skip, olderShape))
+                .orElseGet(() -> program.dropsParameter(value.name()));
+    List<Parameter> kept = values.stream().filter(ends.negate()).toList();
     kept.forEach(p -> program.checkParameter(p.name(), p.json()));
     return kept;
   }
