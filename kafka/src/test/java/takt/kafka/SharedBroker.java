@@ -33,6 +33,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.Exit;
+import org.apache.kafka.server.policy.AlterConfigPolicy;
 import takt.broker.Broker;
 import takt.broker.BrokerOptions;
 import takt.broker.Ensemble;
@@ -60,31 +61,33 @@ public final class SharedBroker {
       DIR = dir;
       Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(dir)));
       var ensemble = new Ensemble(Ensemble.newClusterId(1), List.of(member));
-      Broker.start(
-          new BrokerOptions(dir, 0, ensemble, Optional.empty(), false),
-          Map.of(
-              "listeners",
-              "CLIENT://%s,CONTROLLER://127.0.0.1:%d,LOGIN://%s"
-                  .formatted(BOOTSTRAP, ports[1], SASL_BOOTSTRAP),
-              "listener.security.protocol.map",
-              "CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT,LOGIN:SASL_PLAINTEXT",
-              "sasl.enabled.mechanisms",
-              "PLAIN",
-              "listener.name.login.plain.sasl.jaas.config",
-              "org.apache.kafka.common.security.plain.PlainLoginModule required user_ann=\"%s\";"
-                  .formatted(PASSWORD),
-              "share.coordinator.state.topic.replication.factor",
-              "1",
-              "share.coordinator.state.topic.min.isr",
-              "1",
-              "authorizer.class.name",
-              "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
-              "allow.everyone.if.no.acl.found",
-              "true",
-              "log.cleaner.backoff.ms",
-              "100",
-              "log.message.timestamp.after.max.ms",
-              String.valueOf(Long.MAX_VALUE)));
+      Map<String, String> settings =
+          new HashMap<>(
+              Map.of(
+                  "listeners",
+                  "CLIENT://%s,CONTROLLER://127.0.0.1:%d,LOGIN://%s"
+                      .formatted(BOOTSTRAP, ports[1], SASL_BOOTSTRAP),
+                  "listener.security.protocol.map",
+                  "CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT,LOGIN:SASL_PLAINTEXT",
+                  "sasl.enabled.mechanisms",
+                  "PLAIN",
+                  "listener.name.login.plain.sasl.jaas.config",
+                  "org.apache.kafka.common.security.plain.PlainLoginModule required user_ann=\"%s\";"
+                      .formatted(PASSWORD),
+                  "share.coordinator.state.topic.replication.factor",
+                  "1",
+                  "share.coordinator.state.topic.min.isr",
+                  "1",
+                  "authorizer.class.name",
+                  "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                  "allow.everyone.if.no.acl.found",
+                  "true",
+                  "log.cleaner.backoff.ms",
+                  "100",
+                  "log.message.timestamp.after.max.ms",
+                  String.valueOf(Long.MAX_VALUE)));
+      settings.put("alter.config.policy.class.name", AnySetting.class.getName());
+      Broker.start(new BrokerOptions(dir, 0, ensemble, Optional.empty(), false), settings);
       TOPICS = new Topics(new KafkaConnection(BOOTSTRAP, Map.of()));
       ADMIN = TOPICS.admin();
       PRODUCER = producer(Map.of());
@@ -94,6 +97,18 @@ public final class SharedBroker {
   }
 
   private SharedBroker() {}
+
+  /** Lets a test make a topic unsafe, as a user's brokers would. */
+  public static final class AnySetting implements AlterConfigPolicy {
+    @Override
+    public void configure(Map<String, ?> settings) {}
+
+    @Override
+    public void validate(RequestMetadata change) {}
+
+    @Override
+    public void close() {}
+  }
 
   /** Where the broker keeps a partition's segments. */
   public static Path folder(String topic, int partition) {

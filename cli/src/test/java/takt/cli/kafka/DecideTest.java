@@ -253,7 +253,7 @@ class DecideTest {
 
   @Test
   void whileItsTopicIsUnsafeAJobTakesNoNewInputAndSaysWhy() throws Exception {
-    String setting = "unclean.leader.election.enable";
+    String setting = "retention.ms";
     submit("unsafe");
     Decision first = decide(0, "unsafe", "a", order(1, 1));
     String url = cluster.client.status().gateways().get(0) + "/v1/decide/unsafe";
@@ -264,16 +264,16 @@ class DecideTest {
                 .post(url, order(2, 0), List.of("Idempotency-Key", "k" + keys.incrementAndGet()))
                 .statusCode();
 
-    set("unsafe", setting, "true");
+    set("unsafe", setting, "3600000");
     BenchCluster.await(
         "the status", () -> cluster.client.inspect("unsafe").waitingFor().contains(setting));
     BenchCluster.await("a refused call", () -> call.getAsInt() == 409);
     HttpResponse<String> refused = cluster.ingestOnce("unsafe", "b", order(1, 5));
     assertThat(refused.statusCode()).isEqualTo(409);
-    assertThat(refused.body()).contains(setting + "=true");
+    assertThat(refused.body()).contains(setting + "=3600000");
     assertThat(decide(0, "unsafe", "a", order(1, 1))).isEqualTo(first);
 
-    set("unsafe", setting, "false");
+    set("unsafe", setting, "-1");
     BenchCluster.await("an answered call", () -> call.getAsInt() == 200);
     assertThat(numbers(decide(0, "unsafe", "b", order(1, 1)))).containsExactly(2L);
   }
