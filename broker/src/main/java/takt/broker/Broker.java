@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.utils.internals.Exit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,13 +109,7 @@ public final class Broker implements Closeable {
   private BrokerOptions settle() throws IOException, InterruptedException {
     BrokerOptions options = StartupRetry.await(choice::attempt);
     folder.takeOver();
-    Ensemble ensemble = options.ensemble();
-    server.settle(ensemble.clusterId());
-    if (ensemble.copies() < Math.min(3, ensemble.members().size())) {
-      LOG.warn(
-          "This Kafka cluster was founded with {} of its brokers, and keeps only as many copies",
-          ensemble.copies());
-    }
+    server.settle(options.ensemble().clusterId());
     return options;
   }
 
@@ -122,9 +117,17 @@ public final class Broker implements Closeable {
     new CatchUp(options, folder).await();
     restart.clear();
     RepairTurn turn = new RepairTurn(options, server::announceLeaving);
-    RunningKafka running = new RunningKafka(options, overrides, folder, turn, this::askForRestart);
+    FoundingNote note = new FoundingNote(options);
+    AtomicBoolean isNoted = new AtomicBoolean(note.isInPlace());
+    RunningKafka running =
+        new RunningKafka(options, overrides, folder, turn, isNoted::get, this::askForRestart);
     kafka = running;
-    new FoundingNote(options).write();
+    StartupRetry.await(
+        () -> {
+          note.write();
+          return note;
+        });
+    isNoted.set(true);
     server.announce(running::servesClients);
     LOG.info("Broker {} serves clients on {}", options.index(), options.self().clientAddress());
   }

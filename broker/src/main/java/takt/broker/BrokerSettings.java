@@ -23,7 +23,7 @@ final class BrokerSettings {
     BrokerSettings made = new BrokerSettings();
     made.set("log.dirs", logs.toAbsolutePath());
     made.identify(options);
-    made.keepEverything(options.ensemble().copies());
+    made.keepEverything(options.ensemble());
     made.noticeFailuresQuickly();
     made.fitTheMachine();
     return made.settings;
@@ -59,7 +59,7 @@ final class BrokerSettings {
     set("listener.security.protocol.map", "CLIENT:" + protocol + ",CONTROLLER:" + protocol);
     set(
         "controller.quorum.voters",
-        IntStream.range(0, ensemble.copies())
+        IntStream.range(0, ensemble.voters())
             .mapToObj(id -> voter(id, ensemble.members().get(id)))
             .collect(joining(",")));
     if (options.tls().isPresent()) {
@@ -72,14 +72,17 @@ final class BrokerSettings {
     return id + "@" + member.host() + ":" + member.controllerPort();
   }
 
-  private void keepEverything(int copies) {
+  private void keepEverything(Ensemble ensemble) {
+    int copies = Math.min(Replicas.MOST, ensemble.members().size());
     // Leaders and followers fsync each append, so acks=all means on disk.
     set("log.flush.interval.messages", 1);
-    set("default.replication.factor", copies);
+    // Once brokers are added, Replicas and Growth raise these two.
+    set("default.replication.factor", ensemble.voters());
+    set("min.insync.replicas", Math.min(ensemble.voters(), 2));
     set("offsets.topic.replication.factor", copies);
     set("transaction.state.log.replication.factor", copies);
-    set("min.insync.replicas", Math.min(copies, 2));
     set("transaction.state.log.min.isr", Math.min(copies, 2));
+    set("alter.config.policy.class.name", SafeSettings.class.getName());
     // Jobs trim their input themselves, and hold it with committed offsets that must not expire.
     set("log.retention.ms", -1);
     set("offsets.retention.minutes", 100 * 365 * 24 * 60);

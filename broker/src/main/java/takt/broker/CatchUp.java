@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -102,6 +103,13 @@ final class CatchUp {
               .filter(each -> each.copy().agreement(choice.best()) >= each.copy().end())
               .toList());
     }
+
+    /** Whether only damaged copies go on beyond one that has records. */
+    boolean hideWhatFollows(long end) {
+      return end > 0
+          && end < choice.best().end()
+          && copies.stream().noneMatch(each -> each.copy().end() > end);
+    }
   }
 
   /** What a partition's folder is to become. */
@@ -124,11 +132,12 @@ final class CatchUp {
     private final Map<Integer, PeerBroker> answering = new HashMap<>();
     private final Set<Integer> serving = new HashSet<>();
     private final List<Integer> voters =
-        IntStream.range(0, options.ensemble().copies()).boxed().toList();
+        IntStream.range(0, options.ensemble().voters()).boxed().toList();
     private final MetadataCopy own = folder.metadata();
     private final List<PartitionStates> views = new ArrayList<>();
     private final List<PartitionStates> servedViews = new ArrayList<>();
     private final Losses losses = new Losses(folder);
+    private final Rulings rulings = new Rulings(folder);
 
     /** Looked for first, since brokers that found the cluster meanwhile write it. */
     private final Optional<String> foundingDoubt = new FoundingNote(options).doubtAboutFounding();
@@ -253,6 +262,8 @@ final class CatchUp {
         plans.put(each.getKey(), checkedPlan(each.getKey(), each.getValue(), thinned));
       }
       losses.requireAccepted();
+      new FoundingNote(options).requireWritable();
+      requireComparable(plans);
 
       leftovers.setAsideAllBut(ours);
       Map<String, RecordedLogEnd> reaches = new HashMap<>();
@@ -267,6 +278,7 @@ final class CatchUp {
           MetadataCopy.LOG,
           new RecordedLogEnd(Uuid.METADATA_TOPIC_ID, 0, last.to(), last.epoch(), 0, Span.NO_EPOCH));
       losses.close();
+      rulings.close();
       folder.handOver(reaches, partitions.registration(self));
     }
 
@@ -321,13 +333,34 @@ final class CatchUp {
           thinned && choice.loss().isEmpty()
               ? Optional.of(Others.among(sources, choice))
               : Optional.empty();
-      if (isLeftToKafka) {
+      // A dead branch is cut first, or its records would count as a difference.
+      if (isLeftToKafka && (others.isEmpty() || ours.agreement(choice.best()) >= ours.end())) {
         return new Plan(partition, survey, Optional.empty(), ours.reach().matched(), others);
       }
       choice.loss().ifPresent(loss -> losses.add(log, loss));
       Rebuild rebuild = new Rebuild(folder, log, survey, sources, choice.best());
       return new Plan(
           partition, survey, Optional.of(rebuild).filter(Rebuild::isNeeded), choice.rank(), others);
+    }
+
+    /**
+     * A copy that is behind may have missed deletions, which only a whole one shows. A broker with
+     * damage of its own does not wait for that, or two could wait for each other.
+     */
+    private void requireComparable(Map<String, Plan> plans) throws IOException {
+      if (!plans.values().stream().allMatch(plan -> plan.survey.isWhole())) {
+        return;
+      }
+      for (var each : plans.entrySet()) {
+        long ownEnd = each.getValue().survey.copy().end();
+        if (each.getValue().others.filter(others -> others.hideWhatFollows(ownEnd)).isPresent()
+            && rulings.brokerOf(each.getKey()).isEmpty()) {
+          throw new IOException(
+              ("%s is behind, and cannot be compared until a damaged copy on another broker is"
+                      + " repaired. Restart that broker, or say that this one's is right: %s")
+                  .formatted(each.getKey(), rulings.howToGive(each.getKey())));
+        }
+      }
     }
 
     private RecordedLogEnd carryOut(String log, Plan plan, boolean isCompacted) throws IOException {
@@ -342,8 +375,7 @@ final class CatchUp {
       if (plan.others.isPresent()) {
         long followedTo = plan.survey.isWhole() ? plan.survey.copy().agreement(copy) : 0;
         Others others = plan.others.get();
-        Optional<Better> better =
-            CopyComparison.findBetter(folder, log, copy, followedTo, others.copies);
+        Optional<Better> better = findBetter(log, copy, followedTo, others);
         if (better.isPresent()) {
           Rebuild anew = rebuildFrom(better.get().source(), log, copy, others);
           String topic = PartitionStates.idFile(topicId);
@@ -356,6 +388,27 @@ final class CatchUp {
       long acknowledged = Math.min(copy.end(), copy.reach().acknowledged());
       return new RecordedLogEnd(
           topicId, start, copy.end(), Span.lastEpoch(copy.held()), acknowledged, rank);
+    }
+
+    private Optional<Better> findBetter(String log, Copy own, long followedTo, Others others)
+        throws IOException {
+      OptionalInt ruled = rulings.brokerOf(log);
+      if (ruled.isEmpty()) {
+        return CopyComparison.findBetter(folder, log, own, followedTo, others.copies, room);
+      }
+      LOG.warn("An operator has said that broker {} has the right {}", ruled.getAsInt(), log);
+      if (ruled.getAsInt() == self) {
+        Files.write(folder.path(log).resolve(CopyComparison.MARK), new byte[0]);
+        return Optional.empty();
+      }
+      for (Source other : others.copies) {
+        if (other.donor().equals(answering.get(ruled.getAsInt()))) {
+          return Optional.of(new Better(other, true));
+        }
+      }
+      throw new IOException(
+          "waiting for a whole copy of %s on broker %d. Start it, or name another: %s"
+              .formatted(log, ruled.getAsInt(), rulings.howToGive(log)));
     }
 
     /** A wrong copy supplies only the last records, if no other has those. */

@@ -50,6 +50,7 @@ public final class CleanerGuard {
     CleanerRoom.ofThread()
         .await(
             made.log().file().getParentFile(),
+            made.size(),
             records.sizeInBytes(),
             () -> checkDone.accept(partition));
     made.append(lastOffset, records);

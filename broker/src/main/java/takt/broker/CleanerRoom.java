@@ -30,6 +30,12 @@ public final class CleanerRoom {
   /** The room that a new segment takes until Kafka closes and deletes the one that it replaced. */
   private record Loan(Channel replaced, long bytes) {}
 
+  enum Next {
+    WRITE,
+    WAIT,
+    GIVE_UP
+  }
+
   private final List<Loan> loans = new ArrayList<>();
   private long borrowedBytes;
   private long countedNanos = System.nanoTime();
@@ -56,23 +62,19 @@ public final class CleanerRoom {
   }
 
   /**
-   * Waits while it has borrowed over half of the room that was left before more would be refused.
-   * Ends the cleaning if there is no room, and none to wait for.
+   * Returns once a write fits, or ends the cleaning.
    *
+   * @param draftBytes what it has written of the new segment
    * @param checkDone throws if Kafka wants the cleaning to end
    */
-  void await(File log, long bytes, Runnable checkDone) {
+  void await(File log, long draftBytes, long bytes, Runnable checkDone) {
     long totalBytes = log.getTotalSpace();
     while (true) {
-      long heldBytes = countBorrowedBytes();
-      long freeBytes = log.getUsableSpace() - bytes;
-      boolean fits = DiskReserve.allowsCleaning(freeBytes, totalBytes);
-      if (fits
-          && DiskReserve.of(freeBytes - heldBytes, totalBytes)
-              == DiskReserve.of(freeBytes + heldBytes, totalBytes)) {
+      Next next = next(log.getUsableSpace(), totalBytes, countBorrowedBytes(), draftBytes, bytes);
+      if (next == Next.WRITE) {
         return;
       }
-      if (loans.isEmpty()) {
+      if (next == Next.GIVE_UP) {
         LOG.warn("The disk has no room to compact a segment of {}. Add room", log);
         putOffNanos.put(log, System.nanoTime());
         throw new LogCleaningAbortedException();
@@ -80,6 +82,25 @@ public final class CleanerRoom {
       checkDone.run();
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
     }
+  }
+
+  /**
+   * It waits while it has borrowed over half of the room that was left before more would be
+   * refused. But it never waits with a draft for whose room producers are refused.
+   */
+  static Next next(long freeBytes, long totalBytes, long heldBytes, long draftBytes, long bytes) {
+    long leftBytes = freeBytes - bytes;
+    boolean fits = DiskReserve.allowsCleaning(leftBytes, totalBytes);
+    boolean holdsUpWrites =
+        DiskReserve.of(freeBytes, totalBytes) != DiskReserve.of(freeBytes + draftBytes, totalBytes);
+    if (heldBytes == 0 || holdsUpWrites) {
+      return fits ? Next.WRITE : Next.GIVE_UP;
+    }
+    return fits
+            && DiskReserve.of(leftBytes - heldBytes, totalBytes)
+                == DiskReserve.of(leftBytes + heldBytes, totalBytes)
+        ? Next.WRITE
+        : Next.WAIT;
   }
 
   private long countBorrowedBytes() {

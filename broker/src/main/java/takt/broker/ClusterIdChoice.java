@@ -38,11 +38,11 @@ final class ClusterIdChoice {
     found = identity.read();
     adopt = folder.root().resolveSibling(ADOPT);
     int listed = options.ensemble().members().size();
-    if (!found.clusterId().isEmpty() && Ensemble.copiesOf(found.clusterId()) > listed) {
+    if (!found.clusterId().isEmpty() && Ensemble.votersOf(found.clusterId()) > listed) {
       throw new IOException(
           ("%s belongs to the Kafka cluster %s, which has at least %d brokers, but --brokers"
                   + " lists %d. List them all")
-              .formatted(folder, found.clusterId(), Ensemble.copiesOf(found.clusterId()), listed));
+              .formatted(folder, found.clusterId(), Ensemble.votersOf(found.clusterId()), listed));
     }
   }
 

@@ -8,9 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.kafka.common.utils.Utils;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import takt.broker.Rebuild.Source;
 import takt.broker.SameContent.Verdict;
 
@@ -25,13 +24,16 @@ import takt.broker.SameContent.Verdict;
  * it never got. So it is compared whenever compaction has taken records beyond its end.
  *
  * <p>Once a marker is gone, an aborted record cannot be told from a replaced one. A copy that may
- * have such a record is replaced by one that agrees with it and has not.
+ * have such a record is replaced by one that agrees with it and has not. So is one that may have
+ * missed the marker of a transaction which the other has trimmed: Kafka would keep that open for
+ * good, and hide all later records.
+ *
+ * <p>A copy that needs the comparison is not served without a result, or an operator's {@link
+ * Rulings}.
  */
 final class CopyComparison {
   /** An empty file in the folder of a log that was found right. A rebuild drops it. */
   static final String MARK = "compared";
-
-  private static final Logger LOG = LoggerFactory.getLogger(CopyComparison.class);
 
   /**
    * @param agrees whether it has the content of this broker's copy, so that it needs no comparison
@@ -55,9 +57,21 @@ final class CopyComparison {
    *
    * @param followedTo from where on a rebuild has put the log together, or else its end
    * @param others whole copies on the best one's branch
+   * @throws StartupRetry.Costly if that cannot be told yet
    */
   static Optional<Better> findBetter(
       LogFolder folder, String log, Copy own, long followedTo, List<Source> others)
+      throws IOException {
+    return findBetter(folder, log, own, followedTo, others, () -> DiskReserve.of(folder.root()));
+  }
+
+  static Optional<Better> findBetter(
+      LogFolder folder,
+      String log,
+      Copy own,
+      long followedTo,
+      List<Source> others,
+      Supplier<DiskReserve> room)
       throws IOException {
     List<Source> overlapping =
         others.stream()
@@ -73,11 +87,14 @@ final class CopyComparison {
     try {
       return comparison.findBetter(followedTo, overlapping);
     } catch (IOException e) {
-      if (DiskReserve.of(folder.root()) != DiskReserve.NONE) {
+      if (room.get() != DiskReserve.NONE) {
         throw e;
       }
-      LOG.error("The disk has no room to compare {} with its other copies. Add room", log);
-      return Optional.empty();
+      throw new StartupRetry.Costly(
+          ("the disk of %s has no room to compare %s with its other copies, so it may have deleted or"
+                  + " aborted records. Add room, or empty %s. If the other brokers serve, this one"
+                  + " can also be started on an empty folder")
+              .formatted(folder, log, folder.doubted()));
     } finally {
       Utils.delete(comparison.fetched.toFile());
     }
@@ -98,6 +115,7 @@ final class CopyComparison {
     Optional<Better> ahead = Optional.empty();
     Optional<Better> confirmed = Optional.empty();
     Optional<Better> surer = Optional.empty();
+    boolean anyAgrees = false;
     List<Stretch> differing = new ArrayList<>();
     for (Source other : others) {
       if (differing.isEmpty()) {
@@ -117,10 +135,13 @@ final class CopyComparison {
       Verdict verdict = SameContent.of(ours, ownTo, theirs);
       Optional<Better> better = Optional.of(new Better(other, verdict != Verdict.DIFFERENT));
       if (verdict != Verdict.DIFFERENT) {
+        anyAgrees = true;
         wasRight |= verdict == Verdict.SAME;
         confirmed = end > common ? better : confirmed;
+        boolean mayLackMarker =
+            verdict == Verdict.SAME_UNLESS_ABORTED || (mayHaveMissed && firstOf(other.copy()) > 0);
         // A shorter copy may have missed a marker itself.
-        surer = verdict == Verdict.SAME_UNLESS_ABORTED && end >= ours.to() ? better : surer;
+        surer = mayLackMarker && end >= ours.to() ? better : surer;
       } else if (mayHaveMissed) {
         ahead = better;
       } else {
@@ -141,8 +162,14 @@ final class CopyComparison {
     }
     if (wasRight) {
       Files.createFile(mark);
-    } else if (!differing.isEmpty()) {
-      LOG.error("{} differs from another broker's copy, and no third one agrees with either", log);
+    } else if (!differing.isEmpty() && !anyAgrees) {
+      throw new StartupRetry.Costly(
+          ("%s differs from its copy on %s, and no third one agrees with either. Start any other"
+                  + " broker that has it. Otherwise tell each broker that waits whose copy is right: %s")
+              .formatted(
+                  log,
+                  others.stream().map(Source::donor).toList(),
+                  new Rulings(folder).howToGive(log)));
     }
     return Optional.empty();
   }

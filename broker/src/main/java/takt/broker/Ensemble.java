@@ -12,8 +12,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The brokers of one Kafka cluster. A member's index is its node id, and the first three also keep
- * the cluster's metadata.
+ * The brokers of one Kafka cluster. A member's index is its node id. The first three of those that
+ * founded the cluster also vote on its metadata.
  *
  * @param clusterId from {@link #newClusterId}; it must never change
  */
@@ -42,10 +42,10 @@ public record Ensemble(String clusterId, List<Member> members) {
     if (!CLUSTER_ID.matcher(clusterId).matches()) {
       throw new IllegalArgumentException("'" + clusterId + "' is not a Takt Kafka cluster's id");
     }
-    if (members.size() < copiesOf(clusterId)) {
+    if (members.size() < votersOf(clusterId)) {
       throw new IllegalArgumentException(
           "this Kafka cluster was founded with at least %d brokers, but %d are listed"
-              .formatted(copiesOf(clusterId), members.size()));
+              .formatted(votersOf(clusterId), members.size()));
     }
     if (members.stream().map(Member::clientAddress).distinct().count() < members.size()) {
       throw new IllegalArgumentException("a broker is listed twice in " + members);
@@ -54,7 +54,7 @@ public record Ensemble(String clusterId, List<Member> members) {
 
   /**
    * Makes the id of a new cluster. Its prefix tells Takt's connectors that Takt runs these brokers,
-   * and how many copies they keep.
+   * and how many of them vote.
    */
   public static String newClusterId(int brokers) {
     return clusterId(brokers, randomLong());
@@ -81,13 +81,13 @@ public record Ensemble(String clusterId, List<Member> members) {
     return members.stream().map(Member::clientAddress).collect(joining(","));
   }
 
-  /** How many copies each partition has, and how many members vote on metadata. */
-  int copies() {
-    return copiesOf(clusterId);
+  /** How many members vote on metadata, which never changes. */
+  int voters() {
+    return votersOf(clusterId);
   }
 
   boolean votes(int index) {
-    return index < copies();
+    return index < voters();
   }
 
   @Override
@@ -100,7 +100,7 @@ public record Ensemble(String clusterId, List<Member> members) {
     return one.substring(one.indexOf('-') + 1).equals(other.substring(other.indexOf('-') + 1));
   }
 
-  static int copiesOf(String clusterId) {
+  static int votersOf(String clusterId) {
     return clusterId.charAt("takt".length()) - '0';
   }
 

@@ -125,9 +125,9 @@ final class FolderIdentity {
             || (properties.contains(HAS_CHECKED_FILE) && nearlyEqual(plain, checked)))) {
       return new Found(checked, checked.equals(given) || confirmedFor.equals(given));
     }
-    // Another count of copies is no damage, but the same secret with another list of brokers.
+    // Another count of voters is no damage, but the same secret with another list of brokers.
     boolean same =
-        nearlyEqual(plain, given) && Ensemble.copiesOf(plain) == Ensemble.copiesOf(given);
+        nearlyEqual(plain, given) && Ensemble.votersOf(plain) == Ensemble.votersOf(given);
     return new Found(same ? given : plain, same);
   }
 

@@ -25,6 +25,25 @@ final class FoundingNote {
         options.clusterFolder().map(it -> it.resolve("served-" + first.replaceAll("[^\\w.]", "-")));
   }
 
+  /** Whether a broker may serve, as far as the note goes. */
+  boolean isInPlace() {
+    return file.isEmpty() || find().isPresent();
+  }
+
+  /** Throws if a broker would start Kafka, and then have to turn its clients away. */
+  void requireWritable() throws IOException {
+    if (!isInPlace() && !canWriteBeside(file.orElseThrow())) {
+      throw cannotWrite();
+    }
+  }
+
+  private IOException cannotWrite() {
+    return new IOException(
+        ("%s is missing and cannot be written, so a loss of all disks would pass for a new cluster."
+                + " Let this broker write there, or make that file for it")
+            .formatted(file.orElseThrow()));
+  }
+
   Optional<Path> find() {
     return file.filter(Files::exists);
   }
@@ -69,8 +88,8 @@ final class FoundingNote {
     }
   }
 
-  /** Brokers that have data serve without it, since they would found no cluster there either. */
-  void write() {
+  /** Must come after the founding, or a crash in between would look like a loss. */
+  void write() throws IOException {
     try {
       if (file.isPresent() && !clusterId().equals(Optional.of(clusterId))) {
         SmallFiles.sync(Files.writeString(file.get(), clusterId + "\n"));
@@ -78,9 +97,8 @@ final class FoundingNote {
       }
     } catch (IOException e) {
       if (find().isEmpty()) {
-        LOG.warn(
-            "The brokers cannot note that they have served. Make this file for them: {}",
-            e.toString());
+        LOG.debug("Could not write {}", file, e);
+        throw cannotWrite();
       }
     }
   }

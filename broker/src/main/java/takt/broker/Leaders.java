@@ -31,7 +31,7 @@ final class Leaders implements AutoCloseable {
   }
 
   void start() {
-    if (options.ensemble().copies() > 1) {
+    if (options.ensemble().members().size() > 1) {
       thread.setDaemon(true);
       thread.start();
     }

@@ -139,6 +139,11 @@ final class Patches {
           "ClassicGroupMember",
           "ClassicGroupState",
           Patches::showSubscriptions);
+      define(
+          "org.apache.kafka.controller.",
+          "ReplicationControlManager",
+          "ControllerResult",
+          Patches::keepReplicas);
       applied = true;
     }
   }
@@ -164,6 +169,29 @@ final class Patches {
 
   private static Consumer<ClassNode> stretch(String timeout) {
     return owner -> afterReads(owner, timeout, call(Stalls.class, "stretch"));
+  }
+
+  /** Kafka's default count is fixed at the start, and no policy is asked about a reassignment. */
+  private static void keepReplicas(ClassNode control) {
+    MethodNode create = method(control, "createTopic");
+    String brokers = "Lorg/apache/kafka/controller/ClusterControlManager;";
+    create.instructions.insert(
+        step(
+            create,
+            s -> s instanceof FieldInsnNode read && read.name.equals("defaultReplicationFactor")),
+        code(
+            new VarInsnNode(Opcodes.ALOAD, 0),
+            new FieldInsnNode(Opcodes.GETFIELD, control.name, "clusterControl", brokers),
+            call(Replicas.class, "ofNewTopic")));
+    int now = 2;
+    int target = 3;
+    method(control, "changePartitionReassignment")
+        .instructions
+        .insert(
+            code(
+                new VarInsnNode(Opcodes.ALOAD, now),
+                new VarInsnNode(Opcodes.ALOAD, target),
+                call(Replicas.class, "checkMove")));
   }
 
   private static void showSubscriptions(ClassNode member) {

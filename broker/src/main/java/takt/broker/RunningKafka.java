@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
@@ -33,6 +35,7 @@ final class RunningKafka implements AutoCloseable {
   private final RoomWatch room = new RoomWatch();
   private final SegmentScrubber scrubber;
   private final Leaders leaders;
+  private final Growth growth;
   private final QuorumContact contact = new QuorumContact(System::nanoTime);
   private final ConnectionGate doors;
   private final AgreedClock clock;
@@ -40,6 +43,7 @@ final class RunningKafka implements AutoCloseable {
   /**
    * Returns once Kafka serves clients.
    *
+   * @param mayServe clients are turned away until it holds
    * @param restart is told, by any thread, why Kafka must stop and catch up
    */
   RunningKafka(
@@ -47,6 +51,7 @@ final class RunningKafka implements AutoCloseable {
       Map<String, String> overrides,
       LogFolder folder,
       RepairTurn turn,
+      BooleanSupplier mayServe,
       Consumer<String> restart)
       throws IOException {
     var settings = BrokerSettings.of(options, folder.root());
@@ -59,7 +64,9 @@ final class RunningKafka implements AutoCloseable {
         folder.root().toString(),
         new Guards.Owner(room, scrubber, folder.ledger(), contact, clock, this::isOnAllReplicas));
     room.start(options.index(), folder, peers, () -> restart.accept("its disk is full"));
-    doors = new ConnectionGate(options.self(), options.ownersOnly(), contact::holds);
+    doors =
+        new ConnectionGate(
+            options.self(), options.ownersOnly(), () -> mayServe.getAsBoolean() && contact.holds());
     clock.start();
     try {
       kafka = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
@@ -67,6 +74,8 @@ final class RunningKafka implements AutoCloseable {
           (BrokerServer)
               ((scala.Option<?>) HiddenFields.get(kafka, KafkaRaftServer.class, "broker")).get();
       kafka.startup();
+      SafeSettings.METADATA.put(
+          settings.getProperty("log.dirs"), broker.metadataCache()::currentImage);
       readIndexes();
     } catch (RuntimeException e) {
       room.close();
@@ -79,13 +88,20 @@ final class RunningKafka implements AutoCloseable {
               .formatted(folder, e.getMessage()),
           e);
     }
+    KRaftMetadataCache metadata = broker.metadataCache();
+    var quorum = broker.sharedServer().raftManager().client();
     // The only voter cannot be outvoted.
-    if (options.ensemble().copies() > 1 || !options.ensemble().votes(options.index())) {
-      KRaftMetadataCache metadata = broker.metadataCache();
-      var quorum = broker.sharedServer().raftManager().client();
+    if (options.ensemble().voters() > 1 || !options.ensemble().votes(options.index())) {
       contact.watch(
           () -> quorum.highWatermark().orElse(0) - 1, () -> metadata.currentImage().offset());
     }
+    growth =
+        new Growth(
+            options,
+            () ->
+                Optional.of(metadata.currentImage())
+                    .filter(any -> quorum.leaderAndEpoch().isLeader(options.index())));
+    growth.start();
     scrubber.start();
     leaders.start();
   }
@@ -99,6 +115,7 @@ final class RunningKafka implements AutoCloseable {
   public void close() {
     scrubber.close();
     leaders.close();
+    growth.close();
     clock.close();
     broker.shutdown(HANDOVER);
     kafka.shutdown();

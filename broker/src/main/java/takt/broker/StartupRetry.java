@@ -17,22 +17,35 @@ final class StartupRetry {
     T attempt() throws IOException;
   }
 
+  /** A reason to wait that took much reading to find, so that the next try comes later. */
+  static final class Costly extends IOException {
+    private static final long serialVersionUID = 1;
+    private static final long RETRY_MS = 5_000;
+
+    Costly(String reason) {
+      super(reason);
+    }
+  }
+
   private StartupRetry() {}
 
   static <T> T await(Step<T> step) throws InterruptedException {
     long reportedNanos = System.nanoTime();
     while (true) {
+      long pauseMs = RETRY_MS;
       try {
         return step.attempt();
       } catch (IOException | UncheckedIOException e) {
+        boolean isCostly = e instanceof Costly;
+        pauseMs = isCostly ? Costly.RETRY_MS : RETRY_MS;
         if (System.nanoTime() - reportedNanos > REPORT_EVERY.toNanos()) {
           reportedNanos = System.nanoTime();
           LOG.warn(
               "Not serving yet: {}",
-              e.getClass() == IOException.class ? e.getMessage() : e.toString());
+              isCostly || e.getClass() == IOException.class ? e.getMessage() : e.toString());
         }
       }
-      Thread.sleep(RETRY_MS);
+      Thread.sleep(pauseMs);
     }
   }
 }

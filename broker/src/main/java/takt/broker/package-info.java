@@ -14,7 +14,8 @@
  *       three brokers as witnesses.
  *   <li>It stops, with nothing changed, if there are {@code Losses}.
  *   <li>It rebuilds each log that is behind, on a dead branch or damaged ({@code Rebuild}).
- *   <li>It replaces each compacted log whose content is wrong ({@code CopyComparison}).
+ *   <li>It replaces each compacted log whose content is wrong ({@code CopyComparison}), and stops
+ *       if it cannot tell.
  *   <li>It writes Kafka's small files anew: the ids, the leader epochs, the checkpoints and the
  *       vote. Kafka derives its indexes and its memory of producers from the log.
  * </ol>
@@ -25,6 +26,9 @@
  * whole segments, and that their files are there. Wrong bytes in a sealed segment of a topic that
  * is not compacted are mended in place. For any other damage the broker hands over its partitions,
  * in its {@code RepairTurn}, and goes through a start.
+ *
+ * <p>{@code SafeSettings} and {@code Replicas} keep a topic from becoming unsafe, and {@code
+ * Growth} gives it replicas on brokers that were added.
  */
 @NullMarked
 package takt.broker;

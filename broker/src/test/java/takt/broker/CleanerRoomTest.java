@@ -18,6 +18,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.IntegerSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A broker restarts on a disk of 150 MB, of which compacted topics take 100 and indexes 20. */
 class CleanerRoomTest {
@@ -88,6 +90,22 @@ class CleanerRoomTest {
     } finally {
       broker.destroyForcibly().waitFor();
     }
+  }
+
+  /** The disk has 300 MB, so input is refused under 30, and cleaning under 7.5. */
+  @ParameterizedTest
+  @CsvSource({
+    "85, 1, 0, WRITE",
+    "40, 20, 0, WAIT",
+    "20, 20, 0, WAIT",
+    "16, 1, 69, WRITE",
+    "8, 1, 77, GIVE_UP",
+    "8, 0, 0, GIVE_UP"
+  })
+  void aCleaningNeverWaitsWithADraftThatHoldsUpWrites(
+      long freeMb, long heldMb, long draftMb, CleanerRoom.Next next) {
+    assertThat(CleanerRoom.next(freeMb << 20, 300 << 20, heldMb << 20, draftMb << 20, 1 << 20))
+        .isEqualTo(next);
   }
 
   @Test

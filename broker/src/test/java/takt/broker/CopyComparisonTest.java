@@ -1,16 +1,21 @@
 package takt.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.broker.Folders.LOG;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.PartitionChangeRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import takt.knownbugs.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three brokers start on copies of a compacted log, which are given as {@link Histories}. */
 @Timeout(60)
@@ -28,10 +33,7 @@ class CopyComparisonTest {
 
   @BeforeEach
   void createTopic(@TempDir Path root) throws IOException {
-    brokers = new StoppedBrokers(root, 3);
-    brokers.createTopic("input", List.of(0, 1, 2), 0, 1, 2);
-    var policy = new ConfigRecord().setResourceName("input").setName("cleanup.policy");
-    brokers.commit(2, policy.setValue("compact"), 0, 1, 2);
+    found(root, List.of(0, 1, 2));
   }
 
   @AfterEach
@@ -76,7 +78,6 @@ class CopyComparisonTest {
           """
           compacted at other times | a=1 a=2 a=    b=1 | -   - a=    b=1 | - -   - b=1
           with aborts              | -   ?a=1 ABORT b=1 | -  - ABORT b=1 | - -   - b=1
-          all three differ         | -   -   -     c=1 | a=1 - -     c=1 | - b=1 - c=1
           """)
   void noCopyIsReplacedWithoutProof(String how, String one, String two, String three)
       throws IOException {
@@ -172,24 +173,116 @@ class CopyComparisonTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void twoCopiesThatDifferAreNotServedUntilAnOperatorChoosesOne(int right, @TempDir Path root)
+      throws IOException {
+    keepTwoReplicas(root);
+    List<byte[]> before = write(List.of("- a=9 b=1", "- a=2 b=1"));
+    for (int broker : List.of(0, 1)) {
+      assertThatThrownBy(() -> brokers.catchUp(broker))
+          .hasMessageContainingAll("no third one agrees", "echo input-0 INDEX >> ");
+    }
+    assertThat(copies()).containsExactlyElementsOf(before);
+
+    rule(right, 0, 1);
+    brokers.catchUp(0, 1);
+    assertThat(brokers.dir(0).resolve(Rulings.FILE)).doesNotExist();
+    brokers.catchUp(0, 1);
+    assertThat(copies()).startsWith(before.get(right), before.get(right));
+  }
+
   @Test
-  @KnownBug(id = "N187", failsWith = "[the copy that is served]")
-  void aWrongCopyIsNotServedBesideOnlyOneOther(@TempDir Path root) throws IOException {
-    try (StoppedBrokers two = new StoppedBrokers(root, 3)) {
-      two.createTopic("input", List.of(0, 1), 0, 1, 2);
-      var policy = new ConfigRecord().setResourceName("input").setName("cleanup.policy");
-      two.commit(2, policy.setValue("compact"), 0, 1, 2);
-      var reach = new RecordedLogEnd(Folders.TOPIC, 0, 3, Histories.EPOCH, 3, Histories.EPOCH);
-      for (int broker = 0; broker < 2; broker++) {
-        Histories.write(two.folder(broker).path(LOG), broker == 0 ? "- a=9 b=1" : "- a=2 b=1");
-        two.folder(broker).ledger().change(LOG, old -> reach);
-      }
+  void norAreThreeThatAllDiffer() throws IOException {
+    List<byte[]> before = write(List.of("- - - c=1", "a=1 - - c=1", "- b=1 - c=1"));
+    for (int broker : List.of(0, 1, 2)) {
+      assertThatThrownBy(() -> brokers.catchUp(broker)).hasMessageContaining("no third one agrees");
+    }
+    assertThat(copies()).containsExactlyElementsOf(before);
 
-      two.catchUp(0);
+    rule(1, 0);
+    brokers.catchUp(0, 1, 2);
+    assertThat(copies()).containsExactly(before.get(1), before.get(1), before.get(1));
+  }
 
-      assertThat(Folders.bytes(two.folder(0).path(LOG)))
-          .as("the copy that is served")
-          .isEqualTo(Folders.bytes(two.folder(1).path(LOG)));
+  @Test
+  void aDeadBranchBesideOneOtherCopyNeedsNoOperator(@TempDir Path root) throws IOException {
+    keepTwoReplicas(root);
+    write(List.of("- a=2 b=1 c=1", "- a=2 b=1"));
+    Path log = brokers.folder(1).path(LOG);
+    int later = Histories.EPOCH + 1;
+    var record = new SimpleRecord(1, Utils.utf8("d"), Utils.utf8("1"));
+    Folders.append(
+        KafkaSegment.path(log, 3), MemoryRecords.withRecords(3, Compression.NONE, later, record));
+    Epochs.write(log, 0, List.of(new Span(0, 3, Histories.EPOCH), new Span(3, 4, later)));
+    var led = new RecordedLogEnd(Folders.TOPIC, 0, 4, later, 4, later);
+    brokers.folder(1).ledger().change(LOG, old -> led);
+    var left = new RecordedLogEnd(Folders.TOPIC, 0, 4, Histories.EPOCH, 3, Histories.EPOCH);
+    brokers.folder(0).ledger().change(LOG, old -> left);
+    var move = new PartitionChangeRecord().setTopicId(Folders.TOPIC).setLeader(1);
+    brokers.commit(3, move.setPartitionId(0).setIsr(List.of(1)), 0, 1, 2);
+    brokers.server(1).announce(() -> true);
+    brokers.server(2).announce(() -> true);
+
+    brokers.catchUp(0);
+    assertThat(copies().get(0)).isEqualTo(copies().get(1));
+  }
+
+  @Test
+  void anImageWithoutRoomToBeComparedIsNotServed() throws IOException {
+    write(List.of("- b=1 - c=1", "- b=1 - c=1", "a=1 b=1"));
+    Copy own = brokers.folder(2).copy(LOG, true);
+    var donor = new Rebuild.Source(brokers.folder(0), brokers.folder(0).copy(LOG, true));
+    // The fetch fails as it would on a full disk.
+    Utils.delete(brokers.folder(0).path(LOG).toFile());
+    assertThatThrownBy(
+            () ->
+                CopyComparison.findBetter(
+                    brokers.folder(2), LOG, own, own.end(), List.of(donor), () -> DiskReserve.NONE))
+        .hasMessageContainingAll("no room to compare input-0", "Add room");
+  }
+
+  @Test
+  void norOneWhileAllLaterCopiesAreDamaged() throws IOException {
+    String current = "- b=1 - c=1 d=1 e=1";
+    byte[] sound = write(List.of(current, current, "a=1 b=1")).get(0);
+    Files.write(KafkaSegment.path(brokers.folder(0).path(LOG), 0), new byte[] {1, 2, 3});
+    Files.write(KafkaSegment.path(brokers.folder(1).path(LOG), 4), new byte[] {1, 2, 3});
+    assertThatThrownBy(() -> brokers.catchUp(2)).hasMessageContaining("cannot be compared until");
+
+    brokers.catchUp(0, 1, 2);
+    assertThat(copies()).containsExactly(sound, sound, sound);
+  }
+
+  /** Kafka would keep the transaction open, since its marker at offset 3 never comes. */
+  @Test
+  void anImageFromWithinATransactionThatTheOthersHaveTrimmedIsReplaced() throws IOException {
+    String current = "- b=1 c=1 - d=1";
+    write(List.of(current, current, "?a=1 b=1 c=1"));
+    for (int broker = 0; broker < 2; broker++) {
+      var reach = new RecordedLogEnd(Folders.TOPIC, 1, 5, Histories.EPOCH, 5, Histories.EPOCH);
+      brokers.folder(broker).ledger().change(LOG, old -> reach);
+      brokers.server(broker).announce(() -> true);
+    }
+    brokers.catchUp(2);
+    assertThat(copies().get(2)).isEqualTo(copies().get(0));
+  }
+
+  private void keepTwoReplicas(Path root) throws IOException {
+    brokers.close();
+    found(root, List.of(0, 1));
+  }
+
+  private void found(Path root, List<Integer> replicas) throws IOException {
+    brokers = new StoppedBrokers(root, 3);
+    brokers.createTopic("input", replicas, 0, 1, 2);
+    var policy = new ConfigRecord().setResourceName("input").setName("cleanup.policy");
+    brokers.commit(2, policy.setValue("compact"), 0, 1, 2);
+  }
+
+  private void rule(int right, int... told) throws IOException {
+    for (int broker : told) {
+      Files.writeString(brokers.dir(broker).resolve(Rulings.FILE), LOG + " " + right + "\n");
     }
   }
 

@@ -467,7 +467,7 @@ class DurabilityTest {
 
   private void startWithTopic(BrokerProcesses brokers) throws Exception {
     client = Map.of("bootstrap.servers", brokers.ensemble.bootstrap());
-    brokers.start(IntStream.range(0, brokers.ensemble.copies()).toArray());
+    brokers.start(IntStream.range(0, brokers.ensemble.voters()).toArray());
     brokers.awaitReady();
     try (Admin admin = Admin.create(client)) {
       var topic = new NewTopic(TOPIC, Optional.of(PARTITIONS), Optional.empty());

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import takt.knownbugs.KnownBug;
 
 /** Five brokers, of which the last two do not vote. */
 @Timeout(60)
@@ -293,7 +292,7 @@ class LostMetadataTest {
     BrokerOptions options = brokers.options(0).withClusterFolder(Optional.of(unwritable));
     var catchUp = new CatchUp(options, brokers.folder(0));
     assertThatThrownBy(catchUp::attempt).hasMessageContaining("cannot be written");
-    new FoundingNote(options).write();
+    assertThatThrownBy(new FoundingNote(options)::write).hasMessageContaining("cannot be written");
     assertThatThrownBy(catchUp::attempt).hasMessageContaining("cannot be written");
 
     Files.delete(unwritable);
@@ -303,17 +302,20 @@ class LostMetadataTest {
   }
 
   @Test
-  @KnownBug(id = "R4-D10", failsWith = "[the refusal to serve]")
-  void norIfTheirFolderBecomesWritableAfterTheLoss(@TempDir Path dir) throws IOException {
+  void norOnFullOnesSoThatALaterLossIsNamed(@TempDir Path dir) throws IOException {
     Path unwritable = Files.createFile(dir.resolve("keys"));
     BrokerOptions options = brokers.options(0).withClusterFolder(Optional.of(unwritable));
     var unused = acknowledgeWithoutTheThird();
+    var catchUp = new CatchUp(options, brokers.folder(0));
+    assertThatThrownBy(catchUp::attempt).hasMessageContaining("Let this broker write there");
+
+    Files.delete(unwritable);
+    Files.createDirectory(unwritable);
+    catchUp.attempt();
     new FoundingNote(options).write();
     for (int broker = 0; broker < 5; broker++) {
       empty(broker);
     }
-    Files.delete(unwritable);
-    Files.createDirectory(unwritable);
 
     assertThat(String.valueOf(catchThrowable(new CatchUp(options, brokers.folder(0))::attempt)))
         .as("the refusal to serve")

@@ -36,7 +36,6 @@ final class TopicMaker {
   void make() throws IOException {
     OptionalInt ours = topics.copiesIfOurs();
     if (ours.isPresent()) {
-      setCopies(ours.getAsInt());
       // Kafka's default. Each fetch reads the head of every batch since the index's last entry.
       settings.putIfAbsent("index.interval.bytes", "4096");
     }
@@ -50,7 +49,7 @@ final class TopicMaker {
         if (e.is(TopicExistsException.class)) {
           return;
         }
-        if (e.is(InvalidReplicationFactorException.class) && ours.isEmpty() && copies > 1) {
+        if (e.is(InvalidReplicationFactorException.class) && copies > ours.orElse(1)) {
           requireSmallCluster(e);
           setCopies(copies - 1);
         } else if (!leaveOutRefused(e)) {

@@ -40,7 +40,7 @@ public final class Topics implements Closeable {
   private static final Duration LISTED_WITHIN = Duration.ofSeconds(30);
   private static final Duration FOLDER_WITHIN = Duration.ofMillis(200);
 
-  /** The id of a cluster that Takt runs, which says how many copies it keeps. */
+  /** The id of a cluster that Takt runs, which says how many brokers founded it. */
   private static final Pattern OUR_CLUSTER = Pattern.compile("takt([123])-[0-9a-f]{16}");
 
   /** How long news of a topic may take to reach every broker. */
@@ -142,7 +142,10 @@ public final class Topics implements Closeable {
     return OUR_CLUSTER.matcher(clusterId).matches();
   }
 
-  /** How many copies the cluster keeps, if Takt runs it. */
+  /**
+   * The fewest copies that the cluster keeps, if Takt runs it. Once brokers are added to one or
+   * two, they raise every topic's by themselves.
+   */
   public OptionalInt copiesIfOurs() throws IOException {
     Matcher ours = OUR_CLUSTER.matcher(clusterId());
     return ours.matches() ? OptionalInt.of(Integer.parseInt(ours.group(1))) : OptionalInt.empty();

@@ -353,6 +353,14 @@ public final class NodeCommand {
         throw new SetupException("give --cluster, whose certificates the broker uses");
       }
       Access access = Access.resolve(cluster);
+      Path folder =
+          access
+              .folder()
+              .or(() -> Optional.ofNullable(System.getenv("TAKT_KEYS")).map(Path::of))
+              .orElseThrow(
+                  () ->
+                      new SetupException(
+                          "a broker notes in the cluster's folder that it has served; give that folder to --cluster"));
       List<Ensemble.Member> members =
           HostPatterns.expand(List.of(brokers.split(",", -1))).stream()
               .map(broker -> endpoint(broker, 9092))
@@ -370,7 +378,7 @@ public final class NodeCommand {
                   .map(tls -> new BrokerTls(tls.authority(), tls.identity(), tls.jdkContext())),
               withoutMissing)
           .withDerivedId()
-          .withClusterFolder(access.folder());
+          .withClusterFolder(Optional.of(folder));
     }
   }
 }

@@ -31,6 +31,7 @@ import takt.server.node.Role;
  */
 public final class LocalCluster {
   private static final int METASTORE_MEMBERS = 3;
+  private static final int BROKERS_WITH_COPIES = 3;
   private static final int COORDINATORS = 2;
   private static final int MAX_WORKERS = 1_000;
   private static final int MAX_BROKERS = 9;
@@ -138,6 +139,11 @@ public final class LocalCluster {
       try (Ports ports = new Ports(before.ports())) {
         prepare(folder, before, options, ports);
         LocalCluster cluster = new LocalCluster(folder, options.isTemporary);
+        List<LocalNode> earlier = before.of(Role.KAFKA);
+        if (earlier.size() < Math.min(BROKERS_WITH_COPIES, options.kafka)) {
+          // Their topics get replicas on the new brokers, which they know only from their list.
+          cluster.stopBrokers(earlier);
+        }
         cluster.startAndAwait(cluster.layout.nodes());
         return cluster;
       }
@@ -318,7 +324,11 @@ public final class LocalCluster {
   /** Stops every node and keeps the data. Only brokers gain from being asked first. */
   public void down() {
     kill(layout.nodes().stream().filter(n -> n.role() != Role.KAFKA).map(this::process).toList());
-    List<NodeProcess> brokers = layout.of(Role.KAFKA).stream().map(this::process).toList();
+    stopBrokers(layout.of(Role.KAFKA));
+  }
+
+  private void stopBrokers(List<LocalNode> nodes) {
+    List<NodeProcess> brokers = nodes.stream().map(this::process).toList();
     brokers.forEach(broker -> broker.running().ifPresent(ProcessHandle::destroy));
     Waiting.until(STOP_LIMIT_MS, () -> brokers.stream().allMatch(b -> b.running().isEmpty()));
     kill(brokers);
