@@ -100,7 +100,12 @@ final class DataFolder extends FileTxnSnapLog {
 
   private static long checkOrCutTorn(Path data) throws IOException {
     try {
-      return check(data);
+      long zxid = check(data);
+      // ZooKeeper takes a wrong length or end mark for the end of the log.
+      if (zxid < LogFile.lastZxidIn(data.resolve(FILES))) {
+        throw new IOException("its log is damaged after zxid 0x" + Long.toHexString(zxid));
+      }
+      return zxid;
     } catch (IOException | RuntimeException e) {
       Optional<LogFile> newest = LogFile.newestIn(data.resolve(FILES));
       if (newest.isEmpty() || !newest.get().isTorn()) {

@@ -57,13 +57,20 @@ final class LogFile {
   private final List<Entry> after = new ArrayList<>();
   private int soundBytes;
 
+  /** Up to the zeros with which the file was made. */
+  private int writtenBytes;
+
   private LogFile(Path path) throws IOException {
     this.path = path;
     bytes = ByteBuffer.wrap(Files.readAllBytes(path));
     if (bytes.limit() >= HEADER_BYTES && bytes.getInt(0) == FileTxnLog.TXNLOG_MAGIC) {
       soundBytes = HEADER_BYTES;
     }
-    for (int at = HEADER_BYTES; at < bytes.limit(); ) {
+    writtenBytes = bytes.limit();
+    while (writtenBytes > 0 && bytes.get(writtenBytes - 1) == 0) {
+      writtenBytes--;
+    }
+    for (int at = HEADER_BYTES; at < writtenBytes; ) {
       Optional<Entry> entry = entryAt(at);
       if (entry.isPresent() && at == soundBytes) {
         before.add(entry.get());
@@ -80,10 +87,10 @@ final class LogFile {
     return logs.isEmpty() ? Optional.empty() : Optional.of(new LogFile(logs.get(0)));
   }
 
-  /** The highest zxid of a whole record in a folder, or 0. */
+  /** The highest zxid in a folder that may have been confirmed, even if its record has rotted. */
   static long lastZxidIn(Path folder) throws IOException {
     for (Path path : newestFirst(folder)) {
-      OptionalLong last = new LogFile(path).entries().mapToLong(Entry::zxid).max();
+      OptionalLong last = new LogFile(path).lastZxid();
       if (last.isPresent()) {
         return last.getAsLong();
       }
@@ -203,21 +210,64 @@ final class LogFile {
   }
 
   /**
-   * Whether it ends in writes of which only some sectors reached the disk: one record, or a few
-   * that were to share a sync, with a sector that was never written.
+   * Whether it ends in writes of which only a part reached the disk: one record, or a few that were
+   * to share a sync, with a sector that was never written.
    */
   boolean isTorn() {
     if (after.isEmpty()) {
-      return !isZero(soundBytes, bytes.limit()) || soundBytes == 0;
+      return (soundBytes == 0 || soundBytes < writtenBytes) && countRottenAtEnd() == 0;
     }
     Entry first = after.get(0);
-    boolean unwritten = false;
-    for (int at = soundBytes / SECTOR_BYTES * SECTOR_BYTES;
-        at + SECTOR_BYTES <= first.start();
-        at += SECTOR_BYTES) {
-      unwritten |= isZero(Math.max(at, soundBytes), at + SECTOR_BYTES);
+    return hasUnwrittenSector(soundBytes, first.start() / SECTOR_BYTES * SECTOR_BYTES)
+        && after.get(after.size() - 1).timeMs() - first.timeMs() < LONGEST_UNSYNCED_MS;
+  }
+
+  /**
+   * The zxid of its last record that was written whole, and so may have been confirmed. Each epoch
+   * begins a log, in which the zxids then follow each other.
+   */
+  private OptionalLong lastZxid() {
+    OptionalLong sound = entries().mapToLong(Entry::zxid).max();
+    int rotten = countRottenAtEnd();
+    return rotten == 0 ? sound : OptionalLong.of(sound.orElse(zxidInName(path) - 1) + rotten);
+  }
+
+  /**
+   * How many damaged records follow the last sound one, and are no tear. A crash leaves a record
+   * without its end, and a power loss can also leave out sectors.
+   */
+  private int countRottenAtEnd() {
+    int count = 0;
+    int at = entries().mapToInt(Entry::end).max().orElse(HEADER_BYTES);
+    while (writtenBytes - at > FRAME_BYTES + LEAST_BODY_BYTES) {
+      int body = at + FRAME_BYTES;
+      if (bytes.getLong(at) == checksum(body, writtenBytes - 1 - body)) {
+        return count + 1; // Only its length or its last byte is wrong.
+      }
+      int length = bytes.getInt(at + Long.BYTES);
+      long end = body + Math.max(length, 0) + 1L;
+      if (end > writtenBytes || hasUnwrittenSector(at, (int) end)) {
+        break;
+      }
+      count++;
+      if (length < LEAST_BODY_BYTES) {
+        break;
+      }
+      at = (int) end;
     }
-    return unwritten && after.get(after.size() - 1).timeMs() - first.timeMs() < LONGEST_UNSYNCED_MS;
+    return count;
+  }
+
+  /** From a record's start on. Its first bytes are zero in any case, and show nothing. */
+  private boolean hasUnwrittenSector(int from, int to) {
+    for (int at = (from + Integer.BYTES) / SECTOR_BYTES * SECTOR_BYTES;
+        at < to;
+        at += SECTOR_BYTES) {
+      if (isZero(Math.max(at, from), Math.min(at + SECTOR_BYTES, bytes.limit()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Removes all from the first damage on. */
@@ -250,9 +300,7 @@ final class LogFile {
         || bytes.get(body + length) != 'B') {
       return Optional.empty();
     }
-    Adler32 sum = new Adler32();
-    sum.update(bytes.array(), body, length);
-    return sum.getValue() == bytes.getLong(at)
+    return checksum(body, length) == bytes.getLong(at)
         ? Optional.of(
             new Entry(
                 at,
@@ -260,6 +308,12 @@ final class LogFile {
                 bytes.getLong(body + ZXID_IN_BODY),
                 bytes.getLong(body + 20)))
         : Optional.empty();
+  }
+
+  private long checksum(int from, int length) {
+    Adler32 sum = new Adler32();
+    sum.update(bytes.array(), from, length);
+    return sum.getValue();
   }
 
   private boolean isZero(int from, int to) {

@@ -27,8 +27,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataFolderTest {
+  private static final int PADDING_BYTES = 32 << 10;
+
   private final DataTree tree = new DataTree();
   @TempDir Path data;
   private DataFolder folder;
@@ -161,6 +164,51 @@ class DataFolderTest {
     assertThat(Remains.of(data, "/takt").progress())
         .isEqualTo(new MemberProgress(1, ZxidUtils.makeZxid(1, last)));
     assertThat(data.resolve("version-2/log.100000001")).hasBinaryContent(log);
+  }
+
+  /** It may have been confirmed, so another member must have it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aLastWriteWithAnyWrongBitIsKeptAndCounts(int last) throws IOException {
+    write(1, 1, last, true);
+    long zxid = ZxidUtils.makeZxid(1, last);
+    Path files = data.resolve("version-2");
+    int sizeBytes = LogFile.recordsFrom(files, zxid, 1).lastEntry().getValue().length;
+    byte[] log = logUpToItsPadding();
+    int end = log.length - PADDING_BYTES;
+    for (int at = end - sizeBytes;
+        at < end;
+        at += at < end - sizeBytes + 50 || at > end - 50 ? 1 : 47) {
+      for (int bit : new int[] {0x01, 0x40, 0x80}) {
+        log[at] ^= (byte) bit;
+        Files.write(files.resolve("log.100000001"), log);
+        assertThatThrownBy(() -> DataFolder.checkOrMend(data), "byte %d", end - at)
+            .isInstanceOfAny(IOException.class, RuntimeException.class);
+        assertThat(files.resolve("log.100000001")).hasBinaryContent(log);
+        assertThat(Remains.of(data, "/takt").progress()).isEqualTo(new MemberProgress(1, zxid));
+        log[at] ^= (byte) bit;
+      }
+    }
+  }
+
+  /** A process that is killed between two calls of {@code write} stops within a sector. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "700, true", "700, false", "1250, true"})
+  void aLastWriteWithoutItsEndIsCutOff(int lacksBytes, boolean isPadded) throws IOException {
+    write(1, 1, 5, true);
+    byte[] log = logUpToItsPadding();
+    byte[] written = Arrays.copyOf(log, log.length - PADDING_BYTES - lacksBytes);
+    Files.write(
+        data.resolve("version-2/log.100000001"),
+        isPadded ? Arrays.copyOf(written, log.length) : written);
+
+    DataFolder.checkOrMend(data);
+    assertThat(DataFolder.check(data)).isEqualTo(ZxidUtils.makeZxid(1, 4));
+  }
+
+  private byte[] logUpToItsPadding() throws IOException {
+    byte[] log = Files.readAllBytes(data.resolve("version-2/log.100000001"));
+    return Arrays.copyOf(log, new String(log, ISO_8859_1).lastIndexOf('B') + 1 + PADDING_BYTES);
   }
 
   @ParameterizedTest
