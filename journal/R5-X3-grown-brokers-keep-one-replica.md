@@ -22,4 +22,4 @@
 
 **Cost.** On a grown cluster no topic can keep fewer than three replicas. The first broker goes on leading the old partitions.
 
-**Tests.** `GrowthTest` and `ReplicaNoticeTest`.
+**Tests.** `GrowthTest` and `GrownBrokersTest`.

@@ -26,11 +26,9 @@ record Acceptance(KafkaAddress address, SinkContext context, Standing job, Topic
     }
     PinnedSink pinned =
         before.with(before.connection(), accepted.equals(Accepted.NOTHING) ? null : accepted);
-    if (pinned.risks() == null && job.isUpgraded() && !address.accepted().isEmpty()) {
-      // As the first review of an earlier release's sink would.
-      pinned = pinned.accepting(SinkRisks.present(topics, pinned));
-    }
-    return pinned.risks() == null ? pinned : pinned.accepting(address.accepted());
+    boolean notesRisks =
+        pinned.risks() != null || (job.isUpgraded() && !address.accepted().isEmpty());
+    return notesRisks ? pinned.accepting(address.accepted()) : pinned;
   }
 
   /** Nothing says when an exported job wrote the rows that are lost, but that it was before. */

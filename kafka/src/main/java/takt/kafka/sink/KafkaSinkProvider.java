@@ -351,8 +351,7 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
     try (Topics topics = new Topics(old.connection())) {
       int partitions = KafkaSink.describe(topics, all.get(all.size() - 1)).partitions().size();
       requireFewPartitions(topics, pinned, partitions);
-      Set<String> accepted =
-          old.risks() == null ? SinkRisks.present(topics, old) : Set.copyOf(old.risks());
+      Set<String> accepted = old.risks() == null ? Set.of() : Set.copyOf(old.risks());
       prepareTopics(topics, pinned, more, partitions, accepted);
       for (String name : more) {
         pinned = pinned.adding(AddedTopic.read(topics, pinned, job, name));

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import takt.api.connector.LogSink;
 import takt.api.connector.TendedSinks.Amendment;
 import takt.kafka.Topics;
@@ -25,8 +26,8 @@ record SinkReview(KafkaSink sink, Topics topics, LogSink.Opening reached) {
       pinned = pinned.with(pinned.connection(), move.staying());
     }
     if (pinned.risks() == null) {
-      // The submit has refused all but the accepted ones, and nothing says which those were.
-      pinned = pinned.accepting(SinkRisks.present(topics, pinned));
+      // Nothing says which the submit accepted, and others may have come since.
+      pinned = pinned.accepting(Set.of());
     }
     List<RowLimits> all = RowLimits.of(pinned, plan);
     List<Integer> present = presentLimits(plan);

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -68,16 +67,6 @@ final class SinkRisks implements AutoCloseable {
       }
       throw e;
     }
-  }
-
-  /** The names of the sink's unsafe settings. Blocks. */
-  static Set<String> present(Topics topics, PinnedSink pinned) throws IOException {
-    Set<String> names = new TreeSet<>();
-    LeaderSettings brokers = new LeaderSettings(topics);
-    for (String name : pinned.allTopics()) {
-      names.addAll(of(topics, brokers, KafkaSink.describe(topics, name)).names());
-    }
-    return names;
   }
 
   /** Begins the checks, unless nothing says which risks are accepted. */

@@ -95,7 +95,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
     return OffsetGaps.isCompacted(topics(), pinned.topic());
   }
 
-  private TopicDescription describe() throws IOException {
+  TopicDescription describe() throws IOException {
     TopicDescription found = topics().describe(pinned.topic()).orElse(null);
     if (found == null) {
       SecondOpinion.confirmMissing(topics(), pinned.topic());

@@ -191,7 +191,7 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
               exported == null ? timeUnits : facts.timeUnits(),
               null,
               address.accepted().contains(TopicIngest.KEYLESS),
-              isLatest ? address.accepted().stream().sorted().toList() : null);
+              address.accepted().stream().sorted().toList());
       String followed = RegistryMoves.followed(pinned.write(), facts.registryAddress());
       return exported != null
           ? followed

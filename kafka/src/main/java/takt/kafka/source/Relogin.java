@@ -61,12 +61,10 @@ final class Relogin {
       next = Pins.with(next, "", "gaps", true);
     }
     try (InputTopic topic = new InputTopic(PinnedTopic.read(next))) {
-      Set<String> risks = topic.risks(job.rereadMs()).names();
+      var unused = topic.risks(job.rereadMs()); // The login must be able to check them.
       Set<String> accepted = new TreeSet<>(address.accepted());
       accepted.addAll(Objects.requireNonNullElse(old.accepted(), List.of()));
-      // Before version 5, a risk that this address leaves out may have been accepted at the submit.
-      if (old.accepted() != null
-          || (!old.isVersion1() && job.semantics().atLeastV5() && accepted.containsAll(risks))) {
+      if (!old.isVersion1() || !accepted.isEmpty()) {
         next = Pins.with(next, "", "accepted", accepted);
       }
     } catch (InputLostException e) {

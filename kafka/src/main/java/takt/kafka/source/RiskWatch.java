@@ -1,10 +1,10 @@
 package takt.kafka.source;
 
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.kafka.KafkaFailure;
+import takt.kafka.ReplicaNotice;
 import takt.kafka.TopicRisks;
 import takt.kafka.ingest.RequestAppender;
 
@@ -46,20 +47,24 @@ final class RiskWatch implements AutoCloseable {
 
   private final InputTopic topic;
   private final @Nullable CutTopic cuts;
-  private final AcceptedRisks acceptedRisks;
+
+  /** A source before version 5 does not say what its submit accepted, so nothing counts. */
+  private final List<String> accepted;
+
   private final long rereadMs;
   private final Map<Role, TopicRisks> found = new ConcurrentSkipListMap<>();
   private final AtomicBoolean isWatching = new AtomicBoolean();
   private volatile boolean closed;
   private volatile Optional<String> refusal = Optional.empty();
+  private volatile Optional<String> notice = Optional.empty();
+  private volatile @Nullable Boolean canGrow;
 
-  RiskWatch(InputTopic topic, String jobName, long jobId, long rereadMs) {
+  RiskWatch(InputTopic topic, long rereadMs) {
     this.topic = topic;
-
     this.rereadMs = rereadMs;
     CutTopic.Pin pin = topic.pinned.sharedCuts();
     cuts = pin == null ? null : new CutTopic(pin);
-    acceptedRisks = new AcceptedRisks(topic, jobName, jobId, this::firstRisks);
+    accepted = Objects.requireNonNullElse(topic.pinned.accepted(), List.of());
   }
 
   /** Blocks until the first check has worked. It does not wait for the brokers of the cuts. */
@@ -69,7 +74,7 @@ final class RiskWatch implements AutoCloseable {
       check(Role.KEYS);
       if (!isWatching.getAndSet(true)) {
         Stream.of(Role.values()).forEach(role -> repeat(() -> check(role)));
-        repeat(acceptedRisks::keep);
+        repeat(this::checkReplicas);
       }
     }
   }
@@ -77,6 +82,11 @@ final class RiskWatch implements AutoCloseable {
   /** As of the last checks that worked. */
   Optional<String> refusal() {
     return refusal;
+  }
+
+  /** See {@link ReplicaNotice}. */
+  Optional<String> notice() {
+    return notice;
   }
 
   @Override
@@ -88,22 +98,16 @@ final class RiskWatch implements AutoCloseable {
   }
 
   private void check(Role role) throws IOException {
-    Optional<TopicRisks> risks = look(role);
-    if (risks.filter(its -> !its.names().isEmpty()).isPresent()) {
-      acceptedRisks.learn();
-    }
-    judge(role, risks);
+    judge(role, look(role));
   }
 
-  private Set<String> firstRisks() throws IOException {
-    Set<String> names = new HashSet<>();
-    for (Role role : Role.values()) {
-      // A topic that has been judged without the accepted risks had none.
-      if (!found.containsKey(role)) {
-        look(role).ifPresent(its -> names.addAll(its.names()));
-      }
+  private void checkReplicas() throws IOException {
+    if (canGrow == null) {
+      canGrow = ReplicaNotice.canApply(topic.topics());
     }
-    return names;
+    if (canGrow) {
+      notice = ReplicaNotice.of(topic.topics(), topic.describe());
+    }
   }
 
   /** Empty if there is no such topic. */
@@ -127,9 +131,7 @@ final class RiskWatch implements AutoCloseable {
   private synchronized void judge(Role role, Optional<TopicRisks> risks) {
     risks.ifPresentOrElse(its -> found.put(role, its), () -> found.remove(role));
     refusal =
-        found.values().stream()
-            .flatMap(its -> its.whyNoLongerSafe(acceptedRisks.names()).stream())
-            .findFirst();
+        found.values().stream().flatMap(its -> its.whyNoLongerSafe(accepted).stream()).findFirst();
   }
 
   private void repeat(Check check) {

@@ -63,7 +63,7 @@ public final class TopicIngest implements Closeable {
       throws IOException {
     pinned = PinnedTopic.read(pinnedSource);
     topic = new InputTopic(pinned);
-    risks = new RiskWatch(topic, jobName, jobId, rereadMs);
+    risks = new RiskWatch(topic, rereadMs);
     firsts = new FirstRecords(topic);
     loan = SharedAppenders.borrow(pinned.connection(), pinned.topic(), pinned.topicId());
     partitions = pinned.firstOffsets().size();
@@ -158,6 +158,11 @@ public final class TopicIngest implements Closeable {
   /** Names the settings with which the topic could now lose input, unless they are accepted. */
   public Optional<String> whyUnsafe() {
     return risks.refusal();
+  }
+
+  /** A sentence for the job's status while its brokers add replicas. Input is taken meanwhile. */
+  public Optional<String> replicaNotice() {
+    return risks.notice();
   }
 
   public RequestAppender appender() {

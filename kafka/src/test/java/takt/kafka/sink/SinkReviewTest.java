@@ -149,11 +149,11 @@ class SinkReviewTest {
   }
 
   @Test
-  void anEarlierReleasesSinkKeepsTheRisksThatItHas() throws Exception {
+  void anEarlierReleasesSinkHasAcceptedNoRisk() throws Exception {
     createTopic(topic, 1, Map.of("flush.messages", "9"));
     try (OpenSink sink = OpenSink.begin(topic, "accept=flush.messages")) {
       String next = sink.review().orElseThrow().dating().pinnedFrom(1);
-      assertThat(PinnedSink.read(next).risks()).containsExactly("flush.messages");
+      assertThat(PinnedSink.read(next).risks()).isEmpty();
     }
   }
 
@@ -163,7 +163,7 @@ class SinkReviewTest {
     try (OpenSink sink = OpenSink.begin(topic, "accept=flush.messages");
         OpenSink accepting = sink.reconnect("accept=unclean.leader.election.enable")) {
       assertThat(PinnedSink.read(accepting.pinned()).risks())
-          .containsExactly("flush.messages", "unclean.leader.election.enable");
+          .containsExactly("unclean.leader.election.enable");
     }
   }
 

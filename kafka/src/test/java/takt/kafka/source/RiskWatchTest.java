@@ -6,56 +6,52 @@ import static takt.kafka.SharedBroker.newTopic;
 
 import java.io.IOException;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** Settings that guard a job's input are checked for its whole life, by every process. */
 @Timeout(120)
 class RiskWatchTest {
   private static final String UNCLEAN = "unclean.leader.election.enable";
 
-  @ParameterizedTest
-  @CsvSource({"1, 0", "1000, 4"})
-  void aJobOfTheLastReleaseAcceptsNoRiskThatCameAfterTheFirstLook(String flush, int bits)
-      throws Exception {
-    String topic =
-        SharedBroker.createTopic(SharedBroker.newName(), 1, Map.of("flush.messages", flush));
-    try (ReaderRun run = ofVersion4(topic)) {
-      String group = JobProgress.ownGroup(run.job.jobName(), run.job.jobId()) + ".risks";
-      try (TopicIngest first = watching(run)) {
-        assertThat(first.whyUnsafe()).isEmpty();
-        while (Groups.offsets(SharedBroker.TOPICS, group).isEmpty()) {
-          Thread.sleep(10);
-        }
-      }
-      assertThat(Groups.offsets(SharedBroker.TOPICS, group).values())
-          .containsExactly(new OffsetAndMetadata(0, "takt1 " + run.job.jobId() + " 0 " + bits));
-      SharedBroker.set(topic, UNCLEAN, "true");
-
-      try (TopicIngest restarted = watching(run)) {
-        assertThat(restarted.whyUnsafe().orElseThrow())
-            .contains(UNCLEAN + "=true")
-            .doesNotContain("flush.messages=");
-      }
-      run.delete();
-      assertThat(Groups.offsets(SharedBroker.TOPICS, group)).isEmpty();
+  @Test
+  void aSafeJobWithoutAListOfRisksNeedsNothing() throws Exception {
+    try (ReaderRun run = ofVersion4(newTopic(1));
+        TopicIngest upgraded = watching(run)) {
+      assertThat(upgraded.whyUnsafe()).isEmpty();
     }
   }
 
   @Test
-  @KnownBug(id = "R4-D8", failsWith = "[the refusal of input]")
-  void norOneThatCameBetweenItsSubmitAndTheUpgrade() throws Exception {
-    String topic = newTopic(1);
+  void anUnsafeOneTakesInputOnlyOnceAReconnectAcceptsEachRisk() throws Exception {
+    String topic =
+        SharedBroker.createTopic(SharedBroker.newName(), 1, Map.of("flush.messages", "1000"));
     try (ReaderRun run = ofVersion4(topic)) {
       SharedBroker.set(topic, UNCLEAN, "true");
-      try (TopicIngest upgraded = watching(run)) {
-        assertThat(upgraded.whyUnsafe().orElse("")).as("the refusal of input").contains(UNCLEAN);
-      }
+      assertThat(refusal(run, run.pinned).orElseThrow())
+          .contains(UNCLEAN + "=true", "flush.messages=1000", "accept=flush.messages," + UNCLEAN);
+
+      String half = accepting(run, run.pinned, "flush.messages");
+      assertThat(refusal(run, half).orElseThrow())
+          .contains(UNCLEAN + "=true")
+          .doesNotContain("flush.messages=");
+      assertThat(refusal(run, accepting(run, half, UNCLEAN))).isEmpty();
+    }
+  }
+
+  private static String accepting(ReaderRun run, String pinned, String risk) throws IOException {
+    String address = SharedBroker.address(PinnedTopic.read(pinned).topic(), "accept=" + risk);
+    return new KafkaSourceProvider().repin(pinned, address, run.job);
+  }
+
+  private static Optional<String> refusal(ReaderRun run, String pinned) throws IOException {
+    try (var inlet = new TopicIngest(pinned, run.job.jobName(), run.job.jobId())) {
+      inlet.watchSettings();
+      return inlet.whyUnsafe();
     }
   }
 

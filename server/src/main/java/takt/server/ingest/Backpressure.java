@@ -224,12 +224,15 @@ final class Backpressure implements AutoCloseable {
             backlog
                 .topicIngest
                 .whyUnsafe()
-                .filter(why -> !backlog.hasEnded())
+                .map(why -> "Input over HTTP is refused, and other input can be lost: " + why)
+                .or(backlog.topicIngest::replicaNotice)
+                .filter(sentence -> !backlog.hasEnded())
                 .ifPresent(
-                    why ->
-                        sentences.put(
+                    sentence ->
+                        sentences.merge(
                             key.job(),
-                            "Input over HTTP is refused, and other input can be lost: " + why)));
+                            sentence,
+                            (first, next) -> first.contains(next) ? first : first + " " + next)));
     Answers.toQuestion(admin.setInputTroubles(sentences));
   }
 
