@@ -6,11 +6,14 @@
 
 `KafkaLogs` waited for the first check, and ignored whether it had worked. That was on purpose: a check failed whenever one partition had no copy that answered, and writes to the others need not wait for it.
 
-Now nothing is listed until a check gives a verdict. A topic's settings come from any broker. A broker's own come from those that answer, so a silent partition holds up nothing but itself. After 5 s the status names the check and why it fails.
+Now nothing is listed until a check gives a verdict. A broker's own settings come from those that answer, so a silent partition holds up nothing but itself.
+
+The first fix simply waited for that check. But it uses Kafka's admin client, which waits 10 s for a frozen broker and takes no detour, so a sink that had got by would have stood still.
+After 5 s, the leader of the list of batches is therefore asked for the topics' settings, over the sink's own link (`TopicSettings`). Without that broker nothing is listed anyway.
 
 A later check that fails keeps the last verdict, since an outage says nothing about settings. A denial lasts, so it is a verdict, and the sink waits. The lead about `reconnect` was true: it took a login without DescribeConfigs, which ended all checks. It is refused now.
 
-**Tests.** `SinkReviewTest.norIfItsFirstCheckFails` and `aLoginThatMayNotReadTheSettingsIsRefusedAndListsNothing`.
+**Tests.** `SinkOnFailingBrokersTest.aSinkThatReachesItsOnlyBrokerByADetourChecksItsTopicsThatWay`, `SinkReviewTest.norIfItsFirstCheckFails` and `aLoginThatMayNotReadTheSettingsIsRefusedAndListsNothing`.
 
 ## A hidden listing (A19)
 

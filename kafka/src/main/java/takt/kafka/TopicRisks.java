@@ -23,11 +23,17 @@ public final class TopicRisks {
 
   /** Finds the ways in which a crash could take records from the topic. */
   public TopicRisks(Topics topics, TopicDescription description) throws IOException {
-    topic = description.name();
-    settings = topics.settings(topic);
-    int wanted = Math.min(2, topics.copiesIfOurs().orElse(2));
-    int replicas =
-        description.partitions().stream().mapToInt(p -> p.replicas().size()).min().orElse(0);
+    this(
+        description.name(),
+        topics.settings(description.name()),
+        description.partitions().stream().mapToInt(p -> p.replicas().size()).min().orElse(0),
+        Math.min(2, topics.copiesIfOurs().orElse(2)));
+  }
+
+  /** The same for a topic that has so many replicas, and needs so many. */
+  public TopicRisks(String topic, Map<String, String> itsSettings, int replicas, int wanted) {
+    this.topic = topic;
+    settings = new LinkedHashMap<>(itsSettings);
     settings.put("replication.factor", String.valueOf(replicas));
     check(
         "replication.factor",

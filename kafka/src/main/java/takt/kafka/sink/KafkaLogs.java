@@ -201,7 +201,8 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
     CompletableFuture<Tip> tip = topicOfLog.get(log).find(log, known);
     if (log == topicOfLog.size() - 1) {
       // Whoever begins to list looks first, and so knows of unsafe settings before it writes.
-      tip = tip.thenCompose(found -> risks.awaitVerdict().thenApply(checked -> found));
+      SinkPartition list = topicOfLog.get(log).partition(log);
+      tip = tip.thenCompose(found -> risks.awaitVerdict(list).thenApply(checked -> found));
     }
     return unlessTakenOver(log, tip.thenCompose(this::unlessGap));
   }

@@ -385,7 +385,7 @@ record SinkPartition(TopicLink link, String topic, int index) {
             });
   }
 
-  private <T extends AbstractResponse> CompletableFuture<T> ask(
+  <T extends AbstractResponse> CompletableFuture<T> ask(
       AbstractRequest.Builder<?> request, Class<T> type) {
     return ask(new TopicLink.Call(index, request), type);
   }

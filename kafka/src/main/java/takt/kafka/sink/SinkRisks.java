@@ -30,14 +30,13 @@ final class SinkRisks implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SinkRisks.class);
   private static final long PAUSE_MS = 2_000;
 
-  /** After this long, the status says that the first check has not ended. */
+  /** A check asks brokers that the writes may not need, so a silent one holds them up no longer. */
   private static final long FIRST_CHECK_MS = 5_000;
 
   private final PinnedSink pinned;
   private final SinkHome home;
   private final Thread thread;
   private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
-  private volatile String lastFailure = "the brokers have not answered yet";
   private volatile boolean closed;
   private volatile @Nullable LogException refusal;
 
@@ -78,15 +77,29 @@ final class SinkRisks implements AutoCloseable {
     }
   }
 
-  /** Completes once a check has given a verdict. Fails, for now, if none has after a while. */
-  CompletableFuture<Void> awaitVerdict() {
+  /**
+   * Completes once a check has given a verdict. If the first is late, this partition's leader is
+   * asked for the topics' settings, and it fails for now if that does not tell them either.
+   */
+  CompletableFuture<Void> awaitVerdict(SinkPartition reached) {
     watch();
     return firstCheck.isDone()
         ? firstCheck
         : firstCheck
             .copy()
             .orTimeout(FIRST_CHECK_MS, TimeUnit.MILLISECONDS)
-            .exceptionallyCompose(late -> CompletableFuture.failedFuture(unchecked(lastFailure)));
+            .exceptionallyCompose(
+                late ->
+                    TopicSettings.risks(reached, pinned.allTopics())
+                        .thenAccept(risks -> decide(refusalOf(risks), false)));
+  }
+
+  /** A verdict that is not whole counts only as the first. */
+  private synchronized void decide(@Nullable LogException verdict, boolean isWhole) {
+    if (isWhole || !firstCheck.isDone()) {
+      refusal = verdict;
+      firstCheck.complete(null);
+    }
   }
 
   /** As of the last check that gave a verdict. */
@@ -120,16 +133,13 @@ final class SinkRisks implements AutoCloseable {
       try (Topics topics = new Topics(pinned.connection())) {
         do {
           home.requireAt(topics);
-          refusal = refusalOf(ofExistingTopics(topics.tryingOnce()));
-          firstCheck.complete(null);
+          decide(refusalOf(ofExistingTopics(topics.tryingOnce())), true);
         } while (pause());
       } catch (IOException | RuntimeException e) {
         LOG.debug("The settings of the sink '{}' could not be checked", pinned.base(), e);
-        lastFailure = String.valueOf(e.getMessage());
         // A denial lasts, and would otherwise keep the last verdict for good.
         if (e instanceof KafkaFailure failure && failure.is(AuthorizationException.class)) {
-          refusal = unchecked(lastFailure);
-          firstCheck.complete(null);
+          decide(unchecked(String.valueOf(e.getMessage())), true);
         }
       }
     } while (pause());
@@ -139,7 +149,7 @@ final class SinkRisks implements AutoCloseable {
     return new LogException(
         LogException.Kind.REFUSED,
         "a check of the settings of the sink '%s' (%s)".formatted(pinned.base(), why),
-        "See that the brokers are up, and that Takt's login has DescribeConfigs on the sink's topics.");
+        "Give Takt's login DescribeConfigs on the sink's topics; publishing then goes on.");
   }
 
   private boolean pause() {

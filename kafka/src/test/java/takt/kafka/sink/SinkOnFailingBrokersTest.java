@@ -435,6 +435,33 @@ class SinkOnFailingBrokersTest {
     }
   }
 
+  /** Kafka's admin client takes no detour, so its check never ends. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSinkThatReachesItsOnlyBrokerByADetourChecksItsTopicsThatWay(boolean isSafe)
+      throws Exception {
+    try (OwnBrokers brokers = new OwnBrokers(dir, 1, 0)) {
+      brokers.start();
+      if (!isSafe) {
+        try (Topics topics = new Topics(brokers.inside())) {
+          topics.createIfMissing("out", 1, Map.of("flush.messages", "9"));
+        }
+      }
+      OpenSink first = OpenSink.begin(brokers.inside() + "/out?accept=flush.messages");
+      PinnedSink pinned =
+          PinnedSink.read(first.pinned()).accepting(List.of()).with(brokers.outside(), null);
+      Detours.offer(brokers::carry);
+
+      try (OpenSink cutOff = first.with(pinned.write())) {
+        Tip end = cutOff.find(cutOff.listLog(), cutOff.opening().tips().get(cutOff.listLog()));
+        Throwable refusal = catchThrowable(() -> cutOff.list(end, 0));
+        assertThat(String.valueOf(refusal)).contains(isSafe ? "null" : "flush.messages=9");
+      }
+    } finally {
+      Detours.offer(null);
+    }
+  }
+
   /** Makes the first write, however slow the other copies are. */
   private static Tip fill(OpenSink sink, String... words) throws IOException {
     return patiently(
