@@ -37,6 +37,7 @@ import takt.engine.meta.SpentTokens;
 import takt.engine.meta.Tokens;
 import takt.engine.publish.AppendProgress;
 import takt.engine.publish.ShardBound;
+import takt.engine.publish.ShardOwner;
 import takt.engine.publish.SinkWon;
 import takt.engine.publish.SoundTerms;
 
@@ -61,6 +62,7 @@ final class SampleRecords {
           SinkWon.FORMAT,
           SoundTerms.FORMAT,
           ShardBound.FORMAT,
+          ShardOwner.FORMAT,
           Export.FORMAT,
           StoredFile.FORMAT,
           CodeArchive.FORMAT);

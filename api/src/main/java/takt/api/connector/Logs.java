@@ -236,7 +236,8 @@ public interface Logs extends AutoCloseable {
    * and wins again if it calls again. The others fail with {@link LogException.Kind#LOST}. Takt
    * calls it before it writes anything after a batch at which the job may have been exported, and
    * before an opening's first write. Another opening of the same job counts as another job, since a
-   * restore of the cluster may have forgotten it.
+   * restore of the cluster may have forgotten it. {@code submit --from} refuses logs that do not
+   * implement this.
    */
   default CompletableFuture<Void> claimFrom(long batch) {
     return CompletableFuture.completedFuture(null);

@@ -15,8 +15,8 @@ public interface ShardWriter extends Closeable {
 
   /**
    * The {@link SinkContext#writer} that was stored with {@link #claimedAt}, or zero if none was.
-   * Jobs from one export share their progress, and only this tells whose it is. So {@code submit
-   * --from} refuses a sink that leaves it empty.
+   * Jobs from one export, or on two copies of a cluster, share their progress, and only this tells
+   * whose it is. So {@code submit --from} refuses a sink that leaves it empty.
    */
   default OptionalLong lastWriter() {
     return OptionalLong.empty();

@@ -11,10 +11,9 @@ import java.io.IOException;
  * transaction, and {@link #claim} keeps its contract.
  *
  * <p>Several shards take whole batches in turn, so each key's rows come in order, and a key may go
- * to another shard in the next batch. Only a job that began to publish before {@link Semantics#V5}
- * divides each batch by the workers that made its rows. Each batch with rows then takes a
- * transaction of its own, which begins once all shards have committed the batches before. So
- * batches show in order, and none waits for a later one's locks.
+ * to another shard in the next batch. Each batch with rows then takes a transaction of its own,
+ * which begins once all shards have committed the batches before. So batches show in order, and
+ * none waits for a later one's locks.
  *
  * <p>Of the jobs that go on from one export, the first to commit shard 0 keeps the sink, and the
  * others fail with no row written. So after a submit or a resume, the other shards wait for that

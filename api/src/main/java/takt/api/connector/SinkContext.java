@@ -10,8 +10,9 @@ import java.util.List;
  *     from an export has the id of the exported job, and so finds that job's progress if it fills
  *     the same sink.
  * @param outputs those that go to this sink, in the order of their definition, then {@code rejects}
- * @param writer above zero, and unlike that of any other job, on any cluster and from any export.
- *     See {@link ShardWriter#lastWriter}.
+ * @param writer above zero, and unlike that of any other job, on any cluster and from any export. A
+ *     sink that is no {@link LogSink} gets a new one each time it is opened, so that a copy of the
+ *     cluster has others too. See {@link ShardWriter#lastWriter}.
  */
 public record SinkContext(String jobName, long jobId, List<Output> outputs, long writer) {
   /** For a job that starts from no export. */

@@ -13,8 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -28,7 +28,6 @@ import takt.base.Metastore;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.ShardBound;
-import takt.knownbugs.KnownBug;
 import takt.platform.RealWorld;
 
 @ExtendWith(Shared.class)
@@ -202,6 +201,35 @@ class OwnSinkTest {
   @TempDir Path folder;
 
   @Test
+  void aSinkOfLogsWithoutClaimsTakesAJobFromAnExportOnlyIfThatIsAccepted() throws IOException {
+    String body = "pipeline.source(Txn.class).outputWithOrigin(\"all\");";
+    Path sink = Files.createDirectory(folder.resolve("sink"));
+    for (String file : List.of("0", "1", "threw-begin", "threw-open", "threw-close")) {
+      Files.createFile(sink.resolve(file));
+    }
+    String source = "--source=" + new SampleTraffic(3, 600).paced();
+    String from = "--from=" + folder.resolve("export");
+    String to = "--sink=folder:" + sink;
+    takt("submit", "--name=unclaimed", jar(LOGS, body).toString(), source).ok();
+    Shared.awaitBatches("unclaimed", 1);
+    takt("stop", "--name=unclaimed").ok();
+    takt("export", "--name=unclaimed", "--to=" + folder.resolve("export")).ok();
+
+    takt("submit", "--name=unclaimed-1", from, source, to)
+        .failsWith("Logs.claimFrom", "?accept=unchecked_export");
+    takt("submit", "--name=unclaimed-1", from, source, to + "?accept=unchecked_export").ok();
+    takt("cancel", "--name=unclaimed-1").ok();
+    takt("delete", "--name=unclaimed-1", "--drop-unpublished").ok();
+
+    String claims =
+        "public java.util.concurrent.CompletableFuture<Void> claimFrom(long batch) { return java.util.concurrent.CompletableFuture.completedFuture(null); }";
+    Path claiming =
+        jar(LOGS.replace("public void reach() {}", "public void reach() {}" + claims), body);
+    takt("submit", "--name=unclaimed-2", claiming.toString(), from, source, to).ok();
+    takt("cancel", "--name=unclaimed-2").ok();
+  }
+
+  @Test
   void aSinkOfLogsInAUsersJarGetsEachRowThoughEachOfItsCallsThrowsOnce() throws IOException {
     Path jar = jar(LOGS, "pipeline.source(Txn.class).outputWithOrigin(\"all\");");
     Path sink = Files.createDirectory(folder.resolve("sink"));
@@ -311,7 +339,6 @@ class OwnSinkTest {
 
   /** An earlier release has stored the sink's floor without the entry for turns. */
   @Test
-  @KnownBug(id = "K2", failsWith = "[batches by commit]")
   void shardsOfAJobOfAnEarlierReleaseDivideNoBatch() throws IOException {
     Path commits = Files.createFile(folder.resolve("commits"));
     Path held = Files.createFile(folder.resolve("commits.held"));
@@ -330,20 +357,57 @@ class OwnSinkTest {
         .doesNotHaveDuplicates();
   }
 
-  private static void removeOnceStored(String path) {
-    BooleanSupplier isStored =
-        () -> Shared.client().catalog().readLatest(path, ShardBound.FORMAT).isPresent();
-    Shared.await(path, isStored);
+  /** It had divided the first batches, and its shard 1 has yet to commit the last of those. */
+  @Test
+  void theyTakeTurnsFromTheFirstBatchThatNoneMayHaveWritten() throws IOException {
+    Path commits = Files.writeString(folder.resolve("commits"), "0 3 2\n1 2 2\n");
+    Path held = Files.createFile(folder.resolve("commits.held"));
+    submitToShards("switched", commits);
+    JobRecord job = Shared.client().catalog().jobOrThrow("switched");
+    SinkRoute route = SinkRoute.of(job).get(0);
+    String turns = route.turnsPath(job.id());
+    Shared.await(turns, () -> boundAt(turns).isPresent());
+    byte[] three = ShardBound.FORMAT.encode(new ShardBound(3));
+    write(
+        new Metastore.Delete(turns),
+        new Metastore.Create(route.boundPath(job.id(), 0), three),
+        new Metastore.Create(route.boundPath(job.id(), 1), three));
+    Shared.await("the switch", () -> boundAt(turns).isPresent());
+    Files.delete(held);
+    Shared.await("its end", () -> !Shared.client().job("switched").state().isActive());
+
+    assertThat(Shared.client().job("switched").failure()).isEmpty();
+    assertThat(boundAt(turns)).contains(new ShardBound(3));
+    List<String> lines = Files.readAllLines(commits);
+    assertThat(lines.get(2)).as("the end of the divided batches").startsWith("1 3 3");
+    List<String> later =
+        lines.stream()
+            .skip(3)
+            .map(line -> line.split(" "))
+            .flatMap(line -> Stream.of(line).skip(3).map(batch -> batch + " in " + line[0]))
+            .toList();
+    assertThat(later).startsWith("3 in 1", "4 in 0", "5 in 1", "6 in 0", "7 in 1");
+    takt("delete", "--name=switched").ok();
+  }
+
+  private static Optional<ShardBound> boundAt(String path) {
+    return Shared.client().catalog().readLatest(path, ShardBound.FORMAT);
+  }
+
+  private static void write(Metastore.Change... changes) {
     try (RealWorld world = RealWorld.client(Shared.cluster().access(), cause -> {})) {
-      while (isStored.getAsBoolean()) {
+      // A write may come before the session is there.
+      for (Metastore.Outcome outcome = null; outcome != Metastore.Outcome.DONE; ) {
         var done = new CompletableFuture<Metastore.Outcome>();
-        world
-            .loop()
-            .execute(
-                () -> world.metastore().write(List.of(new Metastore.Delete(path)), done::complete));
-        done.join();
+        world.loop().execute(() -> world.metastore().write(List.of(changes), done::complete));
+        outcome = done.join();
       }
     }
+  }
+
+  private static void removeOnceStored(String path) {
+    Shared.await(path, () -> boundAt(path).isPresent());
+    write(new Metastore.Delete(path));
   }
 
   @Test

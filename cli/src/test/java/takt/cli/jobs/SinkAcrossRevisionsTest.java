@@ -384,9 +384,8 @@ class SinkAcrossRevisionsTest {
     assertThat(progress).hasContent("" + next);
   }
 
-  /** The copy has the same job, so it commits as the writer that this job was before its stop. */
+  /** At worst, the copy commits as the writer that this job was before its stop. */
   @Test
-  @KnownBug(id = "K10", failsWith = "[the job beside its copy]")
   void orOnACopyOfThisCluster() throws IOException {
     JobRecord job = submitStalling("copied");
     Shared.awaitBatches("copied", 1);
@@ -463,14 +462,14 @@ class SinkAcrossRevisionsTest {
 
   @Test
   void orOnceTheOperatorGivesThemUp() throws IOException {
-    Files.createFile(folder.resolve("hold-dropped"));
-    submitStalling("dropped");
-    Shared.await("rows", () -> client().job("dropped").records() > 0);
-    takt("cancel", "--name=dropped").ok();
+    Files.createFile(folder.resolve("hold-given-up"));
+    submitStalling("given-up");
+    Shared.await("rows", () -> client().job("given-up").records() > 0);
+    takt("cancel", "--name=given-up").ok();
 
-    takt("delete", "--name=dropped").failsWith("not known to have");
-    takt("delete", "--name=dropped", "--drop-unpublished", "--free-input").ok();
-    assertThat(client().catalog().latestJob("dropped")).isEmpty();
+    takt("delete", "--name=given-up").failsWith("not known to have");
+    takt("delete", "--name=given-up", "--drop-unpublished", "--free-input").ok();
+    assertThat(client().catalog().latestJob("given-up")).isEmpty();
   }
 
   private static long numberIn(Path file) {

@@ -89,7 +89,12 @@ public record SinkRoute(int index, Endpoint.Member sink, List<OutputSchema> outp
     return MetastorePaths.head(jobId) + "/sound-" + index;
   }
 
-  /** An entry that exists if the sink's shards take whole batches in turn. */
+  /** Where a shard's {@code ShardOwner} is stored. */
+  public String ownerPath(long jobId, int shard) {
+    return MetastorePaths.head(jobId) + "/owner-" + index + "-" + shard;
+  }
+
+  /** Has the batch from which on the sink's shards take whole batches in turn, if they do. */
   public String turnsPath(long jobId) {
     return MetastorePaths.head(jobId) + "/turns-" + index;
   }

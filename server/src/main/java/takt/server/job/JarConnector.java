@@ -32,6 +32,14 @@ record JarConnector(Object own, ClassLoader classes) implements InvocationHandle
             type.getClassLoader(), new Class<?>[] {type}, new JarConnector(own, classes)));
   }
 
+  /** The class of a connector's part, whether or not this stands before it. */
+  static Class<?> classOf(Object part) {
+    return Proxy.isProxyClass(part.getClass())
+            && Proxy.getInvocationHandler(part) instanceof JarConnector connector
+        ? connector.own.getClass()
+        : part.getClass();
+  }
+
   @Override
   public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
     if (method.getName().equals("equals")) {

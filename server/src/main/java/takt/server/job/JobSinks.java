@@ -188,9 +188,15 @@ final class JobSinks {
   }
 
   Sink open(JobSpec spec, SinkRoute route) throws IOException {
+    return open(spec, route, spec.id());
+  }
+
+  Sink open(JobSpec spec, SinkRoute route, long writer) throws IOException {
     Endpoint.Member sink = route.sink();
     return provider(sink.scheme())
-        .open(sink.pinned(), context(spec, sink.name(), route.outputs(), outputs));
+        .open(
+            sink.pinned(),
+            context(spec.name(), spec.firstId(), writer, sink.name(), route.outputs(), outputs));
   }
 
   /**

@@ -75,9 +75,13 @@ public final class OpenJob implements LoadedJob {
     return code.providers(type);
   }
 
-  /** Opens one of the job's outside sinks. */
-  public Sink openSink(JobSpec spec, SinkRoute route) throws IOException {
-    return new JobSinks(code).open(spec, route);
+  /**
+   * Opens one of the job's outside sinks.
+   *
+   * @param writer see {@link takt.api.connector.SinkContext#writer}
+   */
+  public Sink openSink(JobSpec spec, SinkRoute route, long writer) throws IOException {
+    return new JobSinks(code).open(spec, route, writer);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import takt.api.connector.LogSink;
+import takt.api.connector.Logs;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.ShardWriter;
 import takt.api.connector.Sink;
@@ -93,6 +94,9 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
                     other.isEmpty() ? "" : other + "="));
       }
     }
+    if (!acceptsUnchecked && !sink.scheme().equals(KafkaAddress.SCHEME)) {
+      requireClaims(sink, opener);
+    }
     if (!filled.knowsWriter() && !acceptsUnchecked) {
       throw new IllegalArgumentException(
           ("%s has not stored which job writes to it, so Takt cannot keep a second job from this export, or job '%s' itself, from filling it too;"
@@ -100,6 +104,27 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
               .formatted(sink.label(), from.job(), ACCEPTANCE));
     }
     return hasItsTopics || !own.equals(ShardProgress.START);
+  }
+
+  private void requireClaims(Endpoint.Member part, Opener opener) throws IOException {
+    try (Sink sink = opener.as(name)) {
+      if (sink instanceof LogSink logSink && !canClaim(logSink)) {
+        throw new IllegalArgumentException(
+            ("%s cannot be claimed, so Takt cannot keep a second job from this export, or job '%s' itself, from filling it too;"
+                    + " have the sink implement Logs.claimFrom before the export, or if no such job will run, end its address with ?%s")
+                .formatted(part.label(), from.job(), ACCEPTANCE));
+      }
+    }
+  }
+
+  /** It does not call the method, since a submit that is then refused would have won the claim. */
+  private boolean canClaim(LogSink sink) throws IOException {
+    try (Logs logs = sink.open(sink.beginAt(from.descent().firstBatch()).plan())) {
+      return JarConnector.classOf(logs).getMethod("claimFrom", long.class).getDeclaringClass()
+          != Logs.class;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Refuses a sink that has them, and would write them in another way. */

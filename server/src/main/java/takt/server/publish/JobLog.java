@@ -112,6 +112,12 @@ final class JobLog {
 
   /** Like {@link #replaceOwn}, for new entries that are made together or not at all. */
   boolean createOwn(List<String> paths, byte[] bytes) throws IOException {
+    return writeWhileActive(
+        paths.stream().<Metastore.Change>map(path -> new Metastore.Create(path, bytes)).toList());
+  }
+
+  /** Likewise for any changes of such entries. */
+  boolean writeWhileActive(List<Metastore.Change> own) throws IOException {
     String jobPath = MetastorePaths.job(job.spec().name());
     Metastore.Found record = recent(jobPath).orElse(null);
     if (record == null || !JobRecord.FORMAT.decode(record.data()).state().isActive()) {
@@ -119,7 +125,7 @@ final class JobLog {
     }
     List<Metastore.Change> changes = new ArrayList<>();
     changes.add(new Metastore.Check(jobPath, record.version()));
-    paths.forEach(path -> changes.add(new Metastore.Create(path, bytes)));
+    changes.addAll(own);
     return write(changes.toArray(Metastore.Change[]::new));
   }
 

@@ -20,7 +20,8 @@ import takt.engine.job.SinkRoute;
  * most once, since every claim first asks the metastore whether the attempt is still current.
  *
  * <p>Of the jobs that go on from one export, the first to commit shard 0 wins the sink. That fences
- * the others, whose next claim finds the winner as the shard's writer.
+ * the others, whose next claim finds the winner as the shard's writer. A running copy of this
+ * cluster is found in the same way, since its writers have other ids.
  */
 final class ShardPublisher implements RepeatingTask.Work {
   private static final Logger LOG = LoggerFactory.getLogger(ShardPublisher.class);
@@ -29,6 +30,7 @@ final class ShardPublisher implements RepeatingTask.Work {
   private final JobLog log;
   private final SinkRoute route;
   private final Sink sink;
+  private final long writerId;
   private final int shard;
   private final WatchedWriter watched;
   private final AtomicLong nextWhole;
@@ -37,12 +39,14 @@ final class ShardPublisher implements RepeatingTask.Work {
       JobLog log,
       SinkRoute route,
       Sink sink,
+      long writerId,
       int shard,
       WatchedWriter watched,
       AtomicLong nextWhole) {
     this.log = log;
     this.route = route;
     this.sink = sink;
+    this.writerId = writerId;
     this.shard = shard;
     this.watched = watched;
     this.nextWhole = nextWhole;
@@ -62,20 +66,35 @@ final class ShardPublisher implements RepeatingTask.Work {
         return;
       }
       long floor = ShardPermit.floorOf(log, route);
+      if (sink.shards() > 1) {
+        Turns.begin(log, route, sink.shards(), floor);
+      }
+      OwnerNote note = new OwnerNote(log, route, shard);
+      long firstBatch = log.job().spec().firstBatch();
       try (ShardWriter claimed = watched.claim()) {
         ShardClaim claim = ShardClaim.of(claimed);
         ShardPermit permit = new ShardPermit(log, route, shard, floor);
-        refuseRival(claim, permit);
+        boolean isOthers = claim.isOfRival(note.owner(), firstBatch);
+        if (isOthers && !note.isUnchanged()) {
+          return;
+        }
+        refuseRival(claim, isOthers, permit);
         // The job may have ended, and a successor's submit have fenced this shard, before the
         // claim.
         if (!log.isCurrent() || (shard > 0 && !new SinkTitle(log, route).isWon())) {
+          return;
+        }
+        // Nodes of earlier releases keep no owner, and all write with the job's id.
+        if (writerId != log.job().id() && !note.replaceBy(claim.ownedBy(writerId, firstBatch))) {
           return;
         }
         // Shard 0 could then not commit before the others.
         if (isFirstOfSeveral() && claim.isPastExports()) {
           title.won();
         }
-        fill(new LaterWriter(claimed, log.job().spec().firstBatch()), title, permit);
+        if (!fill(new LaterWriter(claimed, firstBatch), title, permit)) {
+          return;
+        }
       }
       watched.isDone();
       // The job has ended, but may be resumed before it has left this worker.
@@ -87,13 +106,16 @@ final class ShardPublisher implements RepeatingTask.Work {
     }
   }
 
-  private void fill(ShardWriter writer, SinkTitle title, ShardPermit permit)
+  /** False if the shard must be claimed anew, since it has come to where the turns begin. */
+  private boolean fill(ShardWriter writer, SinkTitle title, ShardPermit permit)
       throws IOException, InterruptedException {
     int shards = sink.shards();
-    // Takt does not know the sink's key, so only an undivided batch keeps each key's order.
-    boolean takesTurns = shards > 1 && log.latest(route.turnsPath(log.job().id())).isPresent();
+    long turnsFrom = shards > 1 ? Turns.firstBatch(log, route) : 0;
+    boolean takesTurns = writer.claimedAt().nextBatch() >= turnsFrom;
     Reading all = from(writer.claimedAt().nextWhole());
-    try (JobReader reader = log.read(takesTurns ? all : all.shard(shard, shards))) {
+    Reading divided =
+        all.shard(shard, shards).through(turnsFrom == Turns.NEVER ? turnsFrom : turnsFrom - 1);
+    try (JobReader reader = log.read(takesTurns ? all : divided)) {
       LOG.info(
           "Publishing shard {} of job '{}' from batch {}",
           shard,
@@ -108,6 +130,7 @@ final class ShardPublisher implements RepeatingTask.Work {
       new ShardPump(reader, order, writer, permit, shard, sink.shards(), this::wholeBefore)
           .run(isFirstOfSeveral() ? title::won : () -> {});
     }
+    return takesTurns || turnsFrom == Turns.NEVER;
   }
 
   private boolean isFirstOfSeveral() {
@@ -115,9 +138,9 @@ final class ShardPublisher implements RepeatingTask.Work {
   }
 
   /** Batches beyond the permit are another job's, or from a time that a restore has undone. */
-  private void refuseRival(ShardClaim claim, ShardPermit permit) throws IOException {
+  private void refuseRival(ShardClaim claim, boolean isOthers, ShardPermit permit)
+      throws IOException {
     long nextBatch = claim.found().nextBatch();
-    boolean isOthers = claim.isOfRival(log.job().id(), log.job().spec().firstBatch());
     if (isOthers || !permit.covers(nextBatch)) {
       String why =
           "%s has batch %d, which this job has not written. %s. %s"
@@ -125,7 +148,7 @@ final class ShardPublisher implements RepeatingTask.Work {
                   route.about("the sink"),
                   nextBatch - 1,
                   isOthers
-                      ? "There is another job that fills it, with the id %d, and only one can"
+                      ? "Its writer had the id %d: another job fills it, such as one from an export or on a copy of this cluster, or the cluster was restored"
                           .formatted(claim.writer())
                       : "The cluster was restored, or another job fills it, such as one from an export of this one",
                   LogException.USE_NEW_SINK);

@@ -1,6 +1,7 @@
 package takt.server.publish;
 
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import takt.api.connector.LogSink;
 import takt.api.connector.Sink;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
 import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.log.Published;
@@ -28,6 +30,7 @@ import takt.server.job.OpenJob;
 final class SinkFiller {
   private static final Logger LOG = LoggerFactory.getLogger(SinkFiller.class);
   private static final long STORE_EVERY_MS = 500;
+  private static final SecureRandom WRITER_IDS = new SecureRandom();
 
   private final JobLog log;
   private final OpenJob code;
@@ -41,6 +44,7 @@ final class SinkFiller {
   private final Map<Integer, RepeatingTask> shards = new TreeMap<>();
   private final List<RepeatingTask> stopping = new ArrayList<>();
   private @Nullable Sink sink;
+  private long writerId;
   private @Nullable RepeatingTask storing;
   private List<CountDownLatch> ended = List.of();
   private volatile long stored = -1;
@@ -83,7 +87,7 @@ final class SinkFiller {
       storeFloor();
     }
     try {
-      Sink open = sink != null ? sink : code.openSink(log.job().spec(), route);
+      Sink open = sink != null ? sink : openSink();
       sink = open;
       stalls.forget(this);
       if (open instanceof LogSink logSink) {
@@ -114,6 +118,22 @@ final class SinkFiller {
           new WatchedWriter.Stall("the sink to be opened, which fails with " + e, true));
       return false;
     }
+  }
+
+  /**
+   * A sink of shards gets a writer's id that no copy of this cluster has. One of logs needs the
+   * job's own, and only an open sink shows its kind.
+   */
+  private Sink openSink() throws IOException {
+    JobSpec spec = log.job().spec();
+    writerId = spec.id();
+    Sink asTheJob = code.openSink(spec, route, writerId);
+    if (asTheJob instanceof LogSink || !spec.code().semantics().atLeastV6()) {
+      return asTheJob;
+    }
+    asTheJob.close();
+    writerId = WRITER_IDS.nextLong(1, Long.MAX_VALUE);
+    return code.openSink(spec, route, writerId);
   }
 
   /** One try, since the sink may take long to open. Each claim tries again. */
@@ -147,6 +167,7 @@ final class SinkFiller {
 
   private RepeatingTask startShard(Sink open, int shard) {
     String name = task("Publishing shard " + shard);
+    long id = writerId;
     return RepeatingTask.start(
         name,
         0,
@@ -154,13 +175,13 @@ final class SinkFiller {
             name,
             open,
             shard,
-            watched -> new ShardPublisher(log, route, open, shard, watched, nextWhole),
+            watched -> new ShardPublisher(log, route, open, id, shard, watched, nextWhole),
             stalls));
   }
 
   /** The claim fences the shard's writer, but that is asked for only while it stands still. */
   private void probe(int shard) throws IOException {
-    try (Sink own = code.openSink(log.job().spec(), route)) {
+    try (Sink own = code.openSink(log.job().spec(), route, log.job().id())) {
       if (own instanceof LogSink logSink) {
         logSink.reach();
       } else if (shard < own.shards()) {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import takt.api.connector.ShardProgress;
+import takt.engine.publish.ShardOwner;
 import takt.engine.publish.SinkWon;
 
 /**
@@ -56,7 +57,7 @@ class RivalsTest {
         case 0 -> {
           place.claimant = this;
           claim = place.stored;
-          hasFailed = claim.isOfRival(id, firstBatch);
+          hasFailed = claim.isOfRival(new ShardOwner(id, firstBatch), firstBatch);
         }
         case 1 -> won = claim.isPastExports() ? won.orIn(run) : won;
         case 3 -> won = won.orIn(run);
