@@ -9,7 +9,7 @@ public final class LogException extends IOException {
   /** The remedy for a sink in which a job cannot go on. */
   public static final String USE_NEW_SINK =
       "Export this job and submit it with a new sink. That begins after the export, so the batches in between are in neither sink:"
-          + " take them from this job with 'takt read' before you delete it. A job without a checkpoint is submitted anew instead.";
+          + " take them from this job with 'takt read' before you delete it with --drop-unpublished. A job without a checkpoint is submitted anew instead.";
 
   private static final long serialVersionUID = 1;
 

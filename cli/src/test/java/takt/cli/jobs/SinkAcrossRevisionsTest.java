@@ -22,7 +22,6 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.ShardBound;
-import takt.knownbugs.KnownBug;
 
 /** A jar's own sink through upgrades and exports. */
 @ExtendWith(Shared.class)
@@ -418,15 +417,15 @@ class SinkAcrossRevisionsTest {
   }
 
   @Test
-  @KnownBug(id = "N214", failsWith = "[the new sink's first batch]")
-  void aNewSinkBeginsWhereOneEndsThatWasAheadOfARestore() throws IOException {
+  void batchesThatAreInNeitherSinkAfterARestoreKeepTheirJob() throws IOException {
     String source = "--source=" + new SampleTraffic(3, 600).paced();
     String jar = jar("behind", Integer.MAX_VALUE);
     takt("submit", "--name=behind", jar, source, "--sink=marks:" + folder, "--checkpoint=1s").ok();
     Shared.awaitBatches("behind", 1);
     takt("stop", "--name=behind").ok();
     JobRecord job = client().catalog().jobOrThrow("behind");
-    long oldEnd = client().job("behind").committedBatch() + 4;
+    long firstLacking = client().job("behind").committedBatch() + 1;
+    long oldEnd = firstLacking + 3;
     Path hold = Files.writeString(folder.resolve("hold-behind"), "claims too");
     Files.writeString(folder.resolve("" + job.id()), "" + oldEnd);
     takt("resume", "--name=behind").ok();
@@ -439,9 +438,12 @@ class SinkAcrossRevisionsTest {
     String sink = "--sink=marks:" + Files.createDirectory(folder.resolve("new"));
     takt("submit", "--name=behind-heir", "--from=" + export, source, sink).ok();
 
-    assertThat(client().catalog().jobOrThrow("behind-heir").spec().firstBatch())
-        .as("the new sink's first batch")
-        .isEqualTo(oldEnd);
+    long last = client().job("behind").committedBatch();
+    takt("delete", "--name=behind").failsWith("batches %d to %d".formatted(firstLacking, last));
+    assertThat(takt("read", "--name=behind", "--output=all", "--from-batch=" + oldEnd).rows())
+        .isNotEmpty();
+    takt("delete", "--name=behind", "--drop-unpublished").ok();
+    takt("cancel", "--name=behind-heir").ok();
   }
 
   @Test
