@@ -154,11 +154,15 @@ public record Head(
     return held != null ? held : older;
   }
 
+  /**
+   * Before the last checkpoint's base, only layers that this head names stay. The older checkpoint
+   * is no floor, since any number can take each other's place on the other side while it stays.
+   */
   public TrimMarks trimMarks(long job, List<TrimMarks.Spent> spent) {
     return new TrimMarks(
         job,
         firstKept(),
-        older.baseBatch(),
+        checkpoint.baseBatch(),
         firstLineage(),
         spent,
         false,
@@ -167,13 +171,14 @@ public record Head(
 
   /** Whether the blocks of the checkpoint layer after this batch are kept. */
   public boolean keepsLayer(long batch) {
-    return batch >= older.baseBatch() || earlierLayers().anyMatch(kept -> kept == batch);
+    return batch >= checkpoint.baseBatch() || earlierLayers().anyMatch(kept -> kept == batch);
   }
 
   private LongStream earlierLayers() {
-    return Stream.concat(anchors.stream(), Stream.ofNullable(held))
+    return Stream.concat(anchors.stream(), Stream.of(released(), older))
         .flatMap(kept -> kept.layers().stream())
-        .mapToLong(layer -> layer.index().id().batch());
+        .mapToLong(Checkpoint.Layer::batch)
+        .distinct();
   }
 
   /**
