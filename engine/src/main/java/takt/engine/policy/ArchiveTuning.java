@@ -8,6 +8,9 @@ public final class ArchiveTuning {
   /** How long a change of a job waits for its archive. Clients wait twice as long for an answer. */
   public static final long CHANGE_PATIENCE_MS = 15_000;
 
+  /** A call of the store that has taken this long counts as failed for a change that waits. */
+  public static final long HUNG_CALL_MS = 10_000;
+
   /** The time between listings. A pack outlasts its last description by as long, for readers. */
   public static final long SWEEP_MS = 60_000;
 

@@ -12,6 +12,9 @@ public interface ArchiveStore extends ExportStore {
   /** The version of an object that is missing. */
   String ABSENT = "";
 
+  /** The description from before the latest change of a parameter, in case that is withdrawn. */
+  String BEFORE_CHANGE = "before-change";
+
   /** An object as it stood at one moment. */
   record Versioned(byte[] bytes, String version) {}
 

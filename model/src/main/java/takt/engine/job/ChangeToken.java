@@ -41,6 +41,10 @@ public record ChangeToken(long hash) {
     return resultIn(job).isPresent();
   }
 
+  public JobRecord removedFrom(JobRecord job) {
+    return job.withChanges(job.changes().stream().filter(one -> one.token() != hash).toList());
+  }
+
   public JobRecord addedTo(JobRecord job, long result) {
     if (equals(NONE)) {
       return job;

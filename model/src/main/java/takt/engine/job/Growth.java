@@ -95,9 +95,18 @@ public record Growth(
         LongStream.concat(LongStream.of(owner), LongStream.of(formerOwners))
             .limit(MOST_FORMER_OWNERS)
             .toArray();
+    return ownedBy(heir, generation + 1, former, elsewhere);
+  }
+
+  /** As if the heirs that have taken another description over had taken this one. */
+  public Growth takenOverLike(Growth other) {
+    return ownedBy(other.owner, other.generation, other.formerOwners, other.movedTo);
+  }
+
+  private Growth ownedBy(long heir, int itsGeneration, long[] former, String elsewhere) {
     return new Growth(
         heir,
-        generation + 1,
+        itsGeneration,
         -Math.abs(serial),
         former,
         decisions,
@@ -126,6 +135,25 @@ public record Growth(
         settings,
         opened,
         all,
+        movedTo,
+        earlier,
+        formerSinks);
+  }
+
+  /** As the deed of a withdrawal has it, which no description matches in its serial. */
+  public Growth withDecisions(long nextSerial, long standing) {
+    return new Growth(
+        owner,
+        generation,
+        nextSerial,
+        formerOwners,
+        standing,
+        revision,
+        repeatable,
+        semantics,
+        settings,
+        sinks,
+        outputs,
         movedTo,
         earlier,
         formerSinks);

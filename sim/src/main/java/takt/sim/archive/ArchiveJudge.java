@@ -1,5 +1,10 @@
 package takt.sim.archive;
 
+import takt.api.connector.HeritableCuts.Deed;
+import java.util.Comparator;
+import takt.engine.job.Growth;
+import org.jspecify.annotations.Nullable;
+import takt.sim.input.SimCuts;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -32,9 +37,17 @@ public final class ArchiveJudge {
   private final Map<Start, Snapshot> snapshots = new LinkedHashMap<>();
   private final List<HeirJudge.Past> history = new ArrayList<>();
 
+  private @Nullable SimCuts cuts;
+
   public ArchiveJudge(SimBucket bucket, CommitJudge ledger) {
     this.bucket = bucket;
     this.ledger = ledger;
+  }
+
+  /** With these, a job may run on after it has withdrawn a change that the bucket has. */
+  public ArchiveJudge with(@Nullable SimCuts itsCuts) {
+    cuts = itsCuts;
+    return this;
   }
 
   public void watch() {
@@ -74,11 +87,25 @@ public final class ArchiveJudge {
     }
   }
 
+  private boolean isWithdrawn() {
+    Export description = bucket.description();
+    Export before = bucket.beforeChange();
+    if (cuts == null || description == null || before == null) {
+      return false;
+    }
+    Growth growth = requireNonNull(description.growth());
+    return cuts.readFrom(0).deeds().stream()
+        .filter(deed -> deed.job() == description.jobId() && deed.serial() > growth.serial())
+        .max(Comparator.comparingLong(Deed::serial))
+        .filter(deed -> growth.serial() > 0 && deed.terms() == requireNonNull(before.growth()).terms())
+        .isPresent();
+  }
+
   private void requireDecisions(Manifest committed) {
     if (bucket.isCutShort(ArchiveStore.DESCRIPTION)) {
       return;
     }
-    Export description = bucket.description();
+    Export description = isWithdrawn() ? bucket.beforeChange() : bucket.description();
     JobRecord job = requireNonNull(ledger.record());
     long batch = committed.lastBatch();
     Violation.unless(

@@ -36,6 +36,8 @@ public final class SimBucket implements ArchiveStore {
   private long writtenBytes;
   private long troubleUntilMs;
   private boolean isAway;
+  private boolean leavesOnceChanged;
+  private long callNanos = CALL_NANOS;
   private boolean refusesPacks;
   private boolean dropsPacks;
   private long takeoverMs;
@@ -54,6 +56,16 @@ public final class SimBucket implements ArchiveStore {
   /** Another simulation's cluster reaches it all the same. */
   public void setAway(boolean away) {
     isAway = away;
+  }
+
+  /** Has the next description with other decisions stored, and the store away before it answers. */
+  public void goAwayOnceChanged() {
+    leavesOnceChanged = true;
+  }
+
+  /** Calls then take so long. */
+  public void setCallMs(long millis) {
+    callNanos = millis * 1_000_000;
   }
 
   /** Workers then cannot write, and the leader can. */
@@ -134,10 +146,11 @@ public final class SimBucket implements ArchiveStore {
 
   @Override
   public void write(String name, byte[] bytes) throws IOException {
-    if (refusesPacks) {
+    boolean isPack = !name.equals(BEFORE_CHANGE);
+    if (refusesPacks && isPack) {
       throw new IOException(address + " is out of reach");
     }
-    var unused = call(() -> dropsPacks ? "" : put(name, bytes));
+    var unused = call(() -> dropsPacks && isPack ? "" : put(name, bytes));
   }
 
   @Override
@@ -147,11 +160,29 @@ public final class SimBucket implements ArchiveStore {
         return Optional.empty();
       }
     }
-    return call(
-        () ->
-            peek(name).version().equals(version)
-                ? Optional.of(put(name, bytes))
-                : Optional.empty());
+    Export before = leavesOnceChanged ? description() : null;
+    Optional<String> written =
+        call(
+            () ->
+                peek(name).version().equals(version)
+                    ? Optional.of(put(name, bytes))
+                    : Optional.empty());
+    if (before != null && decisionsOf(before) != decisionsOf(requireNonNull(description()))) {
+      leavesOnceChanged = false;
+      isAway = true;
+      throw new IOException(address + " has not answered");
+    }
+    return written;
+  }
+
+  private static long decisionsOf(Export description) {
+    return requireNonNull(description.growth()).decisions();
+  }
+
+  /** What a submit puts in the place of a description whose change was withdrawn. */
+  @Nullable Export beforeChange() {
+    Versioned found = objects.get(BEFORE_CHANGE);
+    return found == null || isCutShort(BEFORE_CHANGE) ? null : Export.FORMAT.decode(found.bytes());
   }
 
   @Override
@@ -185,13 +216,13 @@ public final class SimBucket implements ArchiveStore {
     String version = "v" + ++versions;
     objects.put(name, new Versioned(bytes, version));
     describedAtMs = name.equals(DESCRIPTION) ? sim.millis() : describedAtMs;
-    writtenBytes += name.equals(DESCRIPTION) ? 0 : bytes.length;
+    writtenBytes += name.equals(DESCRIPTION) || name.equals(BEFORE_CHANGE) ? 0 : bytes.length;
     sim.after(0, observer);
     return version;
   }
 
   private <T> T call(Supplier<T> request) throws IOException {
-    Simulation.spend(strikes() ? 50 * CALL_NANOS : CALL_NANOS);
+    Simulation.spend(strikes() ? 50 * CALL_NANOS : callNanos);
     if ((isAway && sim.currentMachine() != null) || strikes()) {
       throw new IOException(address + " is out of reach");
     }

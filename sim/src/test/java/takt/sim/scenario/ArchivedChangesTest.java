@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.SimCuts;
 import takt.sim.workload.Fraud;
 
@@ -72,12 +71,16 @@ class ArchivedChangesTest {
     assertFinishesExactly();
   }
 
+  /** Without stored cuts the first try is never withdrawn, and so outlasts a request's patience. */
   @Test
   void aRepeatIsNotRefusedWhileItsFirstTryTakesEffect() {
+    ArchivedRun run = new ArchivedRun(1);
+    Trial trial = run.trial;
+    run.until(trial, 100);
     ChangeToken token = ChangeToken.of("weights");
     var value = new Fraud(500).someParameter(new SplittableRandom(1)).orElseThrow();
     List<CompletableFuture<Long>> tries = new ArrayList<>();
-    while (!token.isIn(job())) {
+    while (!token.isIn(trial.cluster().job(NAME))) {
       trial
           .cluster()
           .ask(
@@ -126,7 +129,6 @@ class ArchivedChangesTest {
   }
 
   @Test
-  @KnownBug(id = "U8", failsWith = "[the commits without the store]")
   void aJobGoesOnIfItsStoreFailsInTheMiddleOfAChange() {
     trial
         .cluster()

@@ -65,7 +65,7 @@ final class ArchivedRun {
     otherBucket = new SimBucket(trial.sim(), "s3://sim/other");
     SimJob job = jobOn(trial);
     CommitJudge ledger = new CommitJudge(trial.cluster(), job);
-    new ArchiveJudge(bucket, ledger).watch();
+    new ArchiveJudge(bucket, ledger).with(cuts).watch();
     Endpoint endpoint = new Endpoint("sim", "sim:sink", "");
     SinkRoute route = SinkRoute.of(endpoint, SimLoader.compile(job).outputs()).get(0);
     var layout = new SimSink.Layout(3, true, 4, 1, 1 << 20);
@@ -189,6 +189,10 @@ final class ArchivedRun {
 
   /** Holds the sink against the plain loop, with the parameters of the job that has finished. */
   void assertSinkIsExact(Trial last) {
+    assertSinkIsExact(last, last.cluster().job(NAME).parameters());
+  }
+
+  void assertSinkIsExact(Trial last, List<Parameter> values) {
     SimLog input = jobOn(last).log();
     Workload.PlainLoop loop = new Fraud(500).newLoop(100);
     List<List<String>> expected = Stream.<List<String>>generate(ArrayList::new).limit(6).toList();
@@ -202,7 +206,7 @@ final class ArchivedRun {
       }
       for (Row row :
           loop.run(
-              batch, records, Parameter.valuesAt(last.cluster().job(NAME).parameters(), batch))) {
+              batch, records, Parameter.valuesAt(values, batch))) {
         int partition = Math.floorMod(Arrays.hashCode(row.toString().getBytes(UTF_8)), 3);
         expected.get(partition + (row.output().equals(Row.REJECTS) ? 3 : 0)).add(row.toString());
       }

@@ -60,7 +60,7 @@ final class ArchiveChoice {
       Title.checkNotMoved(loader, growth);
       long sinceMs = nowMs - ArchiveTuning.RECENT_DEEDS_MS;
       if (Deeds.outdate(loader, pinned.source(), requireNonNull(submission.from()), sinceMs)) {
-        throw new IllegalArgumentException(Deeds.refusalOf(source));
+        throw new IllegalArgumentException(Title.refuseStale(loader, pinned.source(), source));
       }
       requireSameCode(requireNonNull(submission.from()));
       inherited = growth;

@@ -1,5 +1,6 @@
 package takt.engine.coordinator.archive;
 
+import java.util.function.Predicate;
 import java.util.concurrent.CompletableFuture;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
@@ -15,6 +16,12 @@ public interface ArchiveOwner {
 
   /** Hears that an attempt may now be {@linkplain Archiver#allowsAttempt allowed}. */
   void archived();
+
+  /**
+   * Gives the job the parameters of an earlier record, and forgets the requests that have changed
+   * them since. It leaves a record alone that no longer fits.
+   */
+  void takeBack(Predicate<JobRecord> fits, JobRecord confirmed, Runnable done);
 
   void fail(String why);
 }

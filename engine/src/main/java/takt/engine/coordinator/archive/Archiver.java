@@ -1,5 +1,6 @@
 package takt.engine.coordinator.archive;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -71,6 +72,7 @@ public final class Archiver {
   private final Rescue rescue;
   private final DeedFiler deeds;
   private final ChangeRequests changes;
+  private final Withdrawal withdrawal = new Withdrawal();
   private final Knock knock = new Knock();
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
 
@@ -91,6 +93,11 @@ public final class Archiver {
   private String obstacle = "";
 
   private EventLoop.@Nullable Timer pause;
+
+  /** The call of the store that the round waits for, and since when. */
+  private @Nullable Scope calling;
+
+  private long calledAtMs;
   private @Nullable JobRecord seen;
   private boolean hasNews;
 
@@ -117,6 +124,7 @@ public final class Archiver {
     deeds = new DeedFiler(scope, term.context());
     scope.execute(this::beginRound);
     scope.after(ArchiveTuning.SWEEP_MS, this::sweep);
+    scope.every(ArchiveTuning.ROUND_MS, this::maybeWithdraw);
   }
 
   public boolean allowsBatches() {
@@ -365,6 +373,7 @@ public final class Archiver {
       note(before.with(before.serial(), trouble()));
     } else if (described == null
         || found.isDamaged()
+        || requireNonNull(described.growth()).serial() < before.serial()
         || !served.isEmpty()
         || isAwaited(draft.description(), described)) {
       write(draft, now, found, served);
@@ -396,8 +405,13 @@ public final class Archiver {
         described != null && term.roster().hasLevel(5)
             ? EarlierCheckpoints.carriedOver(described, draft.description())
             : draft.description();
+    boolean mayBeWithdrawn =
+        described != null
+            && term.roster().hasLevel(6)
+            && requireNonNull(described.growth()).decisions() == before.decisions()
+            && requireNonNull(next.growth()).decisions() != before.decisions();
     call(
-        () -> Title.write(store(), found, next),
+        () -> Title.write(store(), found, next, mayBeWithdrawn),
         written -> {
           hold(written);
           register(next, served, () -> note(noteOf(draft, now, before, before.serial() + 1)));
@@ -424,7 +438,7 @@ public final class Archiver {
     deeds.contend(
         job.record().spec(),
         written,
-        before.decisions(),
+        decisions -> decisions == before.decisions(),
         isFirst -> {
           if (isFirst) {
             served.forEach(changes::begin);
@@ -437,6 +451,82 @@ public final class Archiver {
           }
         },
         why -> giveUp(NO_DEED + ": " + why));
+  }
+
+  /** Takes the place of a round that pauses, or that waits for the store. */
+  private void maybeWithdraw() {
+    if (noted == null || lostTo != null) {
+      return;
+    }
+    Archived before = noted;
+    withdrawal.saw(job.record(), before, scope.millis());
+    JobRecord confirmed = withdrawal.dueFor(job.record(), before, scope.millis());
+    Export described = held == null ? null : held.description();
+    boolean hangs = calling != null && scope.millis() - calledAtMs >= ArchiveTuning.HUNG_CALL_MS;
+    boolean hasFailed = !obstacle.isEmpty() && (pause != null || calling != null);
+    if (confirmed == null
+        || described == null
+        || !(hangs || hasFailed)
+        || !term.roster().hasLevel(6)) {
+      return;
+    }
+    Optional.ofNullable(pause).ifPresent(EventLoop.Timer::cancel);
+    Optional.ofNullable(calling).ifPresent(Scope::close);
+    pause = null;
+    calling = null;
+    // A description that is still on its way has the next serial.
+    long serial = before.serial() + 2;
+    Growth growth = requireNonNull(described.growth());
+    Export standing = described.with(growth.withDecisions(serial, before.decisions()));
+    JobSpec spec = job.record().spec();
+    StoreCall.run(
+        scope,
+        () -> term.context().loader().cutsOf(spec.source()) != null,
+        takesDeeds -> {
+          if (!takesDeeds) {
+            withdrawal.giveUp();
+            endRound();
+            return;
+          }
+          note(
+              before.with(serial, before.trouble()),
+              () -> {
+                held = growth.decisions() == before.decisions() ? held : null;
+                sweptWith = null;
+                withdraw(standing, confirmed);
+              });
+        },
+        this::giveUp);
+  }
+
+  private void withdraw(Export standing, JobRecord confirmed) {
+    deeds.contend(
+        job.record().spec(),
+        standing,
+        decisions -> decisions != confirmed.decisions(),
+        isFirst -> {
+          if (!isFirst) {
+            withdrawal.giveUp();
+            endRound();
+            return;
+          }
+          job.takeBack(
+              now -> Withdrawal.undoes(confirmed, now),
+              confirmed,
+              () -> {
+                if (allowsBatches()) {
+                  var refusal = new IllegalArgumentException(withdrawnRefusal());
+                  LOG.warn("Job {}: {}", confirmed.spec().name(), refusal.getMessage());
+                  unconfirmed.forEach(each -> each.done().completeExceptionally(refusal));
+                }
+                endRound();
+              });
+        },
+        why -> giveUp(NO_DEED + ": " + why));
+  }
+
+  private String withdrawnRefusal() {
+    return "the change is withdrawn, and no batch has run with it: " + storeRefusal();
   }
 
   /** Whether the job's batches or a sink's first rows wait for it. */
@@ -495,8 +585,13 @@ public final class Archiver {
   private void note(Archived next) {
     if (next.equals(noted)) {
       endRound();
-      return;
+    } else {
+      note(next, this::endRound);
     }
+  }
+
+  /** A failure ends the round. */
+  private void note(Archived next, Runnable stored) {
     List<Metastore.Change> write =
         List.of(
             new Metastore.Check(MetastorePaths.LEADER, Reign.leaderVersion(term.epoch())),
@@ -507,11 +602,13 @@ public final class Archiver {
             applied -> {
               if (applied) {
                 noted = next;
+                withdrawal.saw(job.record(), next, scope.millis());
                 job.archived();
+                stored.run();
               } else {
                 restsAs = null;
+                endRound();
               }
-              endRound();
             });
   }
 
@@ -570,7 +667,19 @@ public final class Archiver {
 
   /** A failure ends the round. */
   private <T> void call(Callable<T> work, Consumer<T> done) {
-    StoreCall.run(scope, work, done, this::giveUp);
+    calling = scope.child();
+    calledAtMs = scope.millis();
+    StoreCall.run(
+        calling,
+        work,
+        result -> {
+          calling = null;
+          done.accept(result);
+        },
+        why -> {
+          calling = null;
+          giveUp(why);
+        });
   }
 
   private void giveUp(String why) {

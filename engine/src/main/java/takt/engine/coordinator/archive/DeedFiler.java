@@ -1,5 +1,6 @@
 package takt.engine.coordinator.archive;
 
+import java.util.function.LongPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,14 +37,14 @@ final class DeedFiler {
   void contend(
       JobSpec job,
       Export written,
-      long decisions,
+      LongPredicate bars,
       Consumer<Boolean> isFirst,
       Consumer<String> failed) {
     long nowMs = node.clock().millis();
     long sinceMs = clearMs;
     StoreCall.run(
         scope,
-        () -> Deeds.comesFirst(node.loader(), job, written, decisions, sinceMs, nowMs),
+        () -> Deeds.comesFirst(node.loader(), job, written, bars, sinceMs, nowMs),
         hasWon -> {
           if (hasWon) {
             clearMs = nowMs;
@@ -55,8 +56,9 @@ final class DeedFiler {
         failed);
   }
 
-  /** Nothing waits for this. */
-  void archiveHas(JobRecord job, Growth written) {
+  /** Nothing waits for this. A withdrawal is repeated until a description has followed it. */
+  void archiveHas(JobRecord job, Growth described) {
+    Growth written = filed != null && filed.serial() > described.serial() ? filed : described;
     boolean mustLast = job.state().isActive() || written.generation() > 0;
     boolean isDue =
         filed == null
@@ -75,7 +77,7 @@ final class DeedFiler {
         },
         done -> {
           isFiling = false;
-          filed = done;
+          filed = filed != null && filed.serial() > done.serial() ? filed : done;
           filedAtMs = scope.millis();
         },
         why -> {

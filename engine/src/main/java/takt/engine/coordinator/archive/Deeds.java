@@ -1,5 +1,7 @@
 package takt.engine.coordinator.archive;
 
+import java.util.function.LongPredicate;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -60,16 +62,18 @@ public final class Deeds {
                 .noneMatch(
                     deed ->
                         line.contains(deed.job()) && deed.forebears().contains(described.jobId()));
-    return deeds.stream()
-        .anyMatch(
-            deed ->
-                supplants(deed, line)
-                    || changes(deed, growth.owner(), growth.serial(), growth)
-                    || (isOpen && changes(deed, described.jobId(), -growth.serial(), growth)));
+    return deeds.stream().anyMatch(deed -> supplants(deed, line))
+        || change(deeds, growth.owner(), growth.serial(), growth)
+        || (isOpen && change(deeds, described.jobId(), -growth.serial(), growth));
   }
 
-  private static boolean changes(Deed deed, long job, long serial, Growth growth) {
-    return deed.job() == job && deed.serial() > serial && deed.terms() != growth.terms();
+  /** Only a job's last word counts, since that may have withdrawn a change. */
+  private static boolean change(List<Deed> deeds, long job, long serial, Growth growth) {
+    return deeds.stream()
+        .filter(deed -> deed.job() == job && deed.serial() > serial)
+        .max(Comparator.comparingLong(Deed::serial))
+        .filter(last -> last.terms() != growth.terms())
+        .isPresent();
   }
 
   /**
@@ -120,11 +124,11 @@ public final class Deeds {
   /**
    * Files the deed of a description that the job has written, and says whether no heir came first.
    *
-   * @param decisions those that the job had before
+   * @param bars says of the decisions in an heir's bid whether they rule this deed out
    * @param clearMs the time of the last deed that came first, or 0
    */
   static boolean comesFirst(
-      JobLoader loader, JobSpec job, Export written, long decisions, long clearMs, long nowMs)
+      JobLoader loader, JobSpec job, Export written, LongPredicate bars, long clearMs, long nowMs)
       throws IOException {
     JobLoader.InputCuts input = loader.cutsOf(job.source());
     if (input == null) {
@@ -134,9 +138,8 @@ public final class Deeds {
     long sinceMs =
         Math.max(clearMs, Math.min(openMs(written), nowMs - ArchiveTuning.RECENT_DEEDS_MS));
     Deed deed = deedOf(job, requireNonNull(written.growth()));
-    Deed bid = bidFor(job.id(), decisions);
     return before(deed, fileAndRead(input, deed, nowMs, Math.min(sinceMs, nowMs)))
-        .noneMatch(one -> one.equals(bid) || one.forebears().contains(job.id()));
+        .noneMatch(one -> (one.equals(bidFor(job.id(), one.terms())) && bars.test(one.terms())) || one.forebears().contains(job.id()));
   }
 
   /**

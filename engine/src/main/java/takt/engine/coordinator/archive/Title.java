@@ -1,5 +1,7 @@
 package takt.engine.coordinator.archive;
 
+import static takt.engine.job.ArchiveStore.BEFORE_CHANGE;
+import takt.engine.job.Endpoint;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -121,7 +123,45 @@ public final class Title {
           "its archive is ahead of it, as after a restore of the cluster; go on from there with 'takt submit --from %s'"
               .formatted(archiving.address()));
     }
+    if (growth != null && growth.serial() < serial && growth.decisions() != noted.decisions()) {
+      // No later description may be built on a withdrawn change.
+      Export before = read(loader.archive(archiving.address()), BEFORE_CHANGE).description();
+      if (before != null && requireNonNull(before.growth()).decisions() == noted.decisions()) {
+        return new Verdict(new Held(before, held.version(), false), null);
+      }
+    }
     return new Verdict(isLost ? new Held(known, held.version(), true) : held, null);
+  }
+
+  /**
+   * Says why a description that deeds {@linkplain Deeds#outdate outdate} gives no heir. If that is
+   * for a {@link Withdrawal}, it first puts the description from before the change back.
+   */
+  public static String refuseStale(JobLoader loader, Endpoint source, String address)
+      throws IOException {
+    ArchiveStore store = loader.archive(address);
+    Held held = read(store);
+    Export found = held.description();
+    Export before = read(store, BEFORE_CHANGE).description();
+    Growth growth = found == null ? null : found.growth();
+    if (found == null || growth == null || before == null || before.jobId() != found.jobId()) {
+      return Deeds.refusalOf(address);
+    }
+    // An heir that has taken the withdrawn description over, and failed for it, stays the owner.
+    Export mended =
+        growth.owner() == found.jobId()
+            ? before
+            : before.with(requireNonNull(before.growth()).takenOverLike(growth));
+    boolean isMended =
+        Deeds.outdate(loader, source, found, 0)
+            && !Deeds.outdate(loader, source, mended, 0)
+            && store
+                .replace(ExportStore.DESCRIPTION, held.version(), Export.FORMAT.encode(mended))
+                .isPresent();
+    return isMended
+        ? "%s had a change that its job withdrew when the store failed. That is now undone there, so submit again"
+            .formatted(address)
+        : Deeds.refusalOf(address);
   }
 
   /** Without the description, only an heir's deed tells of it. That came after the last look. */
@@ -153,7 +193,7 @@ public final class Title {
           .formatted(store);
     }
     if (Deeds.outdate(loader, job.source(), requireNonNull(found), 0)) {
-      return Deeds.refusalOf(forebear.address()) + ". Delete this job, which has written nothing";
+      return refuseStale(loader, job.source(), forebear.address()) + ". Delete this job, which has written nothing";
     }
     String elsewhere = archiving.address().equals(forebear.address()) ? "" : archiving.address();
     byte[] taken = Export.FORMAT.encode(found.with(growth.takenOverBy(heir, elsewhere)));
@@ -176,7 +216,11 @@ public final class Title {
   }
 
   private static Held read(ArchiveStore store) throws IOException {
-    ArchiveStore.Versioned found = store.readVersioned(ExportStore.DESCRIPTION);
+    return read(store, ExportStore.DESCRIPTION);
+  }
+
+  private static Held read(ArchiveStore store, String name) throws IOException {
+    ArchiveStore.Versioned found = store.readVersioned(name);
     if (!StoredFormat.isIntact(found.bytes())) {
       return new Held(null, found.version(), !found.version().equals(ArchiveStore.ABSENT));
     }
@@ -184,12 +228,20 @@ public final class Title {
       return new Held(Export.FORMAT.decode(found.bytes()), found.version(), false);
     } catch (DamagedException e) {
       throw new IOException(
-          "%s/%s cannot be read: %s".formatted(store, ExportStore.DESCRIPTION, e.getMessage()), e);
+          "%s/%s cannot be read: %s".formatted(store, name, e.getMessage()), e);
     }
   }
 
-  /** Throws if the description is no longer the held one. */
-  static Held write(ArchiveStore store, Held held, Export next) throws IOException {
+  /**
+   * Throws if the description is no longer the held one.
+   *
+   * @param keepsHeld whether the next has a change that may yet be withdrawn
+   */
+  static Held write(ArchiveStore store, Held held, Export next, boolean keepsHeld)
+      throws IOException {
+    if (keepsHeld) {
+      store.write(BEFORE_CHANGE, Export.FORMAT.encode(requireNonNull(held.description())));
+    }
     return store
         .replace(ExportStore.DESCRIPTION, held.version(), Export.FORMAT.encode(next))
         .map(version -> new Held(next, version, false))

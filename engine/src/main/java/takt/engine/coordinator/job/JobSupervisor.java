@@ -1,5 +1,6 @@
 package takt.engine.coordinator.job;
 
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -677,6 +678,16 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
         restart(new RestartRequest("its archive has its code and parameters"));
       }
       proceed();
+    }
+
+    @Override
+    public void takeBack(Predicate<JobRecord> fits, JobRecord confirmed, Runnable done) {
+      CompletableFuture<Void> stored = new CompletableFuture<>();
+      var unused = stored.whenComplete((none, refusal) -> scope.run(done));
+      change(
+          ChangeToken.NONE,
+          now -> fits.test(now) ? parameters.takenBack(now, confirmed) : now,
+          stored);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package takt.engine.coordinator.job;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +54,9 @@ public final class ParameterChanges {
   private final JobEntry entry;
   private final List<Request> waiting = new ArrayList<>();
 
+  /** The tokens of values and skips that this leader has stored, while the record has them. */
+  private final Set<ChangeToken> tokens = new HashSet<>();
+
   ParameterChanges(JobEntry entry) {
     this.entry = entry;
   }
@@ -75,6 +80,7 @@ public final class ParameterChanges {
     List<Runnable> answers = new ArrayList<>();
     List<Request> taken = List.copyOf(waiting);
     waiting.clear();
+    tokens.removeIf(token -> !token.isIn(before));
     if (!taken.isEmpty()) {
       next = next.withParameters(Parameter.neededFrom(next.parameters(), head.firstLineage()));
     }
@@ -85,6 +91,7 @@ public final class ParameterChanges {
             change.token().isIn(next)
                 ? next
                 : change.token().addedTo(change.appliedTo(next, head), from);
+        tokens.add(change.token());
         answers.add(() -> change.done().complete(from));
       } catch (IllegalArgumentException e) {
         change.done().completeExceptionally(e);
@@ -100,6 +107,15 @@ public final class ParameterChanges {
     } else {
       entry.store(next, stored);
     }
+  }
+
+  /** The record with an earlier one's values. A repeat of a request since is then a new one. */
+  JobRecord takenBack(JobRecord job, JobRecord earlier) {
+    JobRecord next = job.withParameters(earlier.parameters());
+    for (ChangeToken token : tokens) {
+      next = token.isIn(earlier) ? next : token.removedFrom(next);
+    }
+    return next;
   }
 
   private static long firstShown(Request change, JobRecord job, Head head) {
