@@ -1,5 +1,7 @@
 package takt.client;
 
+import takt.engine.job.Parameter;
+import takt.engine.job.EarlierValues;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -145,6 +147,15 @@ public final class JobHistory implements AutoCloseable {
     CompletableFuture<Optional<Code>> done = new CompletableFuture<>();
     scope.execute(() -> CodeArchive.find(scope, blocks, job, revision, done::complete));
     return await(done, "revision " + revision + " of the job's code", this::keepsAllLineage);
+  }
+
+  /** The job's record, with the values that a range of the log's batches had. */
+  public JobRecord jobFor(long firstBatch, long lastBatch) {
+    CompletableFuture<List<Parameter>> done = new CompletableFuture<>();
+    scope.execute(
+        () -> EarlierValues.find(scope, blocks, job, firstBatch, lastBatch, done::complete));
+    return job.withParameters(
+        await(done, "the job's earlier parameters", now -> now.firstLineage() <= firstBatch));
   }
 
   /** Code that the record does not list goes with the lineage of its batches. */

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import takt.base.StoredFormat;
 import takt.engine.job.CodeArchive;
+import takt.engine.job.EarlierValues;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.StoredFile;
@@ -65,7 +66,8 @@ final class SampleRecords {
           ShardOwner.FORMAT,
           Export.FORMAT,
           StoredFile.FORMAT,
-          CodeArchive.FORMAT);
+          CodeArchive.FORMAT,
+          EarlierValues.FORMAT);
 
   private SampleRecords() {}
 

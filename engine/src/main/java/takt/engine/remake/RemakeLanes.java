@@ -171,7 +171,7 @@ final class RemakeLanes {
     return lane;
   }
 
-  void begin(Round round) {
+  void begin(Round round, List<Parameter> history) {
     batches.clear();
     Placed placed = null;
     for (Manifest manifest : round.batches()) {
@@ -183,7 +183,7 @@ final class RemakeLanes {
         placed = owners.length == 0 ? Placed.unknown(keyGroups()) : Placed.of(owners);
         state.separate(placed.owners().seatOfGroup());
       }
-      batches.add(new Batch(manifest, stepOf(manifest.batch()), placed));
+      batches.add(new Batch(manifest, stepOf(manifest.batch(), history), placed));
       carry = manifest.carry();
     }
     state.assign(round.keepsRows());
@@ -301,8 +301,8 @@ final class RemakeLanes {
   }
 
   /** Steps share their parameters while those are equal, so that lanes do not parse them again. */
-  private Step stepOf(long batch) {
-    Map<String, String> values = Parameter.valuesAt(job.parameters(), batch);
+  private Step stepOf(long batch, List<Parameter> history) {
+    Map<String, String> values = Parameter.valuesAt(history, batch);
     parameters = values.equals(parameters) ? parameters : values;
     return new Step(
         batch,

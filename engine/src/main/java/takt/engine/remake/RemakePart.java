@@ -1,5 +1,7 @@
 package takt.engine.remake;
 
+import takt.engine.job.Parameter;
+import takt.engine.job.EarlierValues;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -71,6 +73,10 @@ final class RemakePart {
   private final List<CodeLoading> codes = new ArrayList<>();
   private Consumer<Outcome> atRoot = outcome -> {};
   private Map<BlockId, byte[]> unconfirmed = Map.of();
+
+  /** The history of the parameters for this round's batches. */
+  private List<Parameter> values = List.of();
+
   private @Nullable Scope codeScope;
   private int revision = -1;
   private long round;
@@ -123,7 +129,7 @@ final class RemakePart {
     new LossWatch(
         scope,
         remakeContext.blocks(),
-        id -> awaited.contains(id) || (id.job() == job.id() && id.kind() == BlockId.Kind.CODE),
+        id -> awaited.contains(id) || job.earlierValues().stream().anyMatch(block -> block.id().equals(id)) || (id.job() == job.id() && id.kind() == BlockId.Kind.CODE),
         onTrouble);
     scope.execute(
         () -> {
@@ -307,7 +313,16 @@ final class RemakePart {
       report(List.of());
     } else {
       Manifest first = next.batches().get(0);
-      use(first.revision(), first.batch() - 1, () -> runStage(next, 0, List.of()));
+      EarlierValues.find(
+          scope,
+          remakeContext.blocks(),
+          job,
+          first.batch(),
+          next.batches().get(next.batches().size() - 1).lastBatch(),
+          found -> {
+            values = found;
+            use(first.revision(), first.batch() - 1, () -> runStage(next, 0, List.of()));
+          });
     }
   }
 
@@ -316,10 +331,11 @@ final class RemakePart {
         stage > 0
             && its.keepsRows()
             && its.batches().stream().anyMatch(manifest -> manifest.splitKeys().length > 0);
+    List<Parameter> history = values;
     RemakeThread.Task<RemakeLanes.Made> task =
         lanes -> {
           if (stage == 0) {
-            lanes.begin(its);
+            lanes.begin(its, history);
           }
           return lanes.run(stage, false, input);
         };

@@ -28,7 +28,7 @@ import takt.store.BlockRef;
  * @param upgrade the code to go on with once the old code has taken a checkpoint
  * @param originMs the Unix time at which batch 0 opens, or {@link #NO_ORIGIN}
  * @param partitions how many the first source has; see {@link #partitionSet}
- * @param parameters oldest first
+ * @param parameters oldest first; for batches before the last checkpoint, ask {@link EarlierValues}
  * @param earlierCode the latest revisions that upgrades replaced, oldest first
  * @param twin a second attempt that runs the same batches beside that of {@code fence}
  * @param changes the latest that came with a {@link ChangeToken}, oldest first
@@ -41,6 +41,7 @@ import takt.store.BlockRef;
  * @param expiresOnRequest whether its retention was set since it last ran, and so applies even if
  *     it would otherwise keep its output
  * @param sinkRules rises when a pinned sink changes so that some later rows go to another log
+ * @param earlierValues the blocks of {@link EarlierValues}, oldest first
  */
 public record JobRecord(
     JobSpec spec,
@@ -62,7 +63,8 @@ public record JobRecord(
     @Since(5) @Added(5) boolean stopsAfterUpgrade,
     @Since(5) @Added(5) boolean expiresOnRequest,
     @Since(5) @Added(5) @Nullable Code displaced,
-    @Since(5) @Added(5) int sinkRules) {
+    @Since(5) @Added(5) int sinkRules,
+    @Since(6) @Added(6) List<BlockRef> earlierValues) {
   public static final StoredFormat<JobRecord> FORMAT =
       new StoredFormat<>("job record", 4, 6, JobRecord.class);
   public static final long NO_ORIGIN = Long.MIN_VALUE;
@@ -128,7 +130,7 @@ public record JobRecord(
   public static JobRecord of(JobSpec spec, Traits traits, Fence fence, JobState state) {
     return new JobRecord(
         spec, traits, fence, state, "", null, NO_ORIGIN, 0, List.of(), List.of(), null, List.of(),
-        List.of(), 0, null, null, false, false, null, 0);
+        List.of(), 0, null, null, false, false, null, 0, List.of());
   }
 
   /** For an upgrade or a skip. A held job needs one however many values it has had. */
@@ -373,6 +375,10 @@ public record JobRecord(
     return edit(draft -> draft.parameters = next);
   }
 
+  JobRecord withEarlierValues(List<BlockRef> next) {
+    return edit(draft -> draft.earlierValues = next);
+  }
+
   public boolean differsOnlyInTokensFrom(JobRecord other) {
     return withChanges(other.changes).equals(other);
   }
@@ -409,6 +415,7 @@ public record JobRecord(
     boolean expiresOnRequest = JobRecord.this.expiresOnRequest;
     @Nullable Code displaced = JobRecord.this.displaced;
     int sinkRules = JobRecord.this.sinkRules;
+    List<BlockRef> earlierValues = JobRecord.this.earlierValues;
 
     JobRecord finish() {
       return new JobRecord(
@@ -431,7 +438,8 @@ public record JobRecord(
           stopsAfterUpgrade,
           expiresOnRequest,
           displaced,
-          sinkRules);
+          sinkRules,
+          earlierValues);
     }
   }
 }

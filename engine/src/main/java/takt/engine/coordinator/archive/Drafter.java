@@ -1,5 +1,6 @@
 package takt.engine.coordinator.archive;
 
+import takt.engine.job.EarlierValues;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -396,11 +397,10 @@ final class Drafter {
       JobAtRoundStart now, long batch, @Nullable Export described, List<Pack> packs) {
     List<Parameter> history = new ArrayList<>();
     Map<String, List<Pack>> files = new HashMap<>();
-    if (described != null
-        && described.jobId() == now.job().id()
-        && batch + 1 < now.head().firstLineage()) {
+    long firstListed = Math.max(now.head().firstLineage(), EarlierValues.firstListed(now.job()));
+    if (described != null && described.jobId() == now.job().id() && batch + 1 < firstListed) {
       for (Parameter value : described.parameters()) {
-        if (value.fromBatch() < now.head().firstLineage()) {
+        if (value.fromBatch() < firstListed) {
           history.add(value);
           files.put(value.json(), described.packsOf(value.json()));
         }

@@ -87,7 +87,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     this.jobs = jobs;
     scope = term.scope().containing(this::broke);
     entry = new JobEntry(term, scope, stored, version);
-    parameters = new ParameterChanges(entry);
+    parameters = new ParameterChanges(entry, new ValueMover(term, scope, this::record, this::hastenCheckpoint));
     readyWorkers = ReadyWorkers.of(term, scope, this::record);
     fallback = new CheckpointFallback(term, scope, record().id(), this::restart);
     attempts = new JobAttempts(term, scope, readyWorkers, this, fallback);
@@ -249,7 +249,11 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   /** Asks for a checkpoint that the latest code has written, without a pause. */
   public void hastenCheckpoint() {
-    Control.CheckpointWanted wish = new Control.CheckpointWanted(term.epoch(), record().id());
+    hastenCheckpoint(-1);
+  }
+
+  private void hastenCheckpoint(long batch) {
+    var wish = new Control.CheckpointWanted(term.epoch(), record().id(), batch);
     attempts.running().forEach(one -> one.tellCommitter(wish));
   }
 

@@ -1,5 +1,6 @@
 package takt.engine.coordinator.job;
 
+import takt.engine.job.EarlierValues;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.ArrayList;
@@ -52,12 +53,14 @@ public final class ParameterChanges {
   }
 
   private final JobEntry entry;
+  private final ValueMover mover;
   private final List<Request> waiting = new ArrayList<>();
 
   /** The tokens of values and skips that this leader has stored, while the record has them. */
   private final Set<ChangeToken> tokens = new HashSet<>();
 
-  ParameterChanges(JobEntry entry) {
+  ParameterChanges(JobEntry entry, ValueMover mover) {
+    this.mover = mover;
     this.entry = entry;
   }
 
@@ -82,7 +85,7 @@ public final class ParameterChanges {
     waiting.clear();
     tokens.removeIf(token -> !token.isIn(before));
     if (!taken.isEmpty()) {
-      next = next.withParameters(Parameter.neededFrom(next.parameters(), head.firstLineage()));
+      next = EarlierValues.neededFrom(mover.moved(next), head.firstLineage());
     }
     for (Request change : taken) {
       try {
@@ -157,7 +160,8 @@ public final class ParameterChanges {
     // A file that is filled in takes the room that it took in the exported job.
     if (filledIn.equals(history) && next.sizeBytes() > JobRecord.MAX_BYTES) {
       throw new IllegalArgumentException(
-          "the history of the job's parameters is full until retention removes older batches");
+          "the job's record is full: it holds %d kB of values, and replaced ones leave it only after a checkpoint, which an archive must have too. Try again in some seconds, or give a large value as a file"
+              .formatted(JobRecord.MAX_BYTES / 1000));
     }
     return next;
   }

@@ -128,7 +128,7 @@ final class BlockCensus {
             .flatMap(code -> code.jarBlocks().stream()),
         Stream.concat(
             job.parameters().stream().flatMap(StoredFile::blocksOf),
-            Stream.ofNullable(job.archive())));
+            Stream.concat(job.earlierValues().stream(), Stream.ofNullable(job.archive()))));
   }
 
   private void addChunks(JobRecord job, Checkpoint.Layer layer) {

@@ -1,5 +1,6 @@
 package takt.engine.coordinator.recovery;
 
+import takt.engine.job.EarlierValues;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -174,7 +175,16 @@ public final class Recovery {
         (indexes, manifests) -> {
           fenced.fallback().loads(indexes);
           starts.rebuildFrom(indexes, manifests, rebuildPlanner, scope.world().recordScale());
-          finish(placement, starts);
+          EarlierValues.find(
+              scope,
+              term.context().blocks(),
+              job,
+              fenced.base().batch() + 1,
+              Long.MAX_VALUE,
+              values -> {
+                starts.replayWith(values);
+                finish(placement, starts);
+              });
         });
   }
 

@@ -1,5 +1,7 @@
 package takt.engine.coordinator.recovery;
 
+import takt.engine.job.Parameter;
+import takt.engine.job.JobRecord;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -68,6 +70,7 @@ final class StartWriter {
   private final Map<Boolean, byte[]> sharedStretches = new HashMap<>();
 
   private @Nullable Rebuilding rebuilding;
+  private JobRecord job;
 
   StartWriter(
       FencedJob fenced,
@@ -79,6 +82,7 @@ final class StartWriter {
       @Nullable EarlierAttempt earlier,
       @Nullable Manifest last) {
     this.fenced = fenced;
+    job = fenced.job();
     this.roster = roster;
     this.inheritedThrough = inheritedThrough;
     this.layout = layout;
@@ -147,6 +151,11 @@ final class StartWriter {
             rebuildPlanner);
   }
 
+  /** A rebuild from an older checkpoint may need values that have left the job's record. */
+  void replayWith(List<Parameter> values) {
+    job = job.withParameters(values);
+  }
+
   AttemptStart startOf(Control.Stopped worker, @Nullable CheckpointOrder unfinished) {
     int seat = worker.seat();
     boolean root = seat == layout.seats()[layout.committer()];
@@ -167,7 +176,7 @@ final class StartWriter {
     // Any worker may help with a hot key, and the steps that it then runs may read the watermark.
     boolean needsLineage = root || rebuildingSeats.get(seat) || hasWatermark();
     return new AttemptStart(
-        fenced.job(),
+        job,
         worker.session(),
         roster.version(),
         relativeTo,

@@ -287,9 +287,9 @@ public final class JobHost {
     }
   }
 
-  public void hastenCheckpoint() {
+  public void hastenCheckpoint(long batch) {
     if (attempt != null) {
-      attempt.hastenCheckpoint(spec.firstBatchOfCode() - 1);
+      attempt.hastenCheckpoint(Math.max(batch, spec.firstBatchOfCode() - 1));
     }
   }
 
