@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +12,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
@@ -72,19 +74,35 @@ final class FaultyProxy implements AutoCloseable {
     }
     try (Socket server = new Socket(InetAddress.getLoopbackAddress(), target)) {
       String passed = head.toString().replaceAll("(?im)^(connection|expect):.*\r\n", "");
-      server
-          .getOutputStream()
-          .write(passed.replaceFirst("\r\n", "\r\nConnection: close\r\n").getBytes(UTF_8));
-      server.getOutputStream().write(body, 0, body.length / (fault == Fault.CUT_REQUEST ? 2 : 1));
+      ByteArrayOutputStream request = new ByteArrayOutputStream();
+      request.writeBytes(passed.replaceFirst("\r\n", "\r\nConnection: close\r\n").getBytes(UTF_8));
+      request.write(body, 0, body.length / (fault == Fault.CUT_REQUEST ? 2 : 1));
+      request.writeTo(server.getOutputStream());
       if (fault == Fault.CUT_REQUEST) {
         server.shutdownOutput();
       }
-      byte[] answer = server.getInputStream().readAllBytes();
+      byte[] answer = answerOf(server);
       out.write(
           answer,
           0,
           fault == Fault.NONE ? answer.length : fault == Fault.CUT_ANSWER ? answer.length / 2 : 0);
     }
+  }
+
+  /**
+   * A server may refuse a request before it has read the body, and its close is then a reset. The
+   * answer before that must pass, or the client would meet a fault that no test has chosen.
+   */
+  private static byte[] answerOf(Socket server) throws IOException {
+    ByteArrayOutputStream answer = new ByteArrayOutputStream();
+    try {
+      server.getInputStream().transferTo(answer);
+    } catch (SocketException reset) {
+      if (answer.size() == 0) {
+        throw reset;
+      }
+    }
+    return answer.toByteArray();
   }
 
   private static byte[] refusal(int status, String code) {
