@@ -7,6 +7,7 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.IThrowableProxy;
+import ch.qos.logback.classic.spi.StackTraceElementProxy;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.Appender;
@@ -27,10 +28,12 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 import takt.platform.RealWorld;
 import takt.platform.Restart;
+import takt.runtime.exec.RecordText;
 import takt.server.rehearsal.Rehearsal;
 
 /**
@@ -157,9 +160,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
   /**
    * One line for each event, whatever text a user got into it. Only Takt's own events get a stack
-   * trace: ZooKeeper and Kafka give one for every lost connection.
+   * trace: ZooKeeper and Kafka give one for every lost connection. All lines pass here, so this is
+   * where {@linkplain RecordText records' contents} are taken out.
    */
-  private static final class Lines extends LayoutBase<ILoggingEvent> {
+  static final class Lines extends LayoutBase<ILoggingEvent> {
     private static final Pattern CONTROL = Pattern.compile("\\p{Cntrl}+");
     private static final DateTimeFormatter TIME =
         DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HH:mm:ss.SSSX").withZone(ZoneOffset.UTC);
@@ -171,13 +175,31 @@ public final class Logging extends ContextAwareBase implements Configurator {
       boolean own = logger.startsWith("takt");
       String brief =
           cause == null || own ? "" : " (" + cause.getClassName() + ": " + cause.getMessage() + ")";
+      String message = event.getFormattedMessage() + brief;
       return "%s %-5s %s: %s%n%s"
           .formatted(
               TIME.format(Instant.ofEpochMilli(event.getTimeStamp())),
               event.getLevel(),
               logger.substring(logger.lastIndexOf('.') + 1),
-              CONTROL.matcher(event.getFormattedMessage() + brief).replaceAll(" "),
-              own ? ThrowableProxyUtil.asString(cause) : "");
+              CONTROL.matcher(RecordText.removedFrom(message)).replaceAll(" "),
+              own ? traceOf(cause, message) : "");
+    }
+
+    /** What a job's code has thrown on a record may quote it in any of its messages. */
+    private static String traceOf(@Nullable IThrowableProxy thrown, String message) {
+      String whole = ThrowableProxyUtil.asString(thrown);
+      if (!RecordText.isIn(message) && !RecordText.isIn(whole)) {
+        return whole;
+      }
+      StringBuilder calls = new StringBuilder();
+      for (IThrowableProxy one = thrown; one != null; one = one.getCause()) {
+        calls.append(calls.length() == 0 ? "" : "Caused by: ").append(one.getClassName());
+        for (StackTraceElementProxy call : one.getStackTraceElementProxyArray()) {
+          calls.append(System.lineSeparator()).append('\t').append(call);
+        }
+        calls.append(System.lineSeparator());
+      }
+      return calls.toString();
     }
   }
 }

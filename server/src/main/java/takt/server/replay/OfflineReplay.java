@@ -112,7 +112,8 @@ public final class OfflineReplay {
           loaded.program().readFilesFrom(history::file);
           return Optional.of(loaded);
         };
-    try (Rerun rerun = new Rerun(history.jobFor(base + 1, zero + toBatch), revisions, System::currentTimeMillis)) {
+    try (Rerun rerun =
+        new Rerun(history.jobFor(base + 1, zero + toBatch), revisions, System::currentTimeMillis)) {
       if (base != EMPTY_START) {
         rerun.startAfter(
             base, history.lineage(base).get(0), history.lineage(base + 1).get(0).revision());

@@ -142,7 +142,7 @@ final class KeyReads {
     try {
       return lane.readKey(query.state(), query.key(), batch);
     } catch (RuntimeException e) {
-      LOG.warn("A key of the state {} cannot be read: {}", query.state(), e.toString());
+      LOG.warn("A key of the state {} cannot be read: {}", query.state(), e.getClass());
       return null;
     }
   }
