@@ -5,7 +5,7 @@
 **Cause.** Any batch whose lineage is kept may have to be recomputed, so the job's record held every value that such a batch had.
 
 **Fix.** Once 50 KB of replaced values lie before the job's checkpoint, and its archive's, the leader stores them in a block of lineage (`ValueMover`, `EarlierValues`).
-They leave the record with the next change of a parameter. At 100 KB that no checkpoint has passed, it asks for one. A rebuild from an older checkpoint, a remake and `takt replay` fetch the blocks that they need.
+They leave the record with the next change of a parameter. At 100 KB that no checkpoint has passed, the attempt after a change begins with one. A rebuild from an older checkpoint, a remake and `takt replay` fetch the blocks that they need.
 
 | choice | why |
 | --- | --- |
@@ -15,7 +15,7 @@ They leave the record with the next change of a parameter. At 100 KB that no che
 | Files and skips stay in the record | Trimming finds files there, and an upgrade's trial finds skips. |
 | Not: each large value as a file | It does nothing for many small ones. |
 
-**Wrong guess.** The first version asked for the checkpoint with the message of a live upgrade, which a committer ignores unless the code has changed. Ten values of 60 KB then came before the next one.
+**Wrong guess.** The first version had the leader ask the committer for that checkpoint. With a `set` every second, ten values of 60 KB still came before it counted: such an order lies a window ahead, and each `set` ends the attempt.
 
 **Left.** 600 KB within one checkpoint, or while an archive lags, are still refused. A rebuild from an old checkpoint sends all values since to each worker in one message.
 

@@ -3,6 +3,7 @@ package takt.engine.commit;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import takt.engine.job.EarlierValues;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Checkpoint;
@@ -10,6 +11,7 @@ import takt.engine.log.Head;
 import takt.engine.meta.Scope;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.ModeTuning;
+import takt.engine.policy.ParameterTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.ClusterClock;
@@ -120,6 +122,13 @@ final class CheckpointPolicy {
         || lineage.needsCheckpoint();
   }
 
+  /** Replaced values leave the job's record only once a checkpoint has passed them. */
+  boolean makesRoomForValues(Head head) {
+    return EarlierValues.leavingChars(job, head.committed() - 1)
+            - EarlierValues.leavingChars(job, head.checkpoint().batch() - 1)
+        >= ParameterTuning.HASTENING_CHARS;
+  }
+
   /** How long the log's next batch still waits for the clock. */
   long untilNextCloseMs(Head head) {
     return CommitWindow.waitsForClock(job, head)
@@ -162,7 +171,7 @@ final class CheckpointPolicy {
     lastIsDamaged |= doubt.concerns(last);
     LayerPlanner.Plan plan = plan(head, doubt);
     long spreadMs =
-        awaited || isLost(last) || isUrgent(head)
+        awaited || isLost(last) || isUrgent(head) || makesRoomForValues(head)
             ? 0
             : Math.min(writingMs(last, plan), (CheckpointTuning.LEADS_A_GAP - 1) * leadMs(job));
     if (lineage.needsCheckpoint()) {

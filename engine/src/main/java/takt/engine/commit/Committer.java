@@ -199,7 +199,7 @@ public final class Committer {
         start.waitsForWindow()
             && sealer != null
             && mayOrderAtCommitted()
-            && policy.cannotWait(root.head());
+            && (policy.cannotWait(root.head()) || policy.makesRoomForValues(root.head()));
     punctuality = new Punctuality(clock, job);
     window = new CommitWindow(start, clock, root.head());
     scope.execute(this::announce);

@@ -24,6 +24,9 @@ public record EarlierValues(List<Parameter> values) {
   public static final StoredFormat<EarlierValues> FORMAT =
       new StoredFormat<>("earlier values", 1, EarlierValues.class);
 
+  /** A batch before which all values have been set. */
+  public static final long ANY_BATCH = Long.MAX_VALUE - 2;
+
   /** The first batch whose values the record has itself. */
   public static long firstListed(JobRecord job) {
     List<BlockRef> blocks = job.earlierValues();
@@ -42,12 +45,20 @@ public record EarlierValues(List<Parameter> values) {
    * The values that leave the record once a block ends with this batch. Files and skips stay, since
    * they take little room, and trimming and trials go by the record.
    */
-  public static List<Parameter> leaving(JobRecord job, long lastBatch) {
+  private static List<Parameter> leaving(JobRecord job, long lastBatch) {
     Set<Parameter> needed = new HashSet<>(Parameter.neededFrom(job.parameters(), lastBatch + 1));
     return job.parameters().stream()
         .filter(value -> !needed.contains(value) && value.fromBatch() <= lastBatch)
         .filter(value -> !StoredFile.isReference(value.json()) && !Skip.isParameter(value.name()))
         .toList();
+  }
+
+  /** About the room that the record gains once a block ends with this batch. */
+  public static long leavingChars(JobRecord job, long lastBatch) {
+    return leaving(job, lastBatch).stream()
+        .filter(value -> !value.drops())
+        .mapToLong(value -> value.name().length() + value.json().length())
+        .sum();
   }
 
   /** The record in which a stored block of {@link #of} stands for those values. */

@@ -1,6 +1,5 @@
 package takt.engine.coordinator.job;
 
-import takt.engine.job.Parameter;
 import io.netty.buffer.Unpooled;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -29,16 +28,14 @@ final class ValueMover {
   private final LeaderTerm term;
   private final Scope scope;
   private final Supplier<JobRecord> record;
-  private final LongConsumer hastenCheckpoint;
   private boolean isBusy;
   private @Nullable JobRecord lookedAt;
   private @Nullable BlockRef stored;
 
-  ValueMover(LeaderTerm term, Scope scope, Supplier<JobRecord> record, LongConsumer hastenCheckpoint) {
+  ValueMover(LeaderTerm term, Scope scope, Supplier<JobRecord> record) {
     this.term = term;
     this.scope = scope;
     this.record = record;
-    this.hastenCheckpoint = hastenCheckpoint;
     scope.every(ParameterTuning.LOOK_MS, this::look);
   }
 
@@ -57,7 +54,7 @@ final class ValueMover {
     if (isBusy
         || !term.roster().hasLevel(6)
         || (!job.state().isActive() && job.equals(lookedAt))
-        || !isWorthABlock(moved(job), Long.MAX_VALUE - 1)) {
+        || !isWorthABlock(moved(job), EarlierValues.ANY_BATCH)) {
       return;
     }
     lookedAt = job;
@@ -68,34 +65,15 @@ final class ValueMover {
           // A block that is ready is replaced by a longer one only once that gains as much again.
           if (lastBatch >= EarlierValues.firstListed(job) && isWorthABlock(moved(job), lastBatch)) {
             store(job, lastBatch);
-            return;
-          }
-          isBusy = false;
-          if (leavingChars(moved(job), Long.MAX_VALUE - 1) >= ParameterTuning.HASTENING_CHARS) {
-            hastenCheckpoint.accept(lastChange(moved(job), lastBatch));
+          } else {
+            isBusy = false;
           }
         });
   }
 
-  /** The batch whose checkpoint lets all replaced values go, or -1 if it has one. */
-  private static long lastChange(JobRecord job, long lastBatch) {
-    return job.parameters().stream()
-        .mapToLong(Parameter::fromBatch)
-        .filter(from -> from > lastBatch + 1 && from < Long.MAX_VALUE)
-        .max()
-        .orElse(-1);
-  }
-
   private static boolean isWorthABlock(JobRecord job, long lastBatch) {
     return job.parameters().size() > 1
-        && leavingChars(job, lastBatch) >= ParameterTuning.BLOCK_CHARS;
-  }
-
-  private static long leavingChars(JobRecord job, long lastBatch) {
-    return EarlierValues.leaving(job, lastBatch).stream()
-        .filter(value -> !value.drops())
-        .mapToLong(value -> value.name().length() + value.json().length())
-        .sum();
+        && EarlierValues.leavingChars(job, lastBatch) >= ParameterTuning.BLOCK_CHARS;
   }
 
   /** The last batch before both the job's checkpoint and its archive's. */
