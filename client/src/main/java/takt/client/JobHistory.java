@@ -1,7 +1,5 @@
 package takt.client;
 
-import takt.engine.job.Parameter;
-import takt.engine.job.EarlierValues;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -22,10 +20,12 @@ import takt.base.Roster;
 import takt.base.World;
 import takt.engine.job.Code;
 import takt.engine.job.CodeArchive;
+import takt.engine.job.EarlierValues;
 import takt.engine.job.JarBlocks;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Pack;
+import takt.engine.job.Parameter;
 import takt.engine.job.StoredFile;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;

@@ -22,6 +22,7 @@ final class CommitWindow {
 
   private final JobRecord job;
   private final ClusterClock clock;
+  private final long singlyBefore;
 
   /** Those that no later one has reached, so the highest comes first. */
   private final Deque<Told> told = new ArrayDeque<>();
@@ -37,6 +38,7 @@ final class CommitWindow {
 
   CommitWindow(AttemptStart start, ClusterClock clock, Head head) {
     job = start.job();
+    singlyBefore = start.singlyBefore();
     this.clock = clock;
     reached = start.committed().batch();
     told.add(new Told(0, start.firstLimit()));
@@ -116,6 +118,6 @@ final class CommitWindow {
           Math.min(CommitTuning.WINDOW_AHEAD_MS, Math.max(lateMs, CheckpointPolicy.leadMs(job)));
       batches = Math.min(batches, job.batchesClosedBy(clock.millis() + aheadMs) - 1 - done);
     }
-    limit = done + Math.max(1, batches);
+    limit = done + (done + 1 < singlyBefore ? 1 : Math.max(1, batches));
   }
 }

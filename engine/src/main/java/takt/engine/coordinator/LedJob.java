@@ -26,4 +26,10 @@ public interface LedJob {
 
   /** Whether it has left out a worker that answers. */
   boolean goesOnWithout(int seat);
+
+  /**
+   * Hears that a worker's heap was full. If the job catches up there, it goes on one batch at a
+   * time. Returns whether that may free memory, so that no job need fail yet.
+   */
+  boolean slowDownFor(int seat);
 }

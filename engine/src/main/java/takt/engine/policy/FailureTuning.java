@@ -194,5 +194,13 @@ public final class FailureTuning {
   /** Losses are in a row if at most this many batches were committed between them. */
   public static final long IN_A_ROW_BATCHES = 5;
 
+  /** A job that has two batches due for this long is catching up, and holds several at once. */
+  public static final long CATCHING_UP_MS = 500;
+
+  /** A job that fills heaps more often than this in {@link #SLOWDOWNS_MS} leaks, and is failed. */
+  public static final int MOST_SLOWDOWNS = 3;
+
+  public static final long SLOWDOWNS_MS = 3_600_000;
+
   private FailureTuning() {}
 }

@@ -31,6 +31,8 @@ import takt.store.TrimMarks;
  * @param root present for the committer
  * @param waitsForWindow whether all workers run no batch that the committer's news has not allowed.
  *     Only then can it hold them at a committed batch.
+ * @param singlyBefore each batch before this one begins only once the last is committed, for lack
+ *     of memory
  */
 @Message(tag = 121)
 public record AttemptStart(
@@ -49,7 +51,8 @@ public record AttemptStart(
     List<TrimMarks.Spent> spent,
     List<Trail.Place> suspects,
     @Nullable Root root,
-    @Added(5) boolean waitsForWindow) {
+    @Added(5) boolean waitsForWindow,
+    @Added(6) long singlyBefore) {
   /**
    * The lineage after a batch, as far as this worker needs it.
    *

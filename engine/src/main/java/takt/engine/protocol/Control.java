@@ -137,13 +137,9 @@ public final class Control {
   public record Plan(
       long epoch, long job, Fence fence, long batchGroupEnd, long throughBatch, long tailBytes) {}
 
-  /**
-   * Asks a committer for a checkpoint soon, if its last one is from before a live upgrade.
-   *
-   * @param batch or from before this one
-   */
+  /** Asks a committer for a checkpoint soon, if its last one is from before a live upgrade. */
   @Message(tag = 540)
-  public record CheckpointWanted(long epoch, long job, long batch) {}
+  public record CheckpointWanted(long epoch, long job) {}
 
   /** A worker asks the leader to send {@link CheckpointWanted}. */
   @Message(tag = 541)

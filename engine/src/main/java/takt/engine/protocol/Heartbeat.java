@@ -189,6 +189,7 @@ public record Heartbeat(
    * @param cutLost whether an attempt that has committed batches has lost an early cut, so that
    *     there is nothing to wait for
    * @param held present if the job's own code has thrown, for which no worker is to blame
+   * @param lacksMemory whether the worker has given the job up since its heap was full
    */
   public record Trouble(
       Fence fence,
@@ -196,13 +197,14 @@ public record Heartbeat(
       boolean fatal,
       boolean inputLost,
       boolean cutLost,
-      @Nullable Held held) {
+      @Nullable Held held,
+      @Added(6) boolean lacksMemory) {
     public Trouble {
       message = Excerpt.of(message);
     }
 
     public Trouble(Fence fence, String message, boolean fatal) {
-      this(fence, message, fatal, false, false, null);
+      this(fence, message, fatal, false, false, null, false);
     }
   }
 

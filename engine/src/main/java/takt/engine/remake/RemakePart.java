@@ -1,7 +1,5 @@
 package takt.engine.remake;
 
-import takt.engine.job.Parameter;
-import takt.engine.job.EarlierValues;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,8 +18,10 @@ import takt.engine.code.CodeLoading;
 import takt.engine.commit.IndexParts;
 import takt.engine.job.Code;
 import takt.engine.job.CodeArchive;
+import takt.engine.job.EarlierValues;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
+import takt.engine.job.Parameter;
 import takt.engine.log.Cohorts;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Countdown;
@@ -129,7 +129,10 @@ final class RemakePart {
     new LossWatch(
         scope,
         remakeContext.blocks(),
-        id -> awaited.contains(id) || job.earlierValues().stream().anyMatch(block -> block.id().equals(id)) || (id.job() == job.id() && id.kind() == BlockId.Kind.CODE),
+        id ->
+            awaited.contains(id)
+                || job.earlierValues().stream().anyMatch(block -> block.id().equals(id))
+                || (id.job() == job.id() && id.kind() == BlockId.Kind.CODE),
         onTrouble);
     scope.execute(
         () -> {

@@ -123,7 +123,7 @@ public final class Worker {
     link.on(
         Control.CheckpointWanted.class,
         Control.CheckpointWanted::epoch,
-        m -> withJob(m.job(), job -> job.hastenCheckpoint(m.batch())));
+        m -> withJob(m.job(), JobHost::hastenCheckpoint));
     link.on(
         CopyAhead.Order.class,
         CopyAhead.Order::epoch,

@@ -1,18 +1,17 @@
 package takt.sim.archive;
 
-import takt.api.connector.HeritableCuts.Deed;
-import java.util.Comparator;
-import takt.engine.job.Growth;
-import org.jspecify.annotations.Nullable;
-import takt.sim.input.SimCuts;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.HeritableCuts.Deed;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Export;
+import takt.engine.job.Growth;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Pack;
 import takt.engine.job.Parameter;
@@ -20,6 +19,7 @@ import takt.engine.log.Manifest;
 import takt.sim.check.CommitJudge;
 import takt.sim.check.HeirJudge;
 import takt.sim.check.Violation;
+import takt.sim.input.SimCuts;
 
 /**
  * Checks at every instant that a job could go on from its archive, and would make the committed
@@ -97,7 +97,8 @@ public final class ArchiveJudge {
     return cuts.readFrom(0).deeds().stream()
         .filter(deed -> deed.job() == description.jobId() && deed.serial() > growth.serial())
         .max(Comparator.comparingLong(Deed::serial))
-        .filter(deed -> growth.serial() > 0 && deed.terms() == requireNonNull(before.growth()).terms())
+        .filter(
+            deed -> growth.serial() > 0 && deed.terms() == requireNonNull(before.growth()).terms())
         .isPresent();
   }
 

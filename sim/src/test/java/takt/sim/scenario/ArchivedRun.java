@@ -204,9 +204,7 @@ final class ArchivedRun {
           records.add(new Workload.Input(p, offsets[p], input.record(p, offsets[p])));
         }
       }
-      for (Row row :
-          loop.run(
-              batch, records, Parameter.valuesAt(values, batch))) {
+      for (Row row : loop.run(batch, records, Parameter.valuesAt(values, batch))) {
         int partition = Math.floorMod(Arrays.hashCode(row.toString().getBytes(UTF_8)), 3);
         expected.get(partition + (row.output().equals(Row.REJECTS) ? 3 : 0)).add(row.toString());
       }

@@ -41,7 +41,10 @@ class CheckpointRoomTest {
     for (SimNode worker : trial.cluster().workers()) {
       SimDisk disk = worker.machine().disk();
       bytes +=
-          disk.names().stream().filter(n -> n.contains("CHECKPOINT")).mapToLong(disk::sizeBytes).sum();
+          disk.names().stream()
+              .filter(n -> n.contains("CHECKPOINT"))
+              .mapToLong(disk::sizeBytes)
+              .sum();
     }
     return bytes;
   }

@@ -1,9 +1,5 @@
 package takt.sim.scenario;
 
-import takt.sim.input.SimCuts;
-import takt.engine.job.Parameter;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,8 +7,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.coordinator.Admin;
+import takt.engine.job.Parameter;
 import takt.engine.job.Settings;
+import takt.sim.input.SimCuts;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;

@@ -110,7 +110,8 @@ class WithdrawnChangesTest {
           cuts.file(deed, 0);
           throw new IllegalStateException("the answer is lost");
         });
-    run.await("the deed", () -> cuts.readFrom(0).deeds().stream().anyMatch(d -> d.serial() > serial));
+    run.await(
+        "the deed", () -> cuts.readFrom(0).deeds().stream().anyMatch(d -> d.serial() > serial));
     run.trial.cluster().leader().machine().kill();
     run.bucket.setAway(false);
     run.until(run.trial, 300);

@@ -1,7 +1,7 @@
 package takt.engine.coordinator.archive;
 
-import java.util.function.Predicate;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 

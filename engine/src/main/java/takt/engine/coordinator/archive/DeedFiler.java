@@ -1,7 +1,7 @@
 package takt.engine.coordinator.archive;
 
-import java.util.function.LongPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,13 +1,13 @@
 package takt.engine.coordinator.archive;
 
-import java.util.function.LongPredicate;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import takt.api.connector.HeritableCuts;
@@ -139,7 +139,10 @@ public final class Deeds {
         Math.max(clearMs, Math.min(openMs(written), nowMs - ArchiveTuning.RECENT_DEEDS_MS));
     Deed deed = deedOf(job, requireNonNull(written.growth()));
     return before(deed, fileAndRead(input, deed, nowMs, Math.min(sinceMs, nowMs)))
-        .noneMatch(one -> (one.equals(bidFor(job.id(), one.terms())) && bars.test(one.terms())) || one.forebears().contains(job.id()));
+        .noneMatch(
+            one ->
+                (one.equals(bidFor(job.id(), one.terms())) && bars.test(one.terms()))
+                    || one.forebears().contains(job.id()));
   }
 
   /**

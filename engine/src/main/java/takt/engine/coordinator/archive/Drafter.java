@@ -1,6 +1,5 @@
 package takt.engine.coordinator.archive;
 
-import takt.engine.job.EarlierValues;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.Archiving;
 import takt.engine.job.Code;
 import takt.engine.job.Descent;
+import takt.engine.job.EarlierValues;
 import takt.engine.job.Export;
 import takt.engine.job.Fingerprint;
 import takt.engine.job.FormerSinks;

@@ -1,8 +1,7 @@
 package takt.engine.coordinator.archive;
 
-import static takt.engine.job.ArchiveStore.BEFORE_CHANGE;
-import takt.engine.job.Endpoint;
 import static java.util.Objects.requireNonNull;
+import static takt.engine.job.ArchiveStore.BEFORE_CHANGE;
 
 import java.io.IOException;
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import takt.base.DamagedException;
 import takt.base.StoredFormat;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Archiving;
+import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
 import takt.engine.job.Growth;
@@ -193,7 +193,8 @@ public final class Title {
           .formatted(store);
     }
     if (Deeds.outdate(loader, job.source(), requireNonNull(found), 0)) {
-      return refuseStale(loader, job.source(), forebear.address()) + ". Delete this job, which has written nothing";
+      return refuseStale(loader, job.source(), forebear.address())
+          + ". Delete this job, which has written nothing";
     }
     String elsewhere = archiving.address().equals(forebear.address()) ? "" : archiving.address();
     byte[] taken = Export.FORMAT.encode(found.with(growth.takenOverBy(heir, elsewhere)));
@@ -227,8 +228,7 @@ public final class Title {
     try {
       return new Held(Export.FORMAT.decode(found.bytes()), found.version(), false);
     } catch (DamagedException e) {
-      throw new IOException(
-          "%s/%s cannot be read: %s".formatted(store, name, e.getMessage()), e);
+      throw new IOException("%s/%s cannot be read: %s".formatted(store, name, e.getMessage()), e);
     }
   }
 

@@ -28,6 +28,9 @@ public interface AttemptOwner {
 
   HeldBatch held();
 
+  /** See {@link takt.engine.protocol.AttemptStart#singlyBefore}. */
+  long singlyBefore();
+
   void change(UnaryOperator<JobRecord> change);
 
   void fail(String why);

@@ -1,12 +1,12 @@
 package takt.engine.coordinator.job;
 
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
@@ -72,6 +72,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private final JobEntry entry;
   private final ParameterChanges parameters;
   private final @Nullable Archiver archiver;
+  private final SlowCatchUp catchUp = new SlowCatchUp();
   private final OpenRequests requests = new OpenRequests();
   private boolean writing;
   private boolean checking;
@@ -87,7 +88,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     this.jobs = jobs;
     scope = term.scope().containing(this::broke);
     entry = new JobEntry(term, scope, stored, version);
-    parameters = new ParameterChanges(entry, new ValueMover(term, scope, this::record, this::hastenCheckpoint));
+    parameters = new ParameterChanges(entry, new ValueMover(term, scope, this::record));
     readyWorkers = ReadyWorkers.of(term, scope, this::record);
     fallback = new CheckpointFallback(term, scope, record().id(), this::restart);
     attempts = new JobAttempts(term, scope, readyWorkers, this, fallback);
@@ -249,11 +250,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   /** Asks for a checkpoint that the latest code has written, without a pause. */
   public void hastenCheckpoint() {
-    hastenCheckpoint(-1);
-  }
-
-  private void hastenCheckpoint(long batch) {
-    var wish = new Control.CheckpointWanted(term.epoch(), record().id(), batch);
+    Control.CheckpointWanted wish = new Control.CheckpointWanted(term.epoch(), record().id());
     attempts.running().forEach(one -> one.tellCommitter(wish));
   }
 
@@ -368,7 +365,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     Heartbeat.Job state = readyWorkers.stateOn(seat);
     Heartbeat.Trouble trouble = state == null ? null : state.trouble();
     if (trouble != null && trouble.fatal() && trouble.fence().equals(Fence.NONE)) {
-      fail(trouble.message());
+      failUnlessMemoryCanBeFreed(seat, trouble);
     } else if (state == null) {
       loading.lacksJob(seat, attempts.anyHasRun());
     }
@@ -377,12 +374,48 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     }
     if (state != null && state.committer() != null) {
       standstill.committed(state.committer().committed());
+      catchUp.committed(state.committer().committed());
     }
     AttemptSupervisor attempt = attempts.first();
     if (attempt != null && attempt.isOnTime()) {
       loading.wasOnTime();
     }
     attempts.heard(seat);
+  }
+
+  /** The job that a worker gives up need not be the one that has filled its heap. */
+  private void failUnlessMemoryCanBeFreed(int seat, Heartbeat.Trouble trouble) {
+    boolean mayPass = false;
+    if (trouble.lacksMemory() && term.roster().hasLevel(6)) {
+      for (LedJob job : term.jobs()) {
+        mayPass |= job.slowDownFor(seat);
+      }
+    }
+    if (mayPass) {
+      // It is then loaded again, as on any worker that lacks it.
+      term.send(seat, new Control.Unload(term.epoch(), record().id()));
+    } else {
+      fail(trouble.message());
+    }
+  }
+
+  @Override
+  public boolean slowDownFor(int seat) {
+    if (record().state() == JobState.RUNNING
+        && readyWorkers.stateOn(seat) != null
+        && held.cause().isEmpty()
+        && catchUp.maybeBegin(record(), term.context().clock().millis(), scope.millis())) {
+      String why =
+          "the heap of %s was full, so it catches up one batch at a time"
+              .formatted(term.roster().member(seat).id());
+      scope.execute(() -> restart(new RestartRequest(why)));
+    }
+    return catchUp.hasJustBegun(scope.millis());
+  }
+
+  @Override
+  public long singlyBefore() {
+    return catchUp.singlyBefore();
   }
 
   public void rosterChanged() {
@@ -626,6 +659,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private void fenced(Head head, int headVersion) {
     standstill.committed(head.committed());
     losses.fenced(head.committed());
+    catchUp.committed(head.committed());
     losses.verdict(head.committed()).ifPresent(this::fail);
     cleaner.trimMarksAre(head.trimMarks(record().id(), entry.spent()));
     parameters.store(
@@ -649,7 +683,8 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
                     ResumePoint.endOf(head),
                     fallback.choose(record(), head),
                     fallback,
-                    losses.suspects(head.committed())),
+                    losses.suspects(head.committed()),
+                    catchUp.singlyBefore()),
                 why);
           }
           proceed();

@@ -1,13 +1,13 @@
 package takt.engine.coordinator.job;
 
-import takt.engine.job.EarlierValues;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import takt.engine.job.Archiving;
 import takt.engine.job.ChangeToken;
+import takt.engine.job.EarlierValues;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;

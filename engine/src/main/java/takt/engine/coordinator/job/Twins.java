@@ -278,7 +278,8 @@ final class Twins {
                 ? fallback.choose(record, head)
                 : fallback.choose(head, List.of(repair.base())),
             fallback,
-            List.of()),
+            List.of(),
+            owner.singlyBefore()),
         repair == null
             ? new RestartRequest("a twin starts", Map.of(), request.avoidSeat())
             : new RestartRequest("a twin is repaired", request.moves(), request.avoidSeat()));

@@ -13,6 +13,7 @@ import takt.store.TrimMarks;
  * @param resume the head's end, unless a twin is repaired
  * @param base the state that lost key groups are rebuilt from
  * @param suspects records on which workers have ended
+ * @param singlyBefore see {@link takt.engine.protocol.AttemptStart#singlyBefore}
  */
 public record FencedJob(
     JobRecord job,
@@ -23,4 +24,5 @@ public record FencedJob(
     ResumePoint resume,
     Checkpoint base,
     CheckpointFallback fallback,
-    List<Trail.Place> suspects) {}
+    List<Trail.Place> suspects,
+    long singlyBefore) {}

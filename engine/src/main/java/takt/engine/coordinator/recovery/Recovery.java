@@ -1,6 +1,5 @@
 package takt.engine.coordinator.recovery;
 
-import takt.engine.job.EarlierValues;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.RestartRequest;
+import takt.engine.job.EarlierValues;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Head;

@@ -1,7 +1,5 @@
 package takt.engine.coordinator.recovery;
 
-import takt.engine.job.Parameter;
-import takt.engine.job.JobRecord;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -17,6 +15,8 @@ import takt.api.connector.Position;
 import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.base.Roster;
+import takt.engine.job.JobRecord;
+import takt.engine.job.Parameter;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
@@ -118,7 +118,10 @@ final class StartWriter {
     double rebuiltShare = (double) layout.rebuilt().cardinality() / layout.laneOfGroup().length;
     double lanesShare = rebuiltShare / lanes;
     double workersShare = rebuiltShare / Math.max(1, rebuildingSeats.cardinality());
-    int mostBatches = ModeTuning.of(fenced.job().mode()).stretchBatches();
+    int mostBatches =
+        fenced.singlyBefore() > fenced.resume().batch() + 1
+            ? 1
+            : ModeTuning.of(fenced.job().mode()).stretchBatches();
     List<List<Lineage>> stretches = new ArrayList<>();
     List<Lineage> open = new ArrayList<>();
     double records = 0;
@@ -198,7 +201,8 @@ final class StartWriter {
                 expected,
                 fenced.fallback().isDamaged(fenced.head().checkpoint()))
             : null,
-        roster.hasLevel(5));
+        roster.hasLevel(5),
+        fenced.singlyBefore());
   }
 
   private boolean hasWatermark() {

@@ -287,9 +287,9 @@ public final class JobHost {
     }
   }
 
-  public void hastenCheckpoint(long batch) {
+  public void hastenCheckpoint() {
     if (attempt != null) {
-      attempt.hastenCheckpoint(Math.max(batch, spec.firstBatchOfCode() - 1));
+      attempt.hastenCheckpoint(spec.firstBatchOfCode() - 1);
     }
   }
 
@@ -404,7 +404,7 @@ public final class JobHost {
 
   /**
    * Frees all the job's memory here, and has the coordinator fail the job in whatever attempt it
-   * is. Moving it would only exhaust the next worker.
+   * is, unless some job can catch up more slowly. Moving it would only exhaust the next worker.
    */
   public void giveUp(String why) {
     String message =
@@ -412,7 +412,8 @@ public final class JobHost {
             .formatted(node.config().id(), why, stateBytes() >> 20);
     String refusal = node.stateRoom().refusal();
     failAtOnce(
-        refusal.isEmpty() ? message : message + " Its disk takes no more state: " + refusal + ".");
+        refusal.isEmpty() ? message : message + " Its disk takes no more state: " + refusal + ".",
+        true);
   }
 
   /**
@@ -436,11 +437,15 @@ public final class JobHost {
 
   /** Frees all that the job has here, and has the coordinator fail it. */
   public void failAtOnce(String message) {
+    failAtOnce(message, false);
+  }
+
+  private void failAtOnce(String message, boolean lacksMemory) {
     close();
     localState = null;
     warmUp = null;
     session = 0;
-    trouble = new Heartbeat.Trouble(Fence.NONE, message, true);
+    trouble = new Heartbeat.Trouble(Fence.NONE, message, true, false, false, null, lacksMemory);
     node.coordinators().report();
     LOG.warn("Job {} cannot go on: {}", spec.name(), message);
   }
@@ -568,7 +573,7 @@ public final class JobHost {
         cause instanceof CutLostException && localState != null && confirmed() > localState.batch();
     trouble =
         new Heartbeat.Trouble(
-            fence, message, fatal, cause instanceof InputLostException, cutLost, held);
+            fence, message, fatal, cause instanceof InputLostException, cutLost, held, false);
     if (attempt != null) {
       if (cause instanceof BatchHeldException by && by.isOutage()) {
         requireNonNull(watch).metOutage(message);
