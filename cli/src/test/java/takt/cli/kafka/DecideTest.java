@@ -264,7 +264,9 @@ class DecideTest {
                 .post(url, order(2, 0), List.of("Idempotency-Key", "k" + keys.incrementAndGet()))
                 .statusCode();
 
-    set("unsafe", setting, "3600000");
+    // Takt's brokers let no such change be made to the input itself.
+    String ofKeys = "takt-requests-" + cluster.topics.describe("unsafe").orElseThrow().topicId();
+    set(ofKeys, setting, "3600000");
     BenchCluster.await(
         "the status", () -> cluster.client.inspect("unsafe").waitingFor().contains(setting));
     BenchCluster.await("a refused call", () -> call.getAsInt() == 409);
@@ -273,7 +275,7 @@ class DecideTest {
     assertThat(refused.body()).contains(setting + "=3600000");
     assertThat(decide(0, "unsafe", "a", order(1, 1))).isEqualTo(first);
 
-    set("unsafe", setting, "-1");
+    set(ofKeys, setting, "-1");
     BenchCluster.await("an answered call", () -> call.getAsInt() == 200);
     assertThat(numbers(decide(0, "unsafe", "b", order(1, 1)))).containsExactly(2L);
   }
