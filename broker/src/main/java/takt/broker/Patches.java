@@ -144,6 +144,7 @@ final class Patches {
           "ReplicationControlManager",
           "ControllerResult",
           Patches::keepReplicas);
+      define("kafka.server.", "ConfigAdminManager", "Server", Patches::keepInput);
       applied = true;
     }
   }
@@ -192,6 +193,36 @@ final class Patches {
                 new VarInsnNode(Opcodes.ALOAD, now),
                 new VarInsnNode(Opcodes.ALOAD, target),
                 call(Replicas.class, "checkMove")));
+  }
+
+  private static void keepInput(ClassNode changes) {
+    String takes = "preprocess(Lorg/apache/kafka/common/message/";
+    var self = new VarInsnNode(Opcodes.ALOAD, 0);
+    var request = new VarInsnNode(Opcodes.ALOAD, 1);
+    var broker =
+        new FieldInsnNode(Opcodes.GETFIELD, changes.name, "conf", "Lkafka/server/KafkaConfig;");
+    var present =
+        new FieldInsnNode(
+            Opcodes.GETFIELD,
+            changes.name,
+            "configRepository",
+            "Lorg/apache/kafka/metadata/ConfigRepository;");
+    beforeReturns(
+        method(changes, takes + "IncrementalAlterConfigs"),
+        request,
+        self,
+        broker,
+        self,
+        present,
+        call(HeldInput.class, "checkChanges"));
+    beforeReturns(
+        method(changes, takes + "AlterConfigs"),
+        request,
+        self,
+        broker,
+        self,
+        present,
+        call(HeldInput.class, "checkReplacements"));
   }
 
   private static void showSubscriptions(ClassNode member) {

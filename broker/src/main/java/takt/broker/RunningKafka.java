@@ -56,6 +56,9 @@ final class RunningKafka implements AutoCloseable {
       throws IOException {
     var settings = BrokerSettings.of(options, folder.root());
     settings.putAll(overrides);
+    if (SafeSettings.class.getName().equals(settings.get("alter.config.policy.class.name"))) {
+      HeldInput.BROKERS.put(settings.getProperty("log.dirs"), options);
+    }
     List<PeerBroker> peers = PeerBroker.of(options);
     scrubber = new SegmentScrubber(folder, peers, turn, this::segments, this::ifUnchanged, restart);
     leaders = new Leaders(options);

@@ -14,9 +14,8 @@ import org.apache.kafka.server.policy.AlterConfigPolicy;
  * Refuses a change of settings after which a fault could take acknowledged records. A job checks
  * its topics at the submit, and would notice such a change only after it had taken more input.
  *
- * <p>A topic may be created with any settings, since no job relies on it yet. Its retention may
- * change too, which is an order to delete. The brokers' default may not, since all input follows
- * it.
+ * <p>A topic may be created with any settings, since no job relies on it yet. {@link HeldInput}
+ * guards a topic's own retention.
  */
 public final class SafeSettings implements AlterConfigPolicy {
   /** By log folder, since tests run several brokers in a process. */
@@ -77,6 +76,13 @@ public final class SafeSettings implements AlterConfigPolicy {
           when(Long.parseLong(value) != 1, "a record would be acknowledged before it is on disk");
       case "unclean.leader.election.enable" ->
           when(Boolean.parseBoolean(value), "a replica that lacks records could become the leader");
+      default -> dangerToInput(name, value);
+    };
+  }
+
+  /** For a setting under its name on the brokers. */
+  static Optional<String> dangerToInput(String name, String value) {
+    return switch (name) {
       case "log.cleanup.policy" -> when(value.contains("compact"), "all input would be compacted");
       case "log.retention.bytes" ->
           when(Long.parseLong(value) >= 0, "a burst could push out unread input");

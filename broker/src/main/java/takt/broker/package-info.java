@@ -27,8 +27,8 @@
  * is not compacted are mended in place. For any other damage the broker hands over its partitions,
  * in its {@code RepairTurn}, and goes through a start.
  *
- * <p>{@code SafeSettings} and {@code Replicas} keep a topic from becoming unsafe, and {@code
- * Growth} gives it replicas on brokers that were added.
+ * <p>{@code SafeSettings}, {@code HeldInput} and {@code Replicas} keep a topic from becoming
+ * unsafe, and {@code Growth} gives it replicas on brokers that were added.
  */
 @NullMarked
 package takt.broker;

@@ -12,6 +12,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -69,13 +70,39 @@ class SafeSettingsTest {
     set(resource, setting, safe);
   }
 
-  @Test
-  void aTopicsOwnRetentionCanChange() throws Exception {
-    var topic = new ConfigResource(ConfigResource.Type.TOPIC, "risky");
-    set(topic, "retention.ms", "1000");
-    while (!"1000".equals(valueOf(topic, "retention.ms"))) {
-      Thread.sleep(10);
+  @ParameterizedTest
+  @CsvSource({
+    "retention.ms, 60000, 120000",
+    "retention.bytes, 1000000, 2000000",
+    "cleanup.policy, compact, 'compact,delete'"
+  })
+  void aTopicDropsRecordsSoonerOnlyIfNoJobHoldsItOrItDoesSoAlready(
+      String setting, String unsafe, String other) throws Exception {
+    String name = "held-" + setting;
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    admin.createTopics(List.of(new NewTopic(name, 1, (short) 2))).all().get();
+    String group = "takt-hold-" + setting;
+    var hold = Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(0));
+    admin.alterConsumerGroupOffsets(group, hold).all().get();
+    assertThatThrownBy(() -> set(topic, setting, unsafe))
+        .hasCauseInstanceOf(PolicyViolationException.class)
+        .hasMessageContainingAll(setting + "=" + unsafe, group);
+    set(topic, "retention.ms", "604800000");
+    set(new ConfigResource(ConfigResource.Type.TOPIC, "risky"), setting, unsafe);
+
+    admin.deleteConsumerGroups(List.of(group)).all().get();
+    set(topic, setting, unsafe);
+    // Both brokers know of the change once they know of a later one.
+    for (String broker : List.of("0", "1")) {
+      var each = new ConfigResource(ConfigResource.Type.BROKER, broker);
+      String mark = "" + (1_000_000 + setting.length());
+      set(each, "leader.replication.throttled.rate", mark);
+      while (!mark.equals(valueOf(each, "leader.replication.throttled.rate"))) {
+        Thread.sleep(10);
+      }
     }
+    admin.alterConsumerGroupOffsets(group, hold).all().get();
+    set(topic, setting, other);
   }
 
   @Test
@@ -88,7 +115,8 @@ class SafeSettingsTest {
   }
 
   private static String valueOf(ConfigResource of, String setting) throws Exception {
-    return admin.describeConfigs(List.of(of)).values().get(of).get().get(setting).value();
+    ConfigEntry entry = admin.describeConfigs(List.of(of)).values().get(of).get().get(setting);
+    return entry == null ? "" : entry.value();
   }
 
   private static void move(String topic, Integer... replicas) throws Exception {
