@@ -10,9 +10,10 @@
 
 The packer fills a record batch up to the limit, so ordinary rows would have gone in batches of 8 MB. In such a topic it keeps to 1 MB, as before, unless one row needs more. At first it did so for every topic, which changed what users get who chose a larger limit.
 
-Raising the default of Takt's brokers would also have reached old topics. It was left: during a rolling upgrade the brokers would differ, and each job would pause for each change that it saw.
+A topic may also have been made for another job's source, or by an earlier release. On Takt's brokers, a submit or an upgrade raises such a topic if it still has the default.
+Raising the default of Takt's brokers would also have reached the topics of jobs that run. It was left: during a rolling upgrade the brokers would differ, and each job would pause for each change that it saw.
 
-**Test.** `SinkReviewTest.aTopicThatTheSinkMakesTakesARowOfEightMegabytes`.
+**Test.** `SinkReviewTest.aTopicThatTaktMakesTakesARowOfEightMegabytes`.
 
 **A lead that stays as it is.** A job that is restored from a stopped job's archive does not at once take a limit that was raised during the stop. A resume is not written to the archive first, so the original job may have written the next batches under the old limit. Both jobs number rows by partition, and one row in another topic would shift all later ones.
 A reject by name is the lesser harm, and is that of [any raised limit](R4-D11-raised-limit.md). `SinkReviewTest.eachBatchKeepsTheLimitThatItHadAlsoInAnHeir` holds the rule.

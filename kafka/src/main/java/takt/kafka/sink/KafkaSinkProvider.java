@@ -215,7 +215,7 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
       settings.put("message.timestamp.difference.max.ms", String.valueOf(OLDEST_WRITE.toMillis()));
     }
     Map<String, String> ofRows = new TreeMap<>(settings);
-    ofRows.put("max.message.bytes", String.valueOf(RecordBatchPacker.ROOM_BYTES));
+    ofRows.put(TopicRoom.SETTING, String.valueOf(TopicRoom.BYTES));
     LeaderSettings brokers = new LeaderSettings(topics);
     for (String name : names) {
       TopicDescription topic =
@@ -224,6 +224,9 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
               : topics.createIfMissing(name, partitions, ofRows);
       topics.requireAllowed(name, Set.of(AclOperation.READ, AclOperation.WRITE));
       checkRisks(topics, brokers, accepted, topic);
+      if (!name.equals(pinned.markers())) {
+        TopicRoom.raiseIfOurs(topics, name);
+      }
     }
   }
 

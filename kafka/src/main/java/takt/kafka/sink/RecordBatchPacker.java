@@ -25,17 +25,6 @@ final class RecordBatchPacker {
   private static final short EPOCH = 0;
   private static final int MOST_RAW_BYTES = 8 << 20;
 
-  /**
-   * The limit of a topic that a sink makes: twice that on a record, since a row's text is longer.
-   */
-  static final int ROOM_BYTES = 16 << 20;
-
-  /**
-   * Kafka's default limit. The further room of such a topic is for single large rows, so that it
-   * does not raise what brokers and consumers hold for each partition.
-   */
-  private static final int USUAL_BATCH_BYTES = (1 << 20) + 12;
-
   /** One record batch. */
   record Packed(int count, MemoryRecords records) implements Chunk {
     CompressionType compression() {
@@ -87,8 +76,12 @@ final class RecordBatchPacker {
     rawBytes = usualBytes();
   }
 
+  /**
+   * A topic's {@link TopicRoom} is for single large rows, so that it does not raise what brokers
+   * and consumers hold for each partition.
+   */
   private int usualBytes() {
-    return maxBatchBytes == ROOM_BYTES ? USUAL_BATCH_BYTES : maxBatchBytes;
+    return maxBatchBytes == TopicRoom.BYTES ? TopicRoom.DEFAULT_BYTES : maxBatchBytes;
   }
 
   boolean fits(Packed packed) {

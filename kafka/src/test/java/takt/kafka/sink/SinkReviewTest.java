@@ -19,6 +19,8 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Logs;
 import takt.api.connector.SinkContext;
 import takt.kafka.SharedBroker;
@@ -190,8 +192,12 @@ class SinkReviewTest {
     }
   }
 
-  @Test
-  void aTopicThatTheSinkMakesTakesARowOfEightMegabytes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTopicThatTaktMakesTakesARowOfEightMegabytes(boolean wasMadeForASource) throws Exception {
+    if (wasMadeForASource) {
+      SharedBroker.TOPICS.createIfMissing(topic, 1, Map.of());
+    }
     byte[] noise = new byte[6 << 20];
     new Random(1).nextBytes(noise);
     String large = Base64.getEncoder().encodeToString(noise);
