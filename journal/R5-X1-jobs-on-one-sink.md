@@ -15,7 +15,8 @@
 | The leader compares its jobs' topics | Taken. It is exact within a cluster, and costs nothing unless two names are equal. |
 
 `SinkTurns` checks each way in which a job begins to fill a topic: submit, resume, and an upgrade that adds an output. Equal names on other brokers are told apart by the clusters' ids, off the loop.
-It then looks again, and the last look is in the same turn of the loop as the admission, so two submits at once cannot both pass. Two jobs of earlier releases may be resumed beside each other, since they had no way to say that they share.
+If the other job's brokers are down, they count as others unless our topic of claims has a trace of that job, so one Kafka's outage refuses no resume on another.
+The leader then looks again, and the last look is in the same turn of the loop as the admission, so two submits at once cannot both pass. Two jobs of earlier releases may be resumed beside each other, since they had no way to say that they share.
 
 Another cluster's job shows only in `TOPIC._batches`. If the last marker there is another job's and under 3 s old, the submit watches for the rest of those 3 s, and refuses if the list grows. That misses a job with longer batches, or one that is held up, and a resume does not look.
 

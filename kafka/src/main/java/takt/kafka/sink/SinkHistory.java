@@ -82,14 +82,31 @@ public final class SinkHistory {
     return pinned.risks() != null && pinned.risks().contains(SHARED);
   }
 
-  public boolean hasTheBrokersOf(SinkHistory other) throws IOException {
+  /**
+   * If the other's brokers do not answer, they are others as long as these have no trace of its
+   * job. So an outage of one Kafka cluster holds up no job on another.
+   */
+  public boolean hasTheBrokersOf(SinkHistory other, long itsId) throws IOException {
     if (pinned.connection().bootstrap().equals(other.pinned.connection().bootstrap())) {
       return true;
     }
-    try (Topics ours = new Topics(pinned.connection());
-        Topics theirs = new Topics(other.pinned.connection())) {
-      return ours.clusterId().equals(theirs.clusterId());
+    try (Topics ours = new Topics(pinned.connection())) {
+      String here = ours.clusterId();
+      try (Topics theirs = new Topics(other.pinned.connection())) {
+        return here.equals(theirs.tryingOnce().clusterId());
+      } catch (IOException e) {
+        if (mayHaveATraceOf(ours, other.pinned.claims(), itsId)) {
+          throw e;
+        }
+        return false;
+      }
     }
+  }
+
+  private static boolean mayHaveATraceOf(Topics topics, String claims, long id) throws IOException {
+    return topics.describeAtOnce(claims).isPresent()
+        && SinkClaims.readAll(topics.connection(), claims).stream()
+            .anyMatch(written -> List.of(written.key().split("/", -1)).contains("" + id));
   }
 
   public void note(long id, List<String> inputs) throws IOException {

@@ -55,8 +55,12 @@ public interface SinkTopics {
     return List.of();
   }
 
-  /** Whether both mean one topic. Blocks. */
-  default boolean isOneTopic(Namesake name) throws IOException {
+  /**
+   * Whether both mean one topic. Blocks.
+   *
+   * @param theirFirstId see {@link JobSpec#firstId}
+   */
+  default boolean isOneTopic(Namesake name, long theirFirstId) throws IOException {
     return false;
   }
 

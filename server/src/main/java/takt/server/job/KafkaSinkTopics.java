@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import takt.engine.job.Endpoint;
+import takt.engine.job.SinkRoute;
 import takt.engine.job.SinkTopics;
 import takt.kafka.KafkaAddress;
 import takt.kafka.sink.SinkHistory;
@@ -35,8 +36,9 @@ final class KafkaSinkTopics implements SinkTopics {
   }
 
   @Override
-  public boolean isOneTopic(Namesake name) throws IOException {
-    return historyOf(name.ours()).hasTheBrokersOf(historyOf(name.theirs()));
+  public boolean isOneTopic(Namesake name, long theirFirstId) throws IOException {
+    long id = SinkRoute.idOf(theirFirstId, name.theirs().name());
+    return historyOf(name.ours()).hasTheBrokersOf(historyOf(name.theirs()), id);
   }
 
   @Override

@@ -29,7 +29,7 @@ import takt.engine.meta.MetastorePaths;
  * Used on the loop.
  */
 public final class SinkTurns {
-  private record Rival(String job, Namesake name) {}
+  private record Rival(String job, long firstId, Namesake name) {}
 
   private final LeaderTerm term;
   private final SinkTopics topics;
@@ -126,7 +126,7 @@ public final class SinkTurns {
                 other ->
                     topics.namesakes(spec.sink(), other.spec().sink()).stream()
                         .filter(name -> !isAllowed.test(other, name))
-                        .map(name -> new Rival(other.spec().name(), name)))
+                        .map(name -> new Rival(other.spec().name(), other.spec().firstId(), name)))
             .filter(one -> !elsewhere.contains(one))
             .findFirst()
             .orElse(null);
@@ -150,7 +150,7 @@ public final class SinkTurns {
     String topic = rival.name().topic();
     String finding;
     try {
-      if (!topics.isOneTopic(rival.name())) {
+      if (!topics.isOneTopic(rival.name(), rival.firstId())) {
         return rival;
       }
       finding = "the running job '%s' fills topic '%s'".formatted(rival.job(), topic);
