@@ -1,13 +1,12 @@
 package takt.kafka.source;
 
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Spaces out the proofs of a partition's end while the whole topic is idle, if they are large. On
- * unchanged Kafka each lists the partition's producers, of which there can be 100,000. No batch
- * closes without its proof, so only empty ones are put off. For one thread.
+ * Spaces out the proofs of a partition's end while all the job's topics are idle, if they are
+ * large. On unchanged Kafka each lists the partition's producers, of which there can be 100,000. No
+ * batch closes without its proof, so only empty ones are put off. For one thread.
  */
 final class IdleProofs {
   /** The list of about 400 producers. One of that size is asked for in every batch. */
@@ -16,7 +15,7 @@ final class IdleProofs {
   /** What a job fetches beyond that from an idle topic, in all its partitions. */
   private static final long BYTES_A_SECOND = 2 << 20;
 
-  /** Whatever else the job reads waits for these batches too. */
+  /** A source of the job that is no topic waits for these batches too. */
   private static final long MAX_REST_MS = 10_000;
 
   private final InputTopic topic;
@@ -40,7 +39,7 @@ final class IdleProofs {
    *
    * @param openMs when the first batch opens that it has yet to close
    */
-  boolean rests(int partition, long openMs, long nowMs) throws IOException {
+  boolean rests(int partition, long openMs, long nowMs) {
     Long untilMs = restUntilMs.get(partition);
     if (untilMs == null) {
       return false;

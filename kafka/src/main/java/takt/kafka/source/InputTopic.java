@@ -43,7 +43,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
     links = new Links(pinned.connection(), pinned.topic());
     history = new TopicHistory(links);
     count = new PartitionCount(pinned.topicId());
-    activity = new TopicActivity(links, pinned.topic(), count);
+    activity = new TopicActivity(links, pinned, count);
   }
 
   Topics topics() throws IOException {
@@ -188,6 +188,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
 
   @Override
   public void close() {
+    activity.leave();
     links.close();
   }
 

@@ -55,6 +55,7 @@ final class KafkaSource implements Source {
     cuts = read == null ? null : new CutTopic(read);
     shared = cuts == null || pin == null ? null : new SharedCuts(cuts, topic, job.jobId());
     schemas = new SchemaLog(topic);
+    topic.activity.join(job.jobId());
   }
 
   @Override

@@ -145,7 +145,7 @@ record RangeEndSeal(
       List<Integer> all = IntStream.range(0, partitions).boxed().toList();
       var seals = new RangeSeals(topic, stored, all, Math.max(0, fromMs));
       for (int partition : all) {
-        for (List<Seal> more; !(more = seals.next(partition)).isEmpty(); ) {
+        for (var more = seals.next(partition); !more.isEmpty(); more = seals.next(partition)) {
           more.forEach(seal -> last.merge(partition, seal, RangeEndSeal::followedBy));
         }
         seals.forget(partition);

@@ -3,10 +3,10 @@ package takt.kafka.source;
 import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import takt.kafka.BrokerRequests;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.kafka.SharedBroker;
 
 /** An idle job does not list a crowd of producers for each batch. Times are on the test's clock. */
@@ -40,27 +40,33 @@ class IdleProofsTest extends ScriptedPartition {
     }
   }
 
-  @Test
-  void soDoesOneInAPartitionOfAnotherWorker() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatAnotherWorkerReads(boolean ofOtherSource) throws Exception {
     String name = SharedBroker.newTopic(2);
-    try (ReaderRun run = new ReaderRun(name, "cuts=none");
-        InputTopic topic = new InputTopic(PinnedTopic.read(run.pinned));
-        var wire = new BrokerRequests(topic.pinned.connection(), name);
-        var count = topic.count.new Watch(wire, 2, new BrokerPauses(50), () -> 0)) {
-      while (topic.count.partitions() < 2) {
-        count.ask(List.of(new Cursor(0, 0, false, 1)));
-        wire.poll(10);
-      }
+    String other = SharedBroker.newTopic(2);
+    try (ReaderRun run = new ReaderRun(other, "cuts=none");
+        InputTopic topic =
+            new InputTopic(
+                PinnedTopic.read(
+                    new KafkaSourceProvider()
+                        .pin(SharedBroker.address(name, "cuts=none"), run.job)))) {
+      topic.activity.join(run.job.jobId());
+      IdleProofs proofs = new IdleProofs(topic);
       long nowMs = 0;
-      while (topic.activity.lastMs(nowMs += 100) == 0) {
+      // The first answer about each topic counts as a record.
+      for (; topic.activity.lastMs(nowMs) > nowMs - 20_000; nowMs += 100) {
         Thread.sleep(10);
       }
-      long openMs = nowMs + 1;
-      SharedBroker.send(name, 1, System.currentTimeMillis(), "elsewhere");
-      IdleProofs proofs = new IdleProofs(topic);
+      long openMs = nowMs;
+      proofs.proven(0, 37L * CROWD, nowMs);
+      assertThat(proofs.rests(0, openMs, nowMs)).isTrue();
+
+      SharedBroker.send(ofOtherSource ? other : name, 1, System.currentTimeMillis(), "elsewhere");
       do {
         Thread.sleep(10);
-        proofs.proven(0, 37L * CROWD, nowMs += 100);
+        nowMs += 100;
+        proofs.proven(0, 37L * CROWD, nowMs);
       } while (proofs.rests(0, openMs, nowMs));
 
       assertThat(topic.activity.lastMs(nowMs)).isGreaterThanOrEqualTo(openMs);

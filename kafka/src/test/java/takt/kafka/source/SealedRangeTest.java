@@ -206,7 +206,7 @@ class SealedRangeTest {
     for (int part = 0; part < 2; part++) {
       try (var producer = SharedBroker.producer(Map.of())) {
         for (long i = 0; i <= count; i++) {
-          long atMs = part * 10_000 + Math.min(i, count - 1) * 1_000 / count;
+          long atMs = part * 10_000L + Math.min(i, count - 1) * 1_000 / count;
           long stampMs = i == count ? startMs : startMs + atMs;
           var unused = producer.send(record(topic, 1, stampMs, "r" + i));
           expected.add(atMs / ReaderRun.INTERVAL_MS + " 1 r" + i);
