@@ -28,6 +28,9 @@ consumer groups (`CutRescue`, `SealRuns`), and a second topic with everybody's o
 - "Lost up to the present end" looked harmless for `start=latest`. But the submit read its offsets before it began the logs, so under traffic it would have been refused. It reads them again.
 - The same rule looked right for a log whose seals have all expired. It would refuse every job on a topic that nobody has read for a month. Cuts outlast their records,
   so there only records older than the cuts' retention count, beside what the groups show.
+- After an accepted loss, two jobs were expected to differ only in the records between their places. On an overloaded machine, resumed in a fixed order, 1,269 lay between them and 48,549 differed.
+  The likely cause is late records, which each job puts in its own first batch unless the log begins with the later job's start. With the furthest job first, 1,315 differed where 7,557 lay between.
+  That is one run each. The runbook gives that order. A seal of the present at the `reconnect` would need none, but would make the whole backlog late.
 
 **The frozen leader (U6).** `Deeds.fence` looked for a change before its bid, and then filed its record. The original job looks only for bids of the last 5 minutes, so after a longer freeze both won.
 The fence now looks again. Failing for *any* change before its record would be simpler, but in the ordinary race the change has seen the bid and lost, and then both jobs would end.
