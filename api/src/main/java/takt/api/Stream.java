@@ -56,10 +56,11 @@ public interface Stream<T> {
    */
   Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag, Duration idleAfter);
 
-  /** Declares watermarks that pass over a partition once it has been idle for ten seconds. */
-  default Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag) {
-    return watermarks(timeMs, lag, Duration.ofSeconds(10));
-  }
+  /**
+   * Declares watermarks that pass over a partition once it has been idle for ten seconds. While
+   * other sources replay history, they wait for this source however long it is silent.
+   */
+  Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag);
 
   /**
    * Keeps each key's latest record in a table, and copies that to every worker.

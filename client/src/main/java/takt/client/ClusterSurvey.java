@@ -147,6 +147,10 @@ final class ClusterSurvey {
       List<JobRecord> records = catalog.jobs();
       List<Head> heads = catalog.heads(records);
       List<Optional<Archived>> archives = records.stream().map(catalog::archived).toList();
+      List<String> silent =
+          IntStream.range(0, records.size())
+              .mapToObj(i -> catalog.silentSource(records.get(i), heads.get(i)))
+              .toList();
       Optional<Leader> leader = catalog.leader();
       CompletableFuture<Standstills.Answer> why = standstills.ask(leader);
       // Later, so that a silent leader is waited for beside the pings, not before them.
@@ -154,7 +158,10 @@ final class ClusterSurvey {
           () ->
               IntStream.range(0, records.size())
                   .mapToObj(
-                      i -> Waits.get(why).statusOf(records.get(i), heads.get(i), archives.get(i)))
+                      i ->
+                          Waits.get(why)
+                              .statusOf(
+                                  records.get(i), heads.get(i), silent.get(i), archives.get(i)))
                   .toList();
       List<Node> nodes = new ArrayList<>();
       List<Coordinators.Entry> coordinators = catalog.coordinators();

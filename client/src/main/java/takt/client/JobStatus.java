@@ -23,6 +23,7 @@ import takt.runtime.Programs;
  * @param iterates whether the batches are iterations, which follow a load
  * @param failure empty unless the job has failed
  * @param waitingFor why the job or its sink stands still, since when, and what to do; else empty
+ * @param silentSource the one that the watermark waits for while others replay history; else empty
  * @param job a built-in job's name, or the jar's file name
  * @param revision 0 at submit, and one more with each upgrade
  * @param attempt the epoch and a count, which every recovery raises
@@ -30,7 +31,8 @@ import takt.runtime.Programs;
  * @param firstKeptBatch the oldest that retention has left
  * @param checkpointBatch the last batch that the latest checkpoint covers, or -1
  * @param late records that surfaced after their own batch had closed
- * @param lateForWindows records that came after one of their windows had closed
+ * @param lateForWindows records that came after one of their windows had closed, or that came
+ *     behind the watermark from a source that feeds timers
  * @param counters the job's own; one with a label is called {@code NAME.LABEL}
  * @param archive null if the job has none
  */
@@ -41,6 +43,7 @@ public record JobStatus(
     boolean iterates,
     String failure,
     String waitingFor,
+    String silentSource,
     String job,
     int revision,
     String source,
@@ -84,11 +87,15 @@ public record JobStatus(
 
   /** Without what the job waits for, and without its archive. */
   public static JobStatus of(JobRecord job, Head head) {
-    return of(job, head, "", Optional.empty());
+    return of(job, head, "", "", Optional.empty());
   }
 
   public static JobStatus of(
-      JobRecord job, Head head, String waitingFor, Optional<Archived> archived) {
+      JobRecord job,
+      Head head,
+      String waitingFor,
+      String silentSource,
+      Optional<Archived> archived) {
     long zero = head.shownZero(job.mode());
     return new JobStatus(
         job.spec().name(),
@@ -97,6 +104,7 @@ public record JobStatus(
         job.mode().iterates(),
         job.failure(),
         waitingFor,
+        silentSource,
         job.spec().code().name(),
         revisionOf(job, head, archived),
         job.spec().source().label(),

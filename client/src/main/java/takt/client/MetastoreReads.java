@@ -12,15 +12,18 @@ import takt.base.Metastore;
 import takt.base.Roster;
 import takt.base.StoredFormat;
 import takt.base.World;
+import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Submission;
 import takt.engine.log.Archived;
 import takt.engine.log.Head;
+import takt.engine.log.LogSegment;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.Leader;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
+import takt.runtime.time.EventTime;
 
 /**
  * Blocking reads of what the metastore holds, for any thread but the loop. They need no
@@ -115,6 +118,24 @@ public final class MetastoreReads {
     return job.spec().archiving() == null
         ? Optional.empty()
         : read(MetastorePaths.archived(job.id()), Archived.FORMAT);
+  }
+
+  /** See {@link JobStatus#silentSource}. The carry of the last batch names it. */
+  public String silentSource(JobRecord job, Head head) {
+    List<Endpoint.Member> sources = job.spec().source().parts();
+    long[] tail = head.tail();
+    if (sources.size() < 2
+        || tail.length == 0
+        || job.mode().iterates()
+        || !job.state().isActive()) {
+      return "";
+    }
+    return read(MetastorePaths.tail(job.id(), tail[tail.length - 1]), LogSegment.FORMAT)
+        .map(LogSegment::manifests)
+        .map(all -> EventTime.awaitedSource(all.get(all.size() - 1).carry()))
+        .filter(index -> index >= 0)
+        .map(index -> sources.get(index).name())
+        .orElse("");
   }
 
   List<Head> heads(List<JobRecord> jobs) {

@@ -27,13 +27,14 @@ final class Standstills {
    * @param sentences by the job's name; empty if no leader has answered
    */
   record Answer(Optional<Map<String, String>> sentences) {
-    JobStatus statusOf(JobRecord job, Head head, Optional<Archived> archived) {
+    JobStatus statusOf(JobRecord job, Head head, String silentSource, Optional<Archived> archived) {
       return JobStatus.of(
           job,
           head,
           sentences
               .map(all -> all.getOrDefault(job.spec().name(), ""))
               .orElseGet(() -> withoutLeader(job, head)),
+          silentSource,
           archived);
     }
 

@@ -124,14 +124,16 @@ public final class TaktClient implements AutoCloseable {
   /** Needs no coordinator, and so leaves {@link JobStatus#waitingFor} empty. */
   public JobStatus job(String name) {
     JobRecord job = catalog.jobOrThrow(name);
-    return JobStatus.of(job, catalog.head(job), "", catalog.archived(job));
+    Head head = catalog.head(job);
+    return JobStatus.of(job, head, "", catalog.silentSource(job, head), catalog.archived(job));
   }
 
   /** Like {@link #job}, but also asks the leader what the job waits for. */
   public JobStatus inspect(String name) {
     JobRecord job = catalog.jobOrThrow(name);
     Head head = catalog.head(job);
-    return Waits.get(standstills.ask(catalog.leader())).statusOf(job, head, catalog.archived(job));
+    return Waits.get(standstills.ask(catalog.leader()))
+        .statusOf(job, head, catalog.silentSource(job, head), catalog.archived(job));
   }
 
   /**

@@ -52,6 +52,6 @@ class UpgradeStatusTest {
             Archived.FENCE_UNKNOWN,
             inArchive.spec().code().revision() + 1,
             0);
-    return JobStatus.of(job, Head.EMPTY, "", Optional.of(archived)).revision();
+    return JobStatus.of(job, Head.EMPTY, "", "", Optional.of(archived)).revision();
   }
 }

@@ -54,8 +54,11 @@ abstract class JobCommand extends ClientCommand {
       String output =
           last.outputs().stream().filter(each -> each.endsWith("-late")).collect(joining("|"));
       tell(
-          howToRead(output)
-              + " lists the records that are missing from their windows' results;"
+          (output.isEmpty()
+                  ? name
+                      + ": records came behind the watermark, so timers may have fired without them;"
+                  : howToRead(output)
+                      + " lists the records that are missing from their windows' results;")
               + " sort each partition by time, or raise the watermark's lag");
     }
     return last;

@@ -56,6 +56,11 @@ public final class StatusCommand extends ClientCommand {
       } else if (!job.waitingFor().isEmpty()) {
         print("\n" + job.name() + ": " + job.waitingFor());
       }
+      if (!job.silentSource().isEmpty()) {
+        print(
+            "\n%s: its watermark waits for source '%s', which is silent while others replay history. Load that source's history, or give its watermarks an idle time"
+                .formatted(job.name(), job.silentSource()));
+      }
       JobStatus.Archive archive = job.archive();
       if (archive != null) {
         print(

@@ -1,6 +1,7 @@
 package takt.connectors.files;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Semantics;
@@ -21,6 +23,7 @@ import takt.connectors.format.DecodeException;
 /** Serves {@code files:DIR?OPTIONS}. The list of files is fixed at submit. */
 public final class FilesProvider implements SourceProvider {
   private static final List<String> OPTIONS = List.of("records", "delimiter", "include", "format");
+  private static final int USUAL_RECORDS_PER_BATCH = 10_000;
   private static final int MAX_RECORDS_PER_BATCH = 10_000_000;
 
   /** Unpacking is slow. Damage in a later compressed file fails the job before its first row. */
@@ -35,7 +38,7 @@ public final class FilesProvider implements SourceProvider {
   public String pin(String address, SourceContext context) throws IOException {
     PathAddress parsed = PathAddress.parse(address, OPTIONS);
     Map<String, String> options = parsed.options();
-    int records = records(options.getOrDefault("records", "10000"));
+    int records = records(options.getOrDefault("records", "" + USUAL_RECORDS_PER_BATCH));
     char delimiter = delimiter(options.getOrDefault("delimiter", ","));
     boolean anyDelimiter = !options.containsKey("delimiter");
     FileLayout unnamed = format(options.get("format"));
@@ -83,6 +86,43 @@ public final class FilesProvider implements SourceProvider {
       requireHeaders(files, context);
     }
     return new FilesSource(files, pin.records(), pin.identity());
+  }
+
+  /**
+   * For files that a job reads beside a log. Refuses an address that leaves open whether they come
+   * before the log's records or among them. Blocks.
+   */
+  public static void requireStatedPace(String address, String pinned) throws IOException {
+    if (PathAddress.parse(address, OPTIONS).options().containsKey("records")) {
+      return;
+    }
+    FilesPin pin = FilesPin.read(pinned);
+    for (PinnedFile file : pin.files()) {
+      Path path = Path.of(pin.folder()).resolve(file.name());
+      if (hasMoreLines(path, USUAL_RECORDS_PER_BATCH + (file.layout().isCsv() ? 1 : 0))) {
+        throw new IllegalArgumentException(
+            ("%s has more than the %d records that a batch takes by default, so the records of the job's other sources would overtake it."
+                    + " Add records=%d to the address to read the files in the first batch, or a smaller number to read them beside the others")
+                .formatted(path, USUAL_RECORDS_PER_BATCH, MAX_RECORDS_PER_BATCH));
+      }
+    }
+  }
+
+  private static boolean hasMoreLines(Path file, int limit) throws IOException {
+    try (InputStream raw = Files.newInputStream(file);
+        InputStream in = FileLayout.isGzip(file.toString()) ? new GZIPInputStream(raw) : raw) {
+      byte[] chunk = new byte[1 << 16];
+      int lines = 0;
+      boolean inLine = false;
+      for (int size = in.read(chunk); size >= 0 && lines <= limit; size = in.read(chunk)) {
+        for (int i = 0; i < size; i++) {
+          boolean isBreak = chunk[i] == '\n' || chunk[i] == '\r';
+          lines += !isBreak && !inLine ? 1 : 0;
+          inLine = !isBreak;
+        }
+      }
+      return lines > limit;
+    }
   }
 
   /** These headers were checked at submit by older rules, which let some ambiguous ones pass. */

@@ -139,6 +139,13 @@ public final class Stage {
     return CombinedSource.memberOf(lane.source, partition).hasArrivalTimes();
   }
 
+  /**
+   * See {@link takt.api.connector.Source#backlogEndMs}. It may go into partials, not into state.
+   */
+  public long backlogEndMs(int partition) {
+    return CombinedSource.memberOf(lane.source, partition).backlogEndMs();
+  }
+
   /** The current record's key in the log, if its source's tombstones delete from tables. */
   public @Nullable MessageKey topicKey() {
     return topicKey;
@@ -263,6 +270,11 @@ public final class Stage {
           late += words.size;
           gate.struck += words.size;
         });
+  }
+
+  /** Counts a record that came behind the watermark, and that no budget limits. */
+  public void countLate() {
+    late++;
   }
 
   /** Adds to the work digest. The total must not depend on which lane did what. */

@@ -103,6 +103,9 @@ public final class Definition implements Pipeline {
   /** A bit for each source whose records move the watermark. */
   long timedSources;
 
+  /** A bit for each source whose records reach a step with timers. */
+  long sourcesOfTimers;
+
   final List<WatermarkRules.Declared> watermarks = new ArrayList<>();
 
   final List<Watermarks.Closing> closings = new ArrayList<>();

@@ -205,7 +205,14 @@ final class Flow<T> implements Stream<T> {
   @Override
   public Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag, Duration idleAfter) {
     Flow<T> next = next(type, false);
-    Watermarks.declare(this, timeMs, lag.toMillis(), idleAfter.toMillis(), next);
+    Watermarks.declare(this, timeMs, lag.toMillis(), idleAfter.toMillis(), false, next);
+    return next;
+  }
+
+  @Override
+  public Stream<T> watermarks(ToLongFunction<? super T> timeMs, Duration lag) {
+    Flow<T> next = next(type, false);
+    Watermarks.declare(this, timeMs, lag.toMillis(), Watermarks.DEFAULT_IDLE_MS, true, next);
     return next;
   }
 

@@ -35,7 +35,10 @@ final class Processing {
       StateSpec<?> spec,
       Class<R> type) {
     Definition job = streams.get(0).input().job;
-    job.showsWatermark |= onTimer != null;
+    if (onTimer != null) {
+      job.showsWatermark = true;
+      streams.forEach(stream -> job.sourcesOfTimers |= stream.input().trail.sources());
+    }
     return add(streams, handlers, onTimer, spec, job.codecs.of(spec.type()), type);
   }
 

@@ -2,6 +2,7 @@ package takt.runtime.plan;
 
 import static takt.runtime.plan.Definition.require;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
@@ -11,7 +12,9 @@ import takt.api.Windows;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Shapes;
 import takt.runtime.input.PartitionSet;
+import takt.runtime.shuffle.Edge;
 import takt.runtime.state.StoreShape;
+import takt.runtime.time.BehindCount;
 import takt.runtime.time.Fronts;
 import takt.runtime.time.TimeFeedback;
 import takt.runtime.time.TimeStep;
@@ -27,6 +30,8 @@ final class Watermarks {
    */
   record Closing(long sources, LongUnaryOperator dueMs) {}
 
+  static final long DEFAULT_IDLE_MS = 10_000;
+
   private Watermarks() {}
 
   private static LongUnaryOperator firstDueMs(Definition job, long sources) {
@@ -37,7 +42,12 @@ final class Watermarks {
   }
 
   static <T> void declare(
-      Flow<T> input, ToLongFunction<? super T> timeMs, long lagMs, long idleMs, Flow<T> next) {
+      Flow<T> input,
+      ToLongFunction<? super T> timeMs,
+      long lagMs,
+      long idleMs,
+      boolean waitsInHistory,
+      Flow<T> next) {
     Definition job = input.job;
     long sources = input.trail.sources();
     require(
@@ -66,7 +76,7 @@ final class Watermarks {
             new StoreShape(name, "partition", Shapes.describe(codec.type), StateSpec.NEVER));
     IntPredicate covers =
         partition -> (sources >> PartitionSet.sourceOf(partition, job.sourceCount()) & 1) != 0;
-    var own = new WatermarkRules.Declared(lagMs, idleMs);
+    var own = new WatermarkRules.Declared(lagMs, idleMs, waitsInHistory);
     job.watermarks.add(own);
     Definition.Site site =
         job.addOperator(
@@ -79,9 +89,33 @@ final class Watermarks {
                     shape,
                     codec,
                     new WatermarkRules(
-                        own, job.watermarks, job.showsWatermark, firstDueMs(job, sources)),
+                        own,
+                        job.watermarks,
+                        job.showsWatermark,
+                        firstDueMs(job, sources),
+                        job.sourceCount()),
                     covers));
     var step = Flow.copy(TimeStep.class);
-    input.use(lane -> step.make(timeMs, lane.frame, lane.task(site.index()), next.open(lane)));
+    List<Edge> counts = new ArrayList<>();
+    job.atEnd(
+        () -> {
+          if (job.semantics.atLeastV6() && (job.sourcesOfTimers & sources) != 0) {
+            counts.add(addBehindCount(job, input.phase));
+          }
+        });
+    input.use(
+        lane ->
+            step.make(
+                timeMs,
+                lane.frame,
+                lane.task(site.index()),
+                counts.isEmpty() ? null : new BehindCount.Suspects(lane, counts.get(0)),
+                next.open(lane)));
+  }
+
+  private static Edge addBehindCount(Definition job, int phase) {
+    Edge edge = job.addEdge(job.nextSite(phase, 1), 1);
+    job.addOperator(phase, 1, "source/behind", lane -> new BehindCount(lane, edge));
+    return edge;
   }
 }

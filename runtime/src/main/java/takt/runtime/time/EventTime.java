@@ -7,7 +7,8 @@ import takt.runtime.DamagedDataException;
 import takt.runtime.Step;
 
 /**
- * The carry of a job with timers or windows: a version byte and these two numbers.
+ * The carry of a job with timers or windows: a version byte and these two numbers. The upper six
+ * bits of that byte name the source that the watermark waits for, which only the status reads.
  *
  * <p>A batch takes its input first and fires afterwards. So a record is late only by the watermark
  * of the batch before, and what one stage's windows give is in time for the next stage's.
@@ -19,6 +20,7 @@ public record EventTime(long closedMs, long watermarkMs) {
   static final long NONE = Long.MIN_VALUE;
   static final long ENDED = Long.MAX_VALUE;
   private static final byte VERSION = 1;
+  private static final int VERSION_BITS = 2;
   public static final int BYTES = 1 + 2 * Long.BYTES;
 
   public static EventTime of(Step step) {
@@ -27,7 +29,7 @@ public record EventTime(long closedMs, long watermarkMs) {
       return new EventTime(NONE, NONE);
     }
     ByteBuffer carry = ByteBuffer.wrap(step.carry()).order(ByteOrder.LITTLE_ENDIAN);
-    if (carry.remaining() != BYTES || carry.get() != VERSION) {
+    if (carry.remaining() != BYTES || !hasOurVersion(carry.get())) {
       throw new DamagedDataException(
           "A watermark is damaged, or of a version unknown to this release");
     }
@@ -37,14 +39,27 @@ public record EventTime(long closedMs, long watermarkMs) {
   /** Whether any job's carry is one of these, from after its input's last batch. */
   public static boolean saysInputEnded(byte[] carry) {
     return carry.length == BYTES
-        && carry[0] == VERSION
+        && hasOurVersion(carry[0])
         && ByteBuffer.wrap(carry).order(ByteOrder.LITTLE_ENDIAN).getLong(1 + Long.BYTES) == ENDED;
   }
 
+  private static boolean hasOurVersion(byte first) {
+    return (first & ((1 << VERSION_BITS) - 1)) == VERSION;
+  }
+
+  /** The index of the silent source that the watermark waits for, or -1. Not for an iteration. */
+  public static int awaitedSource(byte[] carry) {
+    return carry.length < BYTES ? -1 : (Byte.toUnsignedInt(carry[0]) >>> VERSION_BITS) - 1;
+  }
+
   byte[] toCarry() {
+    return toCarry(-1);
+  }
+
+  byte[] toCarry(int awaitedSource) {
     return ByteBuffer.allocate(BYTES)
         .order(ByteOrder.LITTLE_ENDIAN)
-        .put(VERSION)
+        .put((byte) ((awaitedSource + 1) << VERSION_BITS | VERSION))
         .putLong(closedMs)
         .putLong(watermarkMs)
         .array();

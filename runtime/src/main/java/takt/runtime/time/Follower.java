@@ -34,6 +34,9 @@ class Follower {
   /** Only keeps the count of records from overflowing. */
   private static final int MAX_COUNT = 1 << 30;
 
+  /** A record that is older than its lag and this when it comes is history, and no straggler. */
+  private static final long AGE_OF_HISTORY_MS = 60_000;
+
   private final Step step;
   private final long lagMs;
   private final boolean hasArrivalTimes;
@@ -50,6 +53,7 @@ class Follower {
 
   private final List<Resumption> resumptions;
   private long earliestMs;
+  private long historyEndBatch;
   long plausibleMs;
   long frontMs;
   long lastMs;
@@ -69,6 +73,7 @@ class Follower {
     usualStepMs = before.usualStepMs();
     records = before.records();
     moves = before.moves();
+    historyEndBatch = before.historyEndBatch();
     widestStepMs = before.widestStepMs();
     if (before.leaps() != null) {
       leaps.addAll(before.leaps());
@@ -97,6 +102,29 @@ class Follower {
     resumptions.add(
         new Resumption(step.batch(), pauseMs, frontMs, Math.max(frontMs, bounded(timeMs))));
     resumptions.removeIf(each -> rules.hasSettled(each, step));
+    noteHistory(Math.max(frontMs, bounded(timeMs)));
+  }
+
+  private void noteHistory(long timeMs) {
+    if (step.originMs() != Step.UNDATED && isHistoryAt(step.unixMs(step.batch()), timeMs)) {
+      historyEndBatch = step.batch() + 1;
+    }
+  }
+
+  private boolean isHistoryAt(long unixMs, long timeMs) {
+    return timeMs + lagMs + AGE_OF_HISTORY_MS < unixMs;
+  }
+
+  /**
+   * Whether its latest records are history. That ends once it has brought newer ones over the idle
+   * time, since history may reach up to the present.
+   *
+   * @param backlogEndMs when a job first read the log, whose earlier records came at once; or 0
+   */
+  final boolean bringsHistory(long idleMs, long backlogEndMs) {
+    return (historyEndBatch > 0
+            && before.heardBatch() + 1 - historyEndBatch < step.batchesIn(idleMs))
+        || (backlogEndMs > 0 && isHistoryAt(backlogEndMs, newestMs()));
   }
 
   private static long bounded(long timeMs) {
@@ -180,6 +208,9 @@ class Follower {
   /** The front after the batch, which had records of this partition. */
   final Front finish() {
     moves += moved ? 1 : 0;
+    if (lastMs != UNKNOWN) {
+      noteHistory(newestMs());
+    }
     boolean comesBack = newestMs() + lagMs < frontMs;
     if (comesBack) {
       if (leavesWayBack()) {
@@ -209,7 +240,8 @@ class Follower {
         List.copyOf(leaps),
         Math.min(Leap.RECORDS_OF_A_HABIT, moves),
         List.copyOf(resumptions),
-        earliestMs);
+        earliestMs,
+        historyEndBatch);
   }
 
   private long newestMs() {

@@ -9,7 +9,21 @@ public final class FollowerV1 extends LedFollower {
       long timeMs, long movedBatch, long heardBatch, long lastMs, long secondMs, long thirdMs) {
     Front front() {
       return new Front(
-          timeMs, movedBatch, heardBatch, lastMs, secondMs, thirdMs, 0, 0, 0, 0, null, 0, null, 0);
+          timeMs,
+          movedBatch,
+          heardBatch,
+          lastMs,
+          secondMs,
+          thirdMs,
+          0,
+          0,
+          0,
+          0,
+          null,
+          0,
+          null,
+          0,
+          0);
     }
   }
 

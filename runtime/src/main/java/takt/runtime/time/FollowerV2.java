@@ -45,6 +45,7 @@ public final class FollowerV2 extends LedFollower {
           all,
           0,
           null,
+          0,
           0);
     }
   }

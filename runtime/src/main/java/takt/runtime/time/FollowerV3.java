@@ -35,6 +35,7 @@ public final class FollowerV3 extends LedFollower {
           leaps,
           moves,
           null,
+          0,
           0);
     }
   }

@@ -19,6 +19,8 @@ import takt.api.Windows;
  * @param resumptions those that had not settled when its latest record came, oldest first; null in
  *     state from before semantics V4
  * @param earliestMs the least time of all its records; meaningless in state from before V4
+ * @param historyEndBatch the one after the last in which it brought history; 0 if it never has, and
+ *     in state from before V6
  */
 public record Front(
     long timeMs,
@@ -34,7 +36,8 @@ public record Front(
     @Nullable List<Leap> leaps,
     int moves,
     @Nullable List<Resumption> resumptions,
-    long earliestMs) {
+    long earliestMs,
+    long historyEndBatch) {
   /** Below every time, and far enough from the end of the range to add and subtract. */
   static final long UNKNOWN = -4 * Windows.MAX_MS;
 
@@ -43,7 +46,8 @@ public record Front(
 
   static Front firstHeardIn(long batch) {
     return new Front(
-        UNKNOWN, 0, 0, UNKNOWN, UNKNOWN, UNKNOWN, batch, 0, 0, 0, List.of(), 0, List.of(), UNKNOWN);
+        UNKNOWN, 0, 0, UNKNOWN, UNKNOWN, UNKNOWN, batch, 0, 0, 0, List.of(), 0, List.of(), UNKNOWN,
+        0);
   }
 
   /** The least time that it remembers, or {@link #UNKNOWN}. */

@@ -19,9 +19,11 @@ import takt.runtime.codec.Words;
 import takt.runtime.exec.Operator;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.Tape;
+import takt.runtime.input.PartitionSet;
 import takt.runtime.shuffle.Arrivals;
 import takt.runtime.state.StoreCursor;
 import takt.runtime.state.StoreShape;
+import takt.runtime.time.SourcePaces.Pace;
 
 /**
  * Keeps the {@link Front} of each of a lane's partitions, and says which watermark they allow.
@@ -50,6 +52,9 @@ import takt.runtime.state.StoreShape;
  * While any other is idle or has had no record, what it brings from then on counts only once the
  * idle time has passed. If it resumes with a burst, the burst's span is added to its idle time, up
  * to the pause's length and for records under 12 idle times old, since it may deliver in rounds.
+ *
+ * <p>Since V6, a source with the default idle time is not passed while others replay history; see
+ * {@link SourcePaces}.
  */
 public final class Fronts implements Operator.Task {
   /** A partition whose records are all dropped may never have any other, so the wait has an end. */
@@ -78,6 +83,9 @@ public final class Fronts implements Operator.Task {
   private final long[] settledAtFirstMs;
   private final long[] settledMs;
 
+  /** This lane's part of the batch's {@link SourcePaces}. Empty if the job has none. */
+  private final Pace[] paces;
+
   /**
    * @param codec of {@link #storedType}
    * @param covers the partitions of the sources whose records it is shown
@@ -92,6 +100,7 @@ public final class Fronts implements Operator.Task {
     isV4 = stage.semantics().atLeastV4();
     settledAtFirstMs = new long[rules.all().size()];
     settledMs = new long[rules.all().size()];
+    paces = new Pace[stage.semantics().atLeastV6() && rules.sources() > 1 ? rules.sources() : 0];
     lagMs = rules.own().lagMs();
     idleMs = rules.own().idleMs();
     fronts = StoreCursor.byPartition(stage.state(), shape, codec.type);
@@ -110,7 +119,7 @@ public final class Fronts implements Operator.Task {
       return FollowerV1.Stored.class;
     }
     if (semantics.atLeastV4()) {
-      return Front.class;
+      return semantics.atLeastV6() ? Front.class : FollowerV5.Stored.class;
     }
     return semantics.atLeastV3() ? FollowerV3.Stored.class : FollowerV2.Stored.class;
   }
@@ -151,7 +160,9 @@ public final class Fronts implements Operator.Task {
     }
     boolean hasArrivalTimes = stage.hasArrivalTimes(number);
     if (isV4) {
-      return new Follower(front, step, lagMs, hasArrivalTimes);
+      return stage.semantics().atLeastV6()
+          ? new Follower(front, step, lagMs, hasArrivalTimes)
+          : new FollowerV5(front, step, lagMs, hasArrivalTimes);
     }
     return isV3
         ? new FollowerV3(front, step, lagMs, hasArrivalTimes)
@@ -182,6 +193,9 @@ public final class Fronts implements Operator.Task {
     if (state instanceof FollowerV2.Stored old) {
       return old.front();
     }
+    if (state instanceof FollowerV5.Stored old) {
+      return old.front();
+    }
     return state instanceof FollowerV3.Stored old ? old.front() : (Front) state;
   }
 
@@ -198,6 +212,7 @@ public final class Fronts implements Operator.Task {
     anySilent = false;
     Arrays.fill(settledAtFirstMs, EventTime.NONE);
     Arrays.fill(settledMs, EventTime.NONE);
+    Arrays.fill(paces, Pace.NOTHING);
     Map<Integer, Remainder> unheard = new HashMap<>(stage.remainders());
     unheard.keySet().removeIf(number -> !covers.test(number));
     if (isV3 && unheard.values().stream().anyMatch(remainder -> remainder != Remainder.NONE)) {
@@ -213,7 +228,8 @@ public final class Fronts implements Operator.Task {
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
       fronts.forEach(group, include);
     }
-    unheard.values().forEach(this::includeUnheard);
+    unheard.forEach(this::includeUnheard);
+    reach = reach.and(TimePartial.of(new SourcePaces(List.of(paces))));
     if (isV4) {
       reach =
           reach.and(new TimePartial(silences(settledAtFirstMs), silences(settledMs), Gaps.NONE));
@@ -228,7 +244,8 @@ public final class Fronts implements Operator.Task {
   private AllowedWatermarks silences(long[] bySourceMs) {
     List<Silences.Silence> bySource = new ArrayList<>();
     for (int source = 0; source < bySourceMs.length; source++) {
-      boolean isOwn = rules.all().get(source).equals(rules.own());
+      WatermarkRules.Declared its = rules.all().get(source);
+      boolean isOwn = its.lagMs() == lagMs && its.idleMs() == idleMs;
       bySource.add(new Silences.Silence(isOwn && anySilent, bySourceMs[source]));
     }
     return AllowedWatermarks.of(new Silences(bySource));
@@ -246,7 +263,8 @@ public final class Fronts implements Operator.Task {
     return stage.frame.step().unixMs(stage.frame.batch() + 1);
   }
 
-  private void includeUnheard(Remainder remainder) {
+  private void includeUnheard(int number, Remainder remainder) {
+    addPace(number, flagsOf(remainder == Remainder.BACKLOG, remainder), EventTime.NONE);
     anySilent |= remainder == Remainder.LIVE;
     if (remainder == Remainder.BACKLOG) {
       allow(AllowedWatermarks.atMost(EventTime.NONE));
@@ -294,6 +312,12 @@ public final class Fronts implements Operator.Task {
     anySilent |= !holds && remainder != Remainder.NONE;
     boolean doubtful = isV3 && !holds && front.records() < Leap.RECORDS_OF_A_HABIT;
     includeHeard(now, holds, doubtful, firstBatch);
+    if (paces.length > 0 && front.lastMs() != Front.UNKNOWN) {
+      boolean isOld = now.bringsHistory(idleMs, stage.backlogEndMs(number));
+      addPace(
+          number, !isOld ? Pace.LIVE : holds ? Pace.OLD | Pace.REPLAYS : Pace.OLD, EventTime.NONE);
+    }
+    addPace(number, flagsOf(holds, remainder), Math.min(now.allowedMs(), now.settledMs(idleMs)));
     if (mayMoveByTheClock(now, holds)) {
       wakeIn(step.batch() + 1);
     }
@@ -302,6 +326,20 @@ public final class Fronts implements Operator.Task {
     for (WatermarkRules.Declared source : rules.all()) {
       wakeIn((isV3 ? firstBatch : front.firstBatch()) + step.batchesIn(source.idleMs()));
       front.recentResumptions().forEach(each -> wakeIn(each.settledBatch(step, source.idleMs())));
+    }
+  }
+
+  private int flagsOf(boolean holds, @Nullable Remainder remainder) {
+    if (holds) {
+      return Pace.HOLDS;
+    }
+    return remainder != Remainder.NONE && rules.own().waitsInHistory() ? Pace.SILENT : 0;
+  }
+
+  private void addPace(int number, int flags, long settledMs) {
+    if (paces.length > 0) {
+      int source = PartitionSet.sourceOf(number, paces.length);
+      paces[source] = paces[source].and(new Pace(flags, settledMs));
     }
   }
 

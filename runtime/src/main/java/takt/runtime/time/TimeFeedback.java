@@ -27,9 +27,10 @@ public enum TimeFeedback implements Feedback {
     if (this == CLOCK_ONLY && !time.inputEnded()) {
       time = new EventTime(EventTime.NONE, EventTime.NONE);
     }
-    long reachedMs = inputEnded ? EventTime.ENDED : TimePartial.of(partial).watermarkMs(step);
+    TimePartial allowed = inputEnded ? TimePartial.NOTHING : TimePartial.of(partial);
+    long reachedMs = inputEnded ? EventTime.ENDED : allowed.watermarkMs(step);
     EventTime next = new EventTime(time.watermarkMs(), Math.max(time.watermarkMs(), reachedMs));
-    return new Advance(next.toCarry(), new byte[0], 0, time.inputEnded());
+    return new Advance(next.toCarry(allowed.paces().awaited()), new byte[0], 0, time.inputEnded());
   }
 
   @Override

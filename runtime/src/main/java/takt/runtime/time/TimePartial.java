@@ -12,15 +12,23 @@ import takt.runtime.Step;
  * @param later what is allowed if it has, and lies beyond the gaps
  * @param lagMs the greatest of the sources that keep the watermark behind the present, or -1
  */
-record TimePartial(AllowedWatermarks atFirst, AllowedWatermarks later, Gaps gaps, long lagMs) {
+record TimePartial(
+    AllowedWatermarks atFirst, AllowedWatermarks later, Gaps gaps, long lagMs, SourcePaces paces) {
+  private static final int ALIKE = 1;
+  private static final int HAS_PACES = 2;
+
   static final TimePartial NOTHING = always(AllowedWatermarks.NOTHING);
 
   TimePartial(AllowedWatermarks atFirst, AllowedWatermarks later, Gaps gaps) {
-    this(atFirst, later, gaps, -1);
+    this(atFirst, later, gaps, -1, SourcePaces.NONE);
   }
 
   static TimePartial behindThePresent(long lagMs) {
-    return new TimePartial(NOTHING.atFirst, NOTHING.later, Gaps.NONE, lagMs);
+    return new TimePartial(NOTHING.atFirst, NOTHING.later, Gaps.NONE, lagMs, SourcePaces.NONE);
+  }
+
+  static TimePartial of(SourcePaces paces) {
+    return new TimePartial(NOTHING.atFirst, NOTHING.later, Gaps.NONE, -1, paces);
   }
 
   static TimePartial always(AllowedWatermarks allowed) {
@@ -33,10 +41,12 @@ record TimePartial(AllowedWatermarks atFirst, AllowedWatermarks later, Gaps gaps
     }
     ByteBuffer bytes = ByteBuffer.wrap(partial);
     long lagMs = bytes.getLong();
-    boolean alike = bytes.get() != 0;
+    byte flags = bytes.get();
+    boolean alike = (flags & ALIKE) != 0;
     AllowedWatermarks atFirst = AllowedWatermarks.read(bytes);
     AllowedWatermarks later = alike ? atFirst : AllowedWatermarks.read(bytes);
-    return new TimePartial(atFirst, later, Gaps.read(bytes), lagMs);
+    SourcePaces paces = (flags & HAS_PACES) != 0 ? SourcePaces.read(bytes) : SourcePaces.NONE;
+    return new TimePartial(atFirst, later, Gaps.read(bytes), lagMs, paces);
   }
 
   TimePartial and(TimePartial other) {
@@ -44,13 +54,15 @@ record TimePartial(AllowedWatermarks atFirst, AllowedWatermarks later, Gaps gaps
         atFirst.and(other.atFirst),
         later.and(other.later),
         gaps.and(other.gaps),
-        Math.max(lagMs, other.lagMs));
+        Math.max(lagMs, other.lagMs),
+        paces.and(other.paces));
   }
 
   /** The watermark that is allowed after a batch, if this covers all partitions. */
   long watermarkMs(Step step) {
     EventTime time = EventTime.of(step);
     long ceilingMs = lagMs < 0 ? Long.MAX_VALUE : step.unixMs(step.batch() + 1) - lagMs;
+    ceilingMs = Math.min(ceilingMs, paces.ceilingMs());
     long allowedMs =
         time.hasBegun()
             ? Math.min(later.watermarkMs(step.batch()), gaps.ceilingMs(time.watermarkMs()))
@@ -73,8 +85,13 @@ record TimePartial(AllowedWatermarks atFirst, AllowedWatermarks later, Gaps gaps
     }
     boolean alike = atFirst.equals(later);
     int size = Long.BYTES + 1 + atFirst.bytes() + (alike ? 0 : later.bytes()) + gaps.bytes();
-    ByteBuffer bytes = ByteBuffer.allocate(size).putLong(lagMs);
-    atFirst.write(bytes.put((byte) (alike ? 1 : 0)));
-    return gaps.write(alike ? bytes : later.write(bytes)).array();
+    // Nodes of an earlier release merge the partials of earlier semantics, which have no paces.
+    boolean hasPaces = !paces.equals(SourcePaces.NONE);
+    ByteBuffer bytes = ByteBuffer.allocate(size + (hasPaces ? paces.bytes() : 0)).putLong(lagMs);
+    atFirst.write(bytes.put((byte) ((alike ? ALIKE : 0) | (hasPaces ? HAS_PACES : 0))));
+    if (!alike) {
+      later.write(bytes);
+    }
+    return gaps.write(hasPaces ? paces.write(bytes) : bytes).array();
   }
 }

@@ -1,6 +1,7 @@
 package takt.runtime.time;
 
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Frame;
 import takt.runtime.exec.Receiver;
@@ -11,9 +12,16 @@ public final class TimeStep implements Receiver {
   private final ToLongFunction<Object> timeMs;
   private final Frame frame;
   private final Tape tape;
+  private final BehindCount.@Nullable Suspects suspects;
   private final Receiver next;
 
-  TimeStep(ToLongFunction<Object> timeMs, Frame frame, Fronts fronts, Receiver next) {
+  TimeStep(
+      ToLongFunction<Object> timeMs,
+      Frame frame,
+      Fronts fronts,
+      BehindCount.@Nullable Suspects suspects,
+      Receiver next) {
+    this.suspects = suspects;
     this.timeMs = timeMs;
     this.frame = frame;
     this.tape = fronts.tape;
@@ -27,6 +35,9 @@ public final class TimeStep implements Receiver {
     int at = out.extend(2);
     out.array[at] = frame.originPartition();
     out.array[at + 1] = time;
+    if (suspects != null) {
+      suspects.check(time);
+    }
     next.accept(record);
   }
 }

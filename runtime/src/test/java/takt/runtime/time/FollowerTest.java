@@ -12,7 +12,7 @@ class FollowerTest {
 
   /** What a front at 5 s allows long after some records that are a minute ahead. */
   private static long allowedMs(int records, boolean hasArrivalTimes) {
-    Front settled = new Front(5000, 0, 0, 5000, 5000, 5000, 0, 0, 0, 0, null, 0, null, 0);
+    Front settled = new Front(5000, 0, 0, 5000, 5000, 5000, 0, 0, 0, 0, null, 0, null, 0, 0);
     Follower first = new Follower(settled, step(1), LAG_MS, hasArrivalTimes);
     for (int i = 0; i < records; i++) {
       first.take(65_000);

@@ -143,7 +143,12 @@ record Overview(
     JobRecord record = job.record();
     Head head = catalog.head(record);
     return new Job(
-        JobStatus.of(record, head, job.waitingFor(), catalog.archived(record)),
+        JobStatus.of(
+            record,
+            head,
+            job.waitingFor(),
+            catalog.silentSource(record, head),
+            catalog.archived(record)),
         record.spec().code().firstStages(),
         record.mode().paced(),
         record.mode().iterates(),

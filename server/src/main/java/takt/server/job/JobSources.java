@@ -13,6 +13,7 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
 import takt.connectors.Providers;
+import takt.connectors.files.FilesProvider;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.JobSpec;
@@ -51,12 +52,21 @@ final class JobSources {
       String address = addresses.get(index);
       SourceContext context = context(index, submission.name(), jobId, submission.settings());
       try {
-        parts.add(Addresses.member(name, address, pin(index, address, context, submission.from())));
+        String pinned = pin(index, address, context, from);
+        boolean isNew = from == null || index >= from.sourceCount();
+        if (isNew && isOfFiles(address) && !addresses.stream().allMatch(this::isOfFiles)) {
+          FilesProvider.requireStatedPace(address, pinned);
+        }
+        parts.add(Addresses.member(name, address, pinned));
       } catch (IllegalArgumentException e) {
         throw Addresses.naming("source", name, e);
       }
     }
     return Endpoint.of(parts);
+  }
+
+  private boolean isOfFiles(String address) {
+    return provider(address) instanceof FilesProvider;
   }
 
   /** An export's sources are the first of the new job's, in their order. */

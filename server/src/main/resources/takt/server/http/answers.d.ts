@@ -50,6 +50,7 @@ export interface JobStatus {
   records: number;
   rejects: number;
   late_for_windows: number;
+  silent_source: string;
   output_bytes: number;
   submitted_at_ms: number;
   archive?: { trouble: string };

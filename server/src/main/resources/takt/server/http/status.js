@@ -203,7 +203,9 @@ function drawJob(job, overview) {
   const width = Math.max(600, part('timeline').clientWidth);
   show('job-name', name);
   const ofArchive = job.status.archive?.trouble ? ` Its archive is behind: ${job.status.archive.trouble}` : '';
-  show('job-trouble', failure || job.waiting_for, ofArchive);
+  const silent = job.status.silent_source;
+  const ofSource = silent ? ` Its watermark waits for source '${silent}', which is silent while others replay history.` : '';
+  show('job-trouble', failure || job.waiting_for, ofSource, ofArchive);
   drawTiles(job, seen.batches, overview);
   show(
     'counters',

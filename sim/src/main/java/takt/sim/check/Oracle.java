@@ -63,7 +63,9 @@ final class Oracle {
     loop.expect(job.originMs(), left);
     List<Row> rows =
         run(manifest.batch(), records, Parameter.valuesAt(job.parameters(), manifest.batch()));
-    long late = rows.stream().filter(row -> row.output().endsWith("-late")).count();
+    long late =
+        rows.stream().filter(row -> row.output().endsWith("-late")).count()
+            + loop.behindForTimers();
     Violation.unless(
         manifest.totals().lateForWindows() == late,
         () -> "it counts " + manifest.totals().lateForWindows() + " late records, not " + late);

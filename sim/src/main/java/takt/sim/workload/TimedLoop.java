@@ -45,6 +45,7 @@ final class TimedLoop implements Workload.PlainLoop {
   private final Map<Long, Long> buckets = new HashMap<>();
   private final long[] totals = new long[2];
   private long nextBatch;
+  private long behind;
   private Map<Integer, Workload.Left> leftAfterNext = Map.of();
 
   TimedLoop(Timed job, long intervalMs) {
@@ -94,7 +95,17 @@ final class TimedLoop implements Workload.PlainLoop {
     requireNoRows(nextBatch, batch, leapt -> new Batch(leapt).run(List.of()));
     nextBatch = batch + 1;
     watermark.left = leftAfterNext;
+    behind =
+        records.stream()
+            .map(input -> Timed.item(job.decode(input.bits()), batch * intervalMs))
+            .filter(item -> item.timeMs() < watermark.closedMs)
+            .count();
     return new Batch(batch).run(records);
+  }
+
+  @Override
+  public long behindForTimers() {
+    return behind;
   }
 
   @Override

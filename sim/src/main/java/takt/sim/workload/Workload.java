@@ -62,6 +62,11 @@ public interface Workload {
     /** Hears when batch 0 opened, and what is left of each partition after the coming batch. */
     default void expect(long originMs, Map<Integer, Left> partitions) {}
 
+    /** How many of the last batch's records came behind the watermark and could reach a timer. */
+    default long behindForTimers() {
+      return 0;
+    }
+
     /** The job's own counters so far. */
     default Map<String, Long> counters() {
       return Map.of();
