@@ -64,9 +64,6 @@ final class ClaimLog implements Closeable {
   /** The furthest that anybody has waited for since. */
   private long wanted;
 
-  /** Whether the last index, whose entries the log has lost, had a young claim. */
-  private boolean lostYoung;
-
   private volatile String trouble = "";
   private volatile boolean closed;
 
@@ -295,13 +292,12 @@ final class ClaimLog implements Closeable {
     }
     long last = open.lastEntry();
     if (last >= 0 && (last < start || last >= end || !hasLastEntryOf(open))) {
-      lostYoung = last < start && open.hasYoungClaim(System.currentTimeMillis());
       open.discard();
       return;
     }
     if (last < 0) {
       open.beginAfterGap(
-          start == 0 || topic.hasAgedOut(start, end, lostYoung, Deadline.after(TRY)) ? 0 : start);
+          start == 0 || topic.hasAgedOut(start, end, Deadline.after(TRY)) ? 0 : start);
     }
     synchronized (this) {
       firstEnd = end;

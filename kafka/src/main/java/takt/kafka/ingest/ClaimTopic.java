@@ -26,7 +26,7 @@ final class ClaimTopic implements Closeable {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClaimLog.class);
 
-  /** They stay if {@link KeyRoom} may not change them. */
+  /** They stay if {@link KeyRoom} may not change them. A limit of age would hide a purge. */
   private static final Map<String, String> SETTINGS =
       Map.of(
           BROKERS_TIME.name(),
@@ -34,7 +34,7 @@ final class ClaimTopic implements Closeable {
           "cleanup.policy",
           "delete",
           "retention.ms",
-          String.valueOf(2 * ClaimAges.KEPT.toMillis()),
+          "-1",
           "retention.bytes",
           "-1");
 
@@ -111,24 +111,13 @@ final class ClaimTopic implements Closeable {
   }
 
   /**
-   * Whether the entries before its start were old when they went, by the brokers' account. Where
-   * Takt has turned deletion by age off, a limit is somebody else's, and may have been shorter.
-   *
-   * @param lostYoung whether one of them is known to be younger than any such limit explains
+   * Whether the entries before its start were old when they went, as the first that is left shows.
+   * The topic's settings show nothing, since they may have been others for a moment.
    */
-  boolean hasAgedOut(long start, long end, boolean lostYoung, Deadline deadline)
-      throws IOException {
-    long keptMs = ClaimAges.KEPT.toMillis();
-    if (start < end
-        && System.currentTimeMillis() - readSome(start, deadline).get(0).timeMs > keptMs) {
-      return true;
-    }
-    try (Topics topics = new Topics(connection)) {
-      Map<String, String> settings = topics.settings(name);
-      return !lostYoung
-          && !KeyRoom.hasSized(settings)
-          && Long.parseLong(settings.getOrDefault("retention.ms", "-1")) >= keptMs;
-    }
+  boolean hasAgedOut(long start, long end, Deadline deadline) throws IOException {
+    return start < end
+        && System.currentTimeMillis() - readSome(start, deadline).get(0).timeMs
+            > ClaimAges.KEPT.toMillis();
   }
 
   /** Hears that a read has missed entries which are there. */

@@ -126,12 +126,6 @@ final class Claims implements Closeable {
     return ages.floor() < gap.end && readBytes < gap.trimmedAtBytes;
   }
 
-  /** Whether its last claim must still be remembered, by the ticks and by its writer's clock. */
-  boolean hasYoungClaim(long nowMs) throws IOException {
-    return lastClaim >= ages.floor()
-        && nowMs - held(lastClaim).claim.timeMs() < ClaimAges.KEPT.toMillis();
-  }
-
   /** Takes the log's entries in order. */
   void apply(ClaimTopic.Read read) throws IOException {
     byte[] bytes = read.entry().encode();

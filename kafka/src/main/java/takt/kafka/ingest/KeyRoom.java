@@ -49,12 +49,6 @@ final class KeyRoom {
     this.folder = folder;
   }
 
-  /** Whether a topic has the sizes that Takt sets when it turns deletion by age off. */
-  static boolean hasSized(Map<String, String> settings) {
-    return SEGMENTS.value().equals(settings.get(SEGMENTS.name()))
-        && Long.parseLong(settings.getOrDefault(KEPT_BYTES, UNLIMITED)) % STEP_BYTES == 0;
-  }
-
   /** Why no new key can be taken, if so many bytes of the log are remembered. */
   Optional<String> lack(long rememberedBytes) {
     if (rememberedBytes > keptBytes - SPARE_BYTES) {
@@ -87,7 +81,9 @@ final class KeyRoom {
     Map<String, String> now = topics.settings(topic);
     long limitBytes = Long.parseLong(now.getOrDefault(KEPT_BYTES, UNLIMITED));
     keptBytes = limitBytes < 0 ? Long.MAX_VALUE : limitBytes;
-    if (keptBytes >= wantedBytes && UNLIMITED.equals(now.get(KEPT_MS))) {
+    // A new topic has no limit yet. One that an operator has lifted stays so.
+    boolean isNew = limitBytes < 0 && !SEGMENTS.value().equals(now.get(SEGMENTS.name()));
+    if (!isNew && keptBytes >= wantedBytes && UNLIMITED.equals(now.get(KEPT_MS))) {
       return;
     }
     long newBytes = Math.max(limitBytes, wantedBytes);
@@ -102,7 +98,10 @@ final class KeyRoom {
       keptBytes = newBytes;
     } catch (IOException e) {
       if (!hasWarned) {
-        LOG.warn("The brokers' clocks and limits decide what {} keeps: {}", topic, e.getMessage());
+        LOG.warn(
+            "Takt cannot bound {}, which keeps what its own settings say: {}",
+            topic,
+            e.getMessage());
       }
       hasWarned = true;
     }

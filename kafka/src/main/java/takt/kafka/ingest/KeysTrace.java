@@ -5,9 +5,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Uuid;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.apache.kafka.common.errors.AuthorizationException;
+import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 
 /**
@@ -15,52 +14,65 @@ import takt.kafka.Topics;
  * deleted from one that was never needed. While it names a topic that is gone, a repeat would look
  * like a new request, so none is taken. An operator accepts that risk by deleting it. See
  * journal/N840-deleted-keys.md.
- *
- * @param exists false if Takt could not create it
  */
-record KeysTrace(Uuid claimTopicId, boolean exists) {
-  private static final Logger LOG = LoggerFactory.getLogger(KeysTrace.class);
+final class KeysTrace {
+  private static final String ACL =
+      "give Takt's login an ACL to create, read and write topics with the prefix takt-";
+
+  private KeysTrace() {}
 
   /**
-   * Makes the topic of claims and its trace, if they are missing. Blocks.
+   * Makes the topic of claims and its trace, if they are missing, and gives the former's id.
+   * Blocks.
    *
-   * @param earlier what this process was given before
-   * @throws NotStoredException if keys are lost
+   * @throws NotStoredException if keys are lost, or their loss would not show
    */
-  static KeysTrace provide(Topics topics, String inputTopicId, @Nullable KeysTrace earlier)
-      throws IOException {
+  static Uuid provide(Topics topics, String inputTopicId) throws IOException {
     String claims = ClaimTopic.nameFor(inputTopicId);
     String prefix = "takt-keys-" + inputTopicId + "-";
     List<String> all = topics.names().stream().filter(name -> name.startsWith(prefix)).toList();
-    if (!all.isEmpty() || earlier != null) {
+    if (all.isEmpty()) {
+      // A trace's name may be lost with the keys, so ask whether the login would see one like it.
+      boolean unused = exists(topics, prefix + Uuid.ZERO_UUID);
+    } else {
       Uuid now = topics.describe(claims).map(TopicDescription::topicId).orElse(null);
       for (String trace : all) {
         if (!trace.equals(prefix + now)) {
-          throw lost(claims, "delete the topic '" + trace + "'");
+          throw new NotStoredException(
+              ("topic '%s' has been deleted with its idempotency keys, so a request that is sent again"
+                      + " would be stored twice. Once no client sends an earlier request again, delete the topic '%s'")
+                  .formatted(claims, trace));
         }
-      }
-      if (earlier != null && !earlier.exists && !earlier.claimTopicId.equals(now)) {
-        throw lost(claims, "restart the coordinators and gateways");
       }
     }
     Uuid id = ClaimTopic.createIfMissing(topics, inputTopicId);
-    return new KeysTrace(id, !all.isEmpty() || create(topics, prefix + id));
+    if (all.isEmpty()) {
+      create(topics, prefix + id);
+    }
+    return id;
   }
 
-  private static boolean create(Topics topics, String name) {
+  /** Asks by name, since a list leaves out what the login may not see. */
+  static boolean exists(Topics topics, String name) throws IOException {
     try {
-      topics.createIfMissing(name, 1, Map.of());
-      return true;
-    } catch (IOException | IllegalArgumentException e) {
-      LOG.warn("Without '{}', a restart would hide a loss of the keys: {}", name, e.getMessage());
-      return false;
+      return topics.describeAtOnce(name).isPresent();
+    } catch (KafkaFailure e) {
+      if (!e.is(AuthorizationException.class)) {
+        throw e;
+      }
+      throw new NotStoredException(
+          "Takt may not see topic '%s', so it cannot tell which idempotency keys there are; %s"
+              .formatted(name, ACL));
     }
   }
 
-  private static NotStoredException lost(String claims, String remedy) {
-    return new NotStoredException(
-        ("topic '%s' has been deleted with its idempotency keys, so a request that is sent again"
-                + " would be stored twice. Once no client sends an earlier request again, %s")
-            .formatted(claims, remedy));
+  private static void create(Topics topics, String name) throws NotStoredException {
+    try {
+      topics.createIfMissing(name, 1, Map.of());
+    } catch (IOException | IllegalArgumentException e) {
+      throw new NotStoredException(
+          "without topic '%s', a loss of the idempotency keys would not show: %s. If the brokers deny it, %s"
+              .formatted(name, e.getMessage(), ACL));
+    }
   }
 }

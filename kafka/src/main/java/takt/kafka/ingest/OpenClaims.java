@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import takt.kafka.Topics;
 
@@ -39,12 +40,21 @@ public final class OpenClaims implements Closeable {
     sender = new PieceSender(topics.connection(), topic, topicId);
   }
 
+  /**
+   * Whether requests with keys were ever stored in an input, as far as this login has a part in
+   * them.
+   */
+  public static boolean wereMadeFor(Topics topics, String topicId) throws IOException {
+    String name = ClaimTopic.nameFor(topicId);
+    return topics.exists(name) && topics.offsets(name, 1, OffsetSpec.latest()).get(0).offset() > 0;
+  }
+
   /** Returns once no claim needs the records before these offsets. */
   public synchronized void free(Map<TopicPartition, Long> before) throws IOException {
     if (closed) {
       throw new IOException("the source is closed");
     }
-    if (position < 0 && !topics.exists(log.name)) {
+    if (position < 0 && !KeysTrace.exists(topics, log.name)) {
       return;
     }
     readToEnd(Deadline.after(PATIENCE));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import takt.kafka.KafkaConnection;
 import takt.kafka.TopicRisks;
@@ -30,7 +31,7 @@ public final class RequestAppender implements Closeable {
   private volatile int refusalsAtReading;
   private volatile @Nullable PlainAppends plain;
   private volatile @Nullable KeyedAppends keyed;
-  private volatile @Nullable KeysTrace trace;
+  private volatile @Nullable Uuid claimTopicId;
   private volatile boolean isPrepared;
   private int calls;
   private boolean closed;
@@ -184,20 +185,20 @@ public final class RequestAppender implements Closeable {
     if (open != null && !open.doubtsKeys()) {
       return open;
     }
-    KeysTrace found;
+    Uuid found;
     try (Topics topics = new Topics(connection)) {
-      found = KeysTrace.provide(topics, topicId, trace);
+      found = KeysTrace.provide(topics, topicId);
     }
     synchronized (opening) {
       KeyedAppends old = keyed;
-      KeysTrace before = trace;
-      trace = found;
-      if (old != null && before != null && before.claimTopicId().equals(found.claimTopicId())) {
+      Uuid before = claimTopicId;
+      claimTopicId = found;
+      if (old != null && found.equals(before)) {
         return old;
       } else if (old != null) {
         old.close();
       }
-      ClaimLog log = new ClaimLog(connection, topicId, found.claimTopicId());
+      ClaimLog log = new ClaimLog(connection, topicId, found);
       keyed = new KeyedAppends(log, sender, limitBytes);
       return keyed;
     }

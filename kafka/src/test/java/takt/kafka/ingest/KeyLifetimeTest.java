@@ -16,13 +16,19 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** How long keys last in a real log, and what a process makes of the index that it finds. */
 @Timeout(240)
@@ -73,7 +79,7 @@ class KeyLifetimeTest {
   @ValueSource(longs = {1, -1})
   void noUnknownKeyIsTakenForTwelveHoursOnceYoungOnesArePurged(long offset) throws Exception {
     storeAndReadSecondEntry("a");
-    while (!"-1".equals(TOPICS.settings(keys).get("retention.ms"))) {
+    while ("-1".equals(TOPICS.settings(keys).get("retention.bytes"))) {
       new KeyRoom(TOPICS.connection(), keys, folder).provide(0);
     }
     deleteEntriesBefore(offset);
@@ -94,8 +100,7 @@ class KeyLifetimeTest {
 
   /** The topic has its first settings, as if Takt were not allowed to alter it. */
   @Test
-  @KnownBug(id = "R4-T18", failsWith = "a refusal of unknown keys")
-  void aPurgeIsNoticedAlsoWhereTheBrokersDeleteByAge() throws Exception {
+  void aPurgeIsNoticedAlsoWhereTaktMayNotAlterTheTopic() throws Exception {
     Deadline deadline = Deadline.after(KeyedCall.PATIENCE);
     writeClaim(0);
     deleteEntriesBefore(-1);
@@ -119,12 +124,44 @@ class KeyLifetimeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 25})
-  void anIndexTellsAPurgeFromAQuietDay(int hoursAgo) throws Exception {
+  void aPurgeIsNoticedHoweverOldTheIndexIs(int hoursAgo) throws Exception {
     Claim claim = writeClaim(System.currentTimeMillis() - Duration.ofHours(hoursAgo).toMillis());
     try (Claims claims = new Claims(folder)) {
       claims.apply(new ClaimTopic.Read(0, claim, 0));
     }
-    assertThat(refusesAfterAPurge()).isEqualTo(hoursAgo == 0);
+    assertThat(refusesAfterAPurge()).isTrue();
+  }
+
+  @Test
+  void aTraceThatTheLoginMayNotSeeDoesNotCountAsAbsent() throws Exception {
+    String prefix = "takt-keys-" + topicId + "-";
+    deny(prefix, SharedBroker.createTopic(prefix + Uuid.randomUuid(), 1, Map.of()));
+    try (RequestAppender appender = appender()) {
+      assertThatThrownBy(() -> appender.append(request("a"), 0))
+          .isInstanceOf(NotStoredException.class)
+          .hasMessageContainingAll("takt-keys-", "ACL");
+    }
+    assertThat(SharedBroker.values(topic)).isEmpty();
+  }
+
+  @Test
+  void noInputIsTrimmedWhileItsKeysAreOutOfSight() throws Exception {
+    deny(keys, keys);
+    try (OpenClaims claims = new OpenClaims(TOPICS, topic, topicId)) {
+      assertThatThrownBy(() -> claims.free(Map.of(new TopicPartition(topic, 0), 1L)))
+          .hasMessageContainingAll(keys, "ACL");
+    }
+  }
+
+  private static void deny(String prefix, String hidden) throws Exception {
+    var denial =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, prefix, PatternType.PREFIXED),
+            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY));
+    SharedBroker.ADMIN.createAcls(List.of(denial)).all().get();
+    while (TOPICS.exists(hidden)) {
+      Thread.sleep(10);
+    }
   }
 
   @Test
