@@ -53,7 +53,8 @@ public final class Api {
       @Nullable Map<String, String> sources,
       @Nullable Map<String, String> sinks,
       @Nullable String archive,
-      @Nullable String fromArchive) {
+      @Nullable String fromArchive,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean originalStopped) {
 
     static Submit of(Submission submission, String token) {
       Settings settings = submission.settings();
@@ -78,7 +79,8 @@ public final class Api {
           submission.sources(),
           submission.sinks(),
           submission.archive(),
-          submission.fromArchive());
+          submission.fromArchive(),
+          submission.originalStopped() ? true : null);
     }
 
     public Submission toSubmission() {
@@ -105,7 +107,8 @@ public final class Api {
           checked("sources", sources),
           checked("sinks", sinks),
           requireNonNullElse(archive, ""),
-          requireNonNullElse(fromArchive, ""));
+          requireNonNullElse(fromArchive, ""),
+          requireNonNullElse(originalStopped, false));
     }
 
     private static Export export(byte[] bytes) {

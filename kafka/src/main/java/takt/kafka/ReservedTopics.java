@@ -14,6 +14,10 @@ public final class ReservedTopics {
 
   private ReservedTopics() {}
 
+  public static boolean isOne(String topic) {
+    return NAMES.matcher(topic).matches();
+  }
+
   /** Throws {@link IllegalArgumentException} for one of them. */
   public static void refuseAsSink(String topic) {
     refuse(topic, "which a sink's rows would spoil; give the sink another topic");
@@ -27,7 +31,7 @@ public final class ReservedTopics {
   }
 
   private static void refuse(String topic, String why) {
-    if (NAMES.matcher(topic).matches()) {
+    if (isOne(topic)) {
       throw new IllegalArgumentException(
           "Takt keeps its own records in topic '%s', %s".formatted(topic, why));
     }

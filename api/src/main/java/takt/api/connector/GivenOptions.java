@@ -1,16 +1,19 @@
 package takt.api.connector;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import takt.api.Options;
 
 /** The options of a job or a decoder, and which of them it has asked for. */
 public final class GivenOptions implements Options {
   private final Map<String, String> given;
   private final Set<String> asked = new TreeSet<>();
+  private final Set<String> used = new HashSet<>();
   private final Map<String, Set<String>> defaults = new TreeMap<>();
 
   public GivenOptions(Map<String, String> given) {
@@ -20,10 +23,17 @@ public final class GivenOptions implements Options {
   @Override
   public String text(String name, String fallback) {
     asked.add(name);
-    if (!given.containsKey(name)) {
+    List<String> names =
+        Stream.of(name, Logins.SECRET + name, Logins.PLAIN + name)
+            .filter(given::containsKey)
+            .toList();
+    if (names.isEmpty()) {
       defaults.computeIfAbsent(name, unused -> new HashSet<>()).add(fallback);
+      return fallback;
     }
-    return given.getOrDefault(name, fallback);
+    // Code may itself ask for both "x" and "secret.x", so the very name comes first.
+    used.add(names.get(0));
+    return given.getOrDefault(names.get(0), fallback);
   }
 
   @Override
@@ -58,7 +68,7 @@ public final class GivenOptions implements Options {
    */
   public void requireAllAsked(String owner) {
     for (String name : new TreeSet<>(given.keySet())) {
-      if (!asked.contains(name)) {
+      if (!used.contains(name)) {
         throw new IllegalArgumentException(
             "The %s has no option '%s'; it has %s".formatted(owner, name, asked));
       }

@@ -27,6 +27,9 @@ public interface MirroredLogs extends SourceProvider {
    */
   void requireInput(String pinned, String copy, List<Position> positions) throws IOException;
 
+  /** Whether a mirror's address accepts that the job's skips, which name offsets, are dropped. */
+  boolean acceptsLostSkips(String address);
+
   /**
    * Finds the positions again in the source that an address was just pinned as.
    *

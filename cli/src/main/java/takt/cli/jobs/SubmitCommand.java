@@ -73,6 +73,13 @@ public final class SubmitCommand extends JobCommand {
   @Nullable String archive;
 
   @Option(
+      names = "--original-stopped",
+      order = 4,
+      description =
+          "Says that the archived job's cluster is stopped for good. A restore needs that if no source has stored cuts.")
+  boolean originalStopped;
+
+  @Option(
       names = "--wait",
       order = 4,
       description = "Returns when the job has ended, and fails unless it has finished.")
@@ -98,6 +105,7 @@ public final class SubmitCommand extends JobCommand {
                 sink,
                 folder == null ? settings.settings() : settingsAfter(folder.export()))
             .withArchive(archive == null ? "" : S3Address.parse(archive).toString())
+            .withOriginalStopped(originalStopped)
             .withSources(namedSources)
             .withSinks(namedSinks);
     if (folder == null) {

@@ -88,21 +88,24 @@ class SameJobTest {
   @Test
   void anHeirWithOtherCodeOrAnotherValueIsRefusedWhateverItsSink() throws IOException {
     job = "priced";
-    assertThat(submit(job, jar, "--option=fee=5", "--option=secret_fee=2")).startsWith("0");
+    assertThat(submit(job, jar, "--option=secret_fee=2"))
+        .startsWith("1")
+        .contains("secret.secret_fee", "plain.secret_fee");
+    assertThat(submit(job, jar, "--option=fee=5", "--option=secret.secret_fee=2")).startsWith("0");
     awaitBatch(job, 1);
     String newer =
         Jars.build(dir, "newer", RECORDS, BODY.replace("fee * it", "2 * fee * it")).toString();
 
-    assertThat(heir("--option=fee=50", "--option=secret_fee=2"))
+    assertThat(heir("--option=fee=50", "--option=secret.secret_fee=2"))
         .startsWith("1")
         .contains("another value");
-    assertThat(heir(newer, "--option=fee=5", "--option=secret_fee=2"))
+    assertThat(heir(newer, "--option=fee=5", "--option=secret.secret_fee=2"))
         .startsWith("1")
         .contains("archived code");
     assertThat(description().growth().owner()).isEqualTo(client.catalog().jobOrThrow(job).id());
-    assertThat(heir("--option=fee=5", "--option=secret_fee=2"))
+    assertThat(heir("--option=fee=5", "--option=secret.secret_fee=2"))
         .startsWith("0")
-        .contains("[secret_fee]");
+        .contains("[secret.secret_fee]");
     client.cancel("priced-heir");
   }
 
@@ -134,21 +137,22 @@ class SameJobTest {
   void aValueThatIsNotInTheArchiveIsHeldAgainstTheListingFromTheCheckpointOn() throws Exception {
     job = "hidden";
     String sink = "--sink=kafka://" + cluster.kafka() + "/hidden-out";
-    assertThat(submit(job, jar, "--option=secret_fee=5", sink, "--checkpoint=10m")).startsWith("0");
+    assertThat(submit(job, jar, "--option=secret.secret_fee=5", sink, "--checkpoint=10m"))
+        .startsWith("0");
     while (!cancelAfterAListedRecord()) {
       client.resume(job);
     }
     long last = client.job(job).committedBatch();
     Export.CodeNote code = description().code();
 
-    assertThat(heir("--option=secret_fee=50", sink)).startsWith("0");
+    assertThat(heir("--option=secret.secret_fee=50", sink)).startsWith("0");
     BenchCluster.await("its end", () -> client.job("hidden-heir").state() == JobState.FAILED);
     assertThat(client.job("hidden-heir").failure()).contains("has come out otherwise");
     assertThat(client.job("hidden-heir").records()).isZero();
     assertThat(description().code()).isEqualTo(code);
     client.delete("hidden-heir");
 
-    assertThat(heir("--option=secret_fee=5", sink)).startsWith("0");
+    assertThat(heir("--option=secret.secret_fee=5", sink)).startsWith("0");
     awaitBatch("hidden-heir", last);
     long replayed = client.job("hidden-heir").records();
     assertThat(replayed).isPositive();
@@ -177,7 +181,7 @@ class SameJobTest {
         "submit --cluster=%s --name=%s --from=%s %s %s --option=fee="
             .formatted(cluster.folder(), heir, archive(), source, sink);
 
-    assertThat(server.takt((restore + "7 --option=secret_fee=1").split(" ")))
+    assertThat(server.takt((restore + "7 --option=secret.secret_fee=1").split(" ")))
         .startsWith("1")
         .contains("archived code");
     assertThat(server.takt((restore + "7").split(" "))).startsWith("1").contains("another value");
@@ -206,7 +210,8 @@ class SameJobTest {
   private void restoreTwice(boolean isHeldAtOnce) throws Exception {
     String source = "--source=kafka://%s/%s?partitions=1&cuts=none".formatted(cluster.kafka(), job);
     String sink = "--sink=kafka://%s/%s-out".formatted(cluster.kafka(), job);
-    assertThat(takt(job, Stream.of(jar, "--option=secret_fee=5", source, sink))).startsWith("0");
+    assertThat(takt(job, Stream.of(jar, "--option=secret.secret_fee=5", source, sink)))
+        .startsWith("0");
     send();
     BenchCluster.await("the record", () -> client.job(job).records() == 1);
     if (isHeldAtOnce) {
@@ -223,7 +228,7 @@ class SameJobTest {
     client.delete(job);
     send(2);
     String restore =
-        "submit --cluster=%s --name=%s --from=%s %s %s --option=secret_fee="
+        "submit --cluster=%s --name=%s --from=%s %s %s --option=secret.secret_fee="
             .formatted(cluster.folder(), job, archive(), source, sink);
 
     assertThat(server.takt((restore + "77").split(" "))).startsWith("0");
@@ -248,7 +253,9 @@ class SameJobTest {
   void wrongHeirsWithOtherSinksLeaveTheArchivedOneToTheRightHeir() throws Exception {
     job = "barred";
     String sink = "--sink=kafka://" + cluster.kafka() + "/barred-out";
-    assertThat(submit(job, jar, "--option=secret_fee=5", sink, "--checkpoint=10m", "--batch=20ms"))
+    assertThat(
+            submit(
+                job, jar, "--option=secret.secret_fee=5", sink, "--checkpoint=10m", "--batch=20ms"))
         .startsWith("0");
     while (!cancelWithArchivedLineage()) {
       client.resume(job);
@@ -256,13 +263,13 @@ class SameJobTest {
     long last = client.job(job).committedBatch();
 
     for (String other : List.of("--sink=store", sink + "2")) {
-      assertThat(heir("--option=secret_fee=6", other)).startsWith("0");
+      assertThat(heir("--option=secret.secret_fee=6", other)).startsWith("0");
       BenchCluster.await("its end", () -> client.job("barred-heir").state() == JobState.FAILED);
       assertThat(client.job("barred-heir").failure()).contains("has come out otherwise");
       client.delete("barred-heir");
     }
 
-    assertThat(heir("--option=secret_fee=5", sink)).startsWith("0");
+    assertThat(heir("--option=secret.secret_fee=5", sink)).startsWith("0");
     awaitBatch("barred-heir", last + 1);
     client.stop("barred-heir");
     assertThat(client.awaitEnd("barred-heir", status -> {}).state()).isEqualTo(JobState.STOPPED);
@@ -305,7 +312,11 @@ class SameJobTest {
     long last = client.awaitEnd(job, status -> {}).committedBatch();
     BenchCluster.await("the archive", () -> client.job(job).archive().nextBatch() > last);
 
-    assertThat(takt("sided-heir", Stream.of("--from=" + archive(), source))).startsWith("0");
+    assertThat(takt("sided-heir", Stream.of("--from=" + archive(), source)))
+        .startsWith("1")
+        .contains("--original-stopped");
+    assertThat(takt("sided-heir", Stream.of("--from=" + archive(), source, "--original-stopped")))
+        .startsWith("0");
 
     assertThat(ExportTest.isOnBothSides(cluster, "sided-heir", last)).isTrue();
     client.cancel("sided-heir");

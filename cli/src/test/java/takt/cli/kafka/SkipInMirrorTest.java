@@ -2,6 +2,7 @@ package takt.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.cli.kafka.KafkaCluster.takt;
 
 import java.nio.file.Path;
@@ -11,14 +12,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import takt.knownbugs.KnownBug;
 import takt.tools.bench.BenchCluster;
 
 @Timeout(240)
 class SkipInMirrorTest {
   @Test
-  @KnownBug(id = "R4-T12", failsWith = "[the heir's rejects]")
-  void aSkippedRecordStaysRejected(@TempDir Path dir) throws Exception {
+  void aJobThatWouldLoseASkipIsRefused(@TempDir Path dir) throws Exception {
     try (KafkaCluster cluster = new KafkaCluster(dir.resolve("cluster"))) {
       String at = "--cluster=" + cluster.local.folder();
       sendToBoth(cluster, 0);
@@ -29,12 +28,15 @@ class SkipInMirrorTest {
       Path export = dir.resolve("export");
       takt("export", at, "--name=old", "--to=" + export);
       sendToBoth(cluster, 1);
+      String mirror = "--source=" + cluster.address("mirror");
 
-      takt(
-          "submit", at, "--name=heir", "--from=" + export, "--source=" + cluster.address("mirror"));
+      assertThatThrownBy(() -> takt("submit", at, "--name=heir", "--from=" + export, mirror))
+          .hasMessageContainingAll("[0:1]", "start=", "accept=lost_skips");
+      assertThat(cluster.client.catalog().job("heir")).isEmpty();
 
+      String accepting = mirror + (mirror.contains("?") ? "&" : "?") + "accept=lost_skips";
+      takt("submit", at, "--name=heir", "--from=" + export, accepting);
       BenchCluster.await("the next record", () -> cluster.client.job("heir").records() == 1);
-      assertThat(cluster.stored("heir", "rejects")).as("the heir's rejects").hasSize(1);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -236,6 +237,11 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
   }
 
   @Override
+  public boolean acceptsLostSkips(String address) {
+    return KafkaAddress.parse(address, OPTIONS).accepted().contains(MirrorSearch.LOST_SKIPS);
+  }
+
+  @Override
   public Optional<List<Position>> find(
       String address,
       String text,
@@ -248,8 +254,13 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
     if (known.topicId().equals(pinned.topicId())) {
       return Optional.empty();
     }
-    boolean acceptsInexact =
-        KafkaAddress.parse(address, OPTIONS).accepted().contains(MirrorSearch.RISK);
+    Set<String> accepted = KafkaAddress.parse(address, OPTIONS).accepted();
+    if (known.hasKeys() && !accepted.contains(MirrorSearch.LOST_KEYS)) {
+      throw new IllegalArgumentException(
+          "topic '%s' is not the exported job's, and lacks its idempotency keys, so a request that is sent again would be stored twice. Once no client sends an earlier request again, add accept=%s to the address"
+              .formatted(pinned.topic(), MirrorSearch.LOST_KEYS));
+    }
+    boolean acceptsInexact = accepted.contains(MirrorSearch.RISK);
     try (InputTopic mirror = new InputTopic(pinned)) {
       return Optional.of(new MirrorSearch(mirror, acceptsInexact, notices).find(positions, known));
     }

@@ -13,6 +13,7 @@ import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.connectors.Pins;
+import takt.kafka.ingest.OpenClaims;
 
 /**
  * Where a job stood in a topic, in terms that hold in a mirror too. A position's witness would not
@@ -20,13 +21,15 @@ import takt.connectors.Pins;
  *
  * @param partitions one for each position, in their order
  * @param hasTransactions whether any producer of the topic is known to use them
+ * @param hasKeys whether the topic has taken requests with idempotency keys
  */
 record Landmarks(
     String topicId,
     List<Landmark> partitions,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasTransactions,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Aborted aborted) {
-  private static final int VERSION = 2;
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Aborted aborted,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasKeys) {
+  private static final int VERSION = 3;
 
   /** How many offsets on each side of a position are read to choose its landmark. */
   private static final int NEAR = 64;
@@ -46,7 +49,7 @@ record Landmarks(
    * @param alike how many of the partition's records have that timestamp and checksum; 0 in an
    *     empty partition
    * @param before how many of those lie before the position
-   * @param isAmbiguous whether it has several, and may have more than were counted
+   * @param isAmbiguous whether it may have had more before the position than were counted
    */
   record Landmark(
       long timeMs,
@@ -89,7 +92,9 @@ record Landmarks(
       }
       hasTransactions = hasTransactions || TransactionSigns.areOnBrokers(topic, scan.partitions);
     }
-    return new Landmarks(topic.pinned.topicId(), all, hasTransactions, aborted);
+    String id = topic.pinned.topicId();
+    return new Landmarks(
+        id, all, hasTransactions, aborted, OpenClaims.wereMadeFor(topic.topics(), id));
   }
 
   /** Counts from the first record of the millisecond, as the search of a mirror does. */
@@ -121,9 +126,17 @@ record Landmarks(
           return record.offset() < at.offset() + NEAR
               || (record.timeMs() == its.timeMs && bytesAfter[0] < COUNTED_BYTES);
         });
-    boolean isAmbiguous = from > Math.max(first, scan.start(partition)) && alikeAndBefore[1] > 1;
+    // Unless a record of an earlier time is left, the millisecond's first may have been trimmed.
+    long start = scan.start(partition);
+    boolean isAmbiguous =
+        from > Math.max(first, start) || (start > 0 && !isAfterARecord(scan, partition, first));
     return new Landmark(
         its.timeMs, its.checksum, alikeAndBefore[0], alikeAndBefore[1], isAmbiguous);
+  }
+
+  private static boolean isAfterARecord(TopicScan scan, int partition, long offset)
+      throws IOException {
+    return scan.firstFrom(partition, 0) < offset;
   }
 
   /** A producer may send an aborted record again, with its timestamp, and commit it. */
@@ -178,6 +191,7 @@ record Landmarks(
   }
 
   String write() throws IOException {
-    return Pins.write(partitions.stream().anyMatch(Landmark::isAmbiguous) ? VERSION : 1, this);
+    boolean isAmbiguous = partitions.stream().anyMatch(Landmark::isAmbiguous);
+    return Pins.write(hasKeys ? VERSION : isAmbiguous ? 2 : 1, this);
   }
 }

@@ -19,6 +19,16 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
   static final String RISK = "inexact_mirror";
 
   /**
+   * For {@code accept=}, as is the next. Each gains a job with its state where the submit is
+   * otherwise refused. Off because a request could be stored twice, or a skipped record scored.
+   * Turn it on once you know that neither can happen. See
+   * journal/R5-A17-restores-prove-or-refuse.md.
+   */
+  static final String LOST_KEYS = "lost_keys";
+
+  static final String LOST_SKIPS = "lost_skips";
+
+  /**
    * How much of the whole mirror is searched for repeats, on each side of the places. A mirror that
    * restarts repeats what came since it last stored its progress, which MirrorMaker does once a
    * minute.
@@ -68,7 +78,9 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
     boolean keepsOffset = matches.contains(at.offset() - Math.min(1, before));
     if (matches.size() < landmark.alike()) {
       return inexact(at, "lacks a copy of " + record, offset);
-    } else if (landmark.isAmbiguous()) {
+    } else if (landmark.isAmbiguous() && landmark.alike() == 1 && !keepsOffset) {
+      return inexact(at, "perhaps lacks a later copy of " + record, offset);
+    } else if (landmark.isAmbiguous() && landmark.alike() > 1) {
       return inexact(at, "has too many records like " + record, keepsOffset ? at.offset() : offset);
     } else if (matches.size() > landmark.alike()) {
       return inexact(at, "repeats " + record, keepsOffset ? at.offset() : offset);
@@ -204,8 +216,8 @@ record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<String> 
             .formatted(nameOf(at.partition()), how, at.offset());
     if (!acceptsInexact) {
       throw new IllegalArgumentException(
-          ("the source is not the exported job's topic, and no exact mirror of it: %s. Let the mirror catch up, or add accept=%s to the address"
-                  + " to go on at its offset %d, whereby records may be missed or scored twice")
+          ("the source is not the exported job's topic, and no exact mirror of it: %s. Let the mirror catch up, or submit a new job with start= and a new sink."
+                  + " Or add accept=%s to the address to go on at its offset %d, whereby records may be missed or scored twice")
               .formatted(flaw, RISK, offset));
     }
     notices.accept(flaw + "; it goes on at offset " + offset);

@@ -16,6 +16,7 @@ import takt.api.connector.Position;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
 import takt.kafka.BrokerRequests;
+import takt.kafka.ReservedTopics;
 import takt.kafka.TopicEnds;
 import takt.kafka.ingest.RequestAppender;
 import takt.kafka.ingest.SharedAppenders;
@@ -158,6 +159,18 @@ public final class TopicIngest implements Closeable {
   /** Names the settings with which the topic could now lose input, unless they are accepted. */
   public Optional<String> whyUnsafe() {
     return risks.refusal();
+  }
+
+  /**
+   * Why no request may be stored now: the topic is a sink's list of batches, or is {@linkplain
+   * #whyUnsafe unsafe}.
+   */
+  public Optional<String> whyClosed() {
+    return ReservedTopics.isOne(pinned.topic())
+        ? Optional.of(
+            "Takt keeps its own records in topic '%s', so it takes no input"
+                .formatted(pinned.topic()))
+        : whyUnsafe();
   }
 
   /** A sentence for the job's status while its brokers add replicas. Input is taken meanwhile. */

@@ -193,6 +193,9 @@ class BeginningTest {
         .isThrownBy(() -> new ReaderRun(topic + "._claims", "").close())
         .withMessageContaining("its own records");
     new ReaderRun(topic + "._claims", "end=latest").close();
-    new ReaderRun(topic + "._batches", "").close();
+    try (ReaderRun run = new ReaderRun(topic + "._batches", "");
+        var inlet = new TopicIngest(run.pinned, run.job.jobName(), run.job.jobId())) {
+      assertThat(inlet.whyClosed().orElseThrow()).contains("takes no input");
+    }
   }
 }

@@ -23,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.api.connector.Position;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
 
 /** A job finds its place in a mirror of its topic, or is refused by name. */
 @Timeout(240)
@@ -224,7 +223,6 @@ class MirrorTest {
    * The landmark and the mirror are those of a job that has read "z0 y0 x1", for which it is exact.
    */
   @Test
-  @KnownBug(id = "R4-A17", failsWith = "Expecting code to raise a throwable")
   void aMirrorThatEndsOnATwinWhichTheTopicHasTrimmedIsRefused() throws Exception {
     String topic = fill(newTopic(1), "x1 y1 x1");
     try (ReaderRun old = new ReaderRun(topic, "").until(3)) {
@@ -232,6 +230,35 @@ class MirrorTest {
       var trim = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2));
       ADMIN.deleteRecords(trim).all().get();
       assertFlaw(old, fill(newTopic(1), "x1"), "lacks");
+    }
+  }
+
+  @Test
+  void aTrimmedTopicThatKeepsAnEarlierTimeProvesThePlace() throws Exception {
+    String topic = fill(newTopic(1), "a0 b1 c2");
+    try (ReaderRun old = new ReaderRun(topic, "").until(3)) {
+      old.pause();
+      var trim = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1));
+      ADMIN.deleteRecords(trim).all().get();
+      assertFlaw(old, fill(newTopic(1), "b1 c2 d3"), "");
+    }
+  }
+
+  @Test
+  void aMirrorOfATopicWithIdempotencyKeysIsRefusedUntilTheirLossIsAccepted() throws Exception {
+    String topic = fill(newTopic(1), "a0");
+    String mirror = fill(newTopic(1), "a0 b1");
+    String keys = "takt-requests-" + SharedBroker.TOPICS.describe(topic).orElseThrow().topicId();
+    send(SharedBroker.createTopic(keys, 1, Map.of()), 0, pastMs, "a claim");
+    try (ReaderRun old = new ReaderRun(topic, "").until(1)) {
+      String landmarks = old.landmarks();
+      assertThat(landmarks).startsWith("{\"version\":3,").endsWith("],\"has_keys\":true}");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> old.inMirror(mirror, "", landmarks, notices::add))
+          .withMessageContaining("accept=lost_keys");
+      try (ReaderRun restored = old.inMirror(mirror, "accept=lost_keys", landmarks, notices::add)) {
+        assertThat(restored.until(1).values()).containsExactly("b");
+      }
     }
   }
 
@@ -297,8 +324,13 @@ class MirrorTest {
       String mirror = fill(newTopic(1), mirrored);
       String[] unread = rest.split(" ", -1);
 
+      // The expired records may have had its twin, so the place is found but not proved.
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> old.inMirror(mirror, "", old.landmarks(), notices::add))
+          .withMessageContaining("perhaps lacks");
       try (ReaderRun heir =
-          old.inMirror(mirror, "", old.landmarks(), notices::add).until(unread.length)) {
+          old.inMirror(mirror, "accept=inexact_mirror", old.landmarks(), notices::add)
+              .until(unread.length)) {
         assertThat(heir.values()).containsExactly(unread);
       }
     }

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Logins;
 import takt.api.connector.Position;
 import takt.base.Added;
 import takt.base.Since;
@@ -143,8 +144,10 @@ public record Export(
     public Optional<String> refusalOf(Set<String> given, Predicate<String> isAskedFor) {
       List<String> missing =
           ownOptions(options).stream()
-              .filter(one -> !given.contains(one))
-              .filter(isAskedFor)
+              .filter(
+                  one ->
+                      given.stream().map(Logins::unmarked).noneMatch(Logins.unmarked(one)::equals))
+              .filter(one -> isAskedFor.test(one) || isAskedFor.test(Logins.unmarked(one)))
               .sorted()
               .toList();
       return missing.isEmpty()

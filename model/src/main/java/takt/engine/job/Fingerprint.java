@@ -5,6 +5,7 @@ import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
@@ -14,7 +15,7 @@ import takt.runtime.Drops;
 
 /**
  * Stands for the values of a job's options in its archive, which has all else that decides the
- * job's results in the clear. It has no trace of a value that may be a login. For all others
+ * job's results in the clear. It has no trace of a value that is marked secret. For all others
  * together it is one short, salted and slow digest.
  */
 public final class Fingerprint {
@@ -53,12 +54,41 @@ public final class Fingerprint {
     }
   }
 
-  /** The names of the options that it does not cover. */
+  /**
+   * The names of the options that it does not cover. Only a job of an earlier release has unmarked
+   * ones among them.
+   */
   public static List<String> leftOut(Map<String, String> options) {
     return options.entrySet().stream()
-        .filter(one -> Logins.isNamedLikeOne(one.getKey()) || Logins.holdsOne(one.getValue()))
+        .filter(one -> one.getKey().startsWith(Logins.SECRET) || needsMark(one))
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  /**
+   * Refuses a job with an archive if an option looks like a login and is not marked. To cover it
+   * could betray a password, and to leave it out could let a restore with a wrong value pass.
+   *
+   * @param earlier the names of options that the job already has, or has had
+   */
+  public static void requireMarks(JobSpec job, Set<String> earlier) {
+    if (job.archiving() == null || !job.code().semantics().atLeastV6()) {
+      return;
+    }
+    for (Map.Entry<String, String> option : new TreeMap<>(job.code().options()).entrySet()) {
+      String name = option.getKey();
+      if (needsMark(option) && !earlier.contains(name) && !name.equals(Drops.OPTION)) {
+        throw new IllegalArgumentException(
+            "option '%s' looks like a login. Call it %s to keep all trace of its value out of the archive, or %s to have a restore check it. The job reads it by the same name as now"
+                .formatted(name, Logins.SECRET + name, Logins.PLAIN + name));
+      }
+    }
+  }
+
+  private static boolean needsMark(Map.Entry<String, String> option) {
+    String name = option.getKey();
+    return Logins.unmarked(name).equals(name)
+        && (Logins.isNamedLikeOne(name) || Logins.holdsOne(option.getValue()));
   }
 }

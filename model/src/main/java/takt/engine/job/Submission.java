@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sinks addresses by the names of outputs
  * @param archive the address of the archive that the job is to keep, or empty
  * @param fromArchive the address of the archive that {@code from} describes, or empty
+ * @param originalStopped the operator's word that the archived job can commit no more
  */
 public record Submission(
     String name,
@@ -30,7 +31,8 @@ public record Submission(
     Map<String, String> sources,
     Map<String, String> sinks,
     String archive,
-    String fromArchive) {
+    String fromArchive,
+    boolean originalStopped) {
   public static final int MAX_JAR_BYTES = 128 << 20;
 
   public Submission {
@@ -62,14 +64,46 @@ public record Submission(
       Settings settings,
       String token,
       @Nullable Export from) {
-    this(name, code, jar, options, source, sink, settings, token, from, Map.of(), Map.of(), "", "");
+    this(
+        name, code, jar, options, source, sink, settings, token, from, Map.of(), Map.of(), "", "",
+        false);
   }
 
   /** The address is empty unless the export describes an archive there. */
   public Submission startingFrom(Export export, String address) {
     return new Submission(
-        name, code, jar, options, source, sink, settings, token, export, sources, sinks, archive,
-        address);
+        name,
+        code,
+        jar,
+        options,
+        source,
+        sink,
+        settings,
+        token,
+        export,
+        sources,
+        sinks,
+        archive,
+        address,
+        originalStopped);
+  }
+
+  public Submission withOriginalStopped(boolean isStopped) {
+    return new Submission(
+        name,
+        code,
+        jar,
+        options,
+        source,
+        sink,
+        settings,
+        token,
+        from,
+        sources,
+        sinks,
+        archive,
+        fromArchive,
+        isStopped);
   }
 
   public Submission withArchive(String address) {
@@ -86,7 +120,8 @@ public record Submission(
         sources,
         sinks,
         address,
-        fromArchive);
+        fromArchive,
+        originalStopped);
   }
 
   public Submission withSources(Map<String, String> named) {
@@ -103,7 +138,8 @@ public record Submission(
         named,
         sinks,
         archive,
-        fromArchive);
+        fromArchive,
+        originalStopped);
   }
 
   public Submission withSinks(Map<String, String> named) {
@@ -120,7 +156,8 @@ public record Submission(
         sources,
         named,
         archive,
-        fromArchive);
+        fromArchive,
+        originalStopped);
   }
 
   public static void checkName(String name) {

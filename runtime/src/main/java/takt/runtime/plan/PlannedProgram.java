@@ -2,6 +2,7 @@ package takt.runtime.plan;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import takt.api.connector.Logins;
 import takt.api.connector.Source;
 import takt.runtime.Advance;
 import takt.runtime.ContextLoader;
@@ -255,7 +257,9 @@ final class PlannedProgram implements Program {
   }
 
   @Override
-  public void checkOptionsAfter(Map<String, String> olderOptions) {
+  public void checkOptionsAfter(Map<String, String> given) {
+    Map<String, String> olderOptions = new HashMap<>(given);
+    given.forEach((name, value) -> olderOptions.putIfAbsent(Logins.unmarked(name), value));
     List<String> forgotten =
         defaultedOptions.keySet().stream()
             .filter(name -> olderOptions.containsKey(name) && !drops.has(name))

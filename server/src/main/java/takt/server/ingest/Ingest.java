@@ -264,7 +264,7 @@ public final class Ingest implements AutoCloseable {
     }
     try {
       long waiting = backlog.records();
-      Optional<String> unsafe = backlog.topicIngest.whyUnsafe();
+      Optional<String> unsafe = backlog.topicIngest.whyClosed();
       if (unsafe.isPresent()) {
         return unsafe.map(why -> new HttpError(409, why));
       }

@@ -1,5 +1,7 @@
 package takt.server.job;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -65,6 +67,14 @@ final class Mirrors {
       if (found.isEmpty() && copy != null && !hasLoadedAll(from)) {
         provider.requireInput(part.pinned(), copy, before);
       }
+      if (found.isPresent() && !provider.acceptsLostSkips(addresses.get(index))) {
+        int place = index;
+        refuseSkips(
+            from,
+            found.get().stream()
+                .map(at -> PartitionSet.number(place, at.partition()))
+                .collect(toSet()));
+      }
       for (Position at : found.orElse(List.of())) {
         int partition = PartitionSet.number(index, at.partition());
         cuts.put(partition, new Position(partition, at.offset(), at.mark()));
@@ -86,18 +96,35 @@ final class Mirrors {
                 from.job()));
     List<Parameter> parameters =
         from.parameters().stream().filter(one -> !skipsIn(moved, one)).toList();
-    from.parameters().stream()
-        .filter(one -> skipsIn(moved, one))
-        .flatMap(one -> Skip.ofParameter(one.name()).stream())
-        .filter(skip -> !SkipChange.isBefore(skip, from.cuts()))
-        .distinct()
+    comingSkips(from, moved)
         .forEach(
             skip ->
                 notices.add(
                     "the skip of "
-                        + skip.text()
+                        + skip
                         + " names an offset of the former input, so that record is run again; skip it anew if it holds the job"));
     return new JobLoader.Moved(List.copyOf(cuts.values()), identity, parameters, notices);
+  }
+
+  private static void refuseSkips(Export from, Set<Integer> moved) {
+    List<String> skips = comingSkips(from, moved);
+    if (!skips.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("the exported job skips the records %s, whose offsets in a mirror are unknown, so they would be run. Submit a new job with a start= after them and a new sink."
+                  + " If they are records that hold the job, add accept=lost_skips to the address instead, and skip each anew")
+              .formatted(skips));
+    }
+  }
+
+  /** The skips of records that the job has yet to read in these partitions. */
+  private static List<String> comingSkips(Export from, Set<Integer> partitions) {
+    return from.parameters().stream()
+        .filter(one -> skipsIn(partitions, one))
+        .flatMap(one -> Skip.ofParameter(one.name()).stream())
+        .filter(skip -> !SkipChange.isBefore(skip, from.cuts()))
+        .map(Skip::text)
+        .distinct()
+        .toList();
   }
 
   /** An iterative job then has its input in its state, and its checkpoint may have no cuts. */

@@ -1,13 +1,13 @@
 package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.sim.scenario.ArchivedRun.NAME;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.SimCuts;
 
 /** Callers and readers get a batch's rows at its commit, however far the sink is behind. */
@@ -29,13 +29,17 @@ class AnsweredBatchesTest {
 
   @Test
   void aForebearThatReachesOnlyItsInputCommitsNoBatchThatItsHeirMakesOtherwise() {
-    changeTheHeirBesideItsForebear(new ArchivedRun(1, new SimCuts()));
+    ArchivedRun run = new ArchivedRun(1, new SimCuts());
+    run.saysOriginalStopped = false;
+    changeTheHeirBesideItsForebear(run);
   }
 
   @Test
-  @KnownBug(id = "N821", failsWith = "[the forebear's last commit]")
-  void norDoesOneWhoseInputStoresNoCuts() {
-    changeTheHeirBesideItsForebear(new ArchivedRun(1));
+  void oneWhoseInputStoresNoCutsHasNoHeirUntilItIsSaidToBeStopped() {
+    ArchivedRun run = new ArchivedRun(1);
+    run.saysOriginalStopped = false;
+    assertThatThrownBy(() -> changeTheHeirBesideItsForebear(run))
+        .hasStackTraceContaining("--original-stopped");
   }
 
   private static void changeTheHeirBesideItsForebear(ArchivedRun run) {

@@ -118,12 +118,20 @@ final class ArchivedRun {
         .add(new SimJob("other", job.workload(), job.log(), job.settings(), 0, otherBucket));
     ask(
         heir,
-        admin -> admin.submit(job.with(kept).submission().startingFrom(from, read.toString())));
+        admin ->
+            admin.submit(
+                job.with(kept)
+                    .submission()
+                    .startingFrom(from, read.toString())
+                    .withOriginalStopped(saysOriginalStopped)));
     await("the import", Restores.importInto(heir, NAME, from, read.objects()));
     duringImports.run();
     ask(heir, admin -> admin.imported(NAME));
     return heir;
   }
+
+  /** Whether the submits of restored jobs say that the original is stopped, true or not. */
+  boolean saysOriginalStopped = true;
 
   void setUpHeirs(Consumer<Trial> setUp) {
     heirsSetUp = setUp;

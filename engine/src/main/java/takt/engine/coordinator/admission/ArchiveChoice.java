@@ -35,6 +35,7 @@ final class ArchiveChoice {
   private volatile @Nullable Growth inherited;
 
   private volatile boolean isInMirror;
+  private volatile boolean isUnfenced;
   private volatile boolean continuesASink;
   private volatile List<Growth.Progress> bequeathed = List.of();
   private volatile List<OutputSchema> outputs = List.of();
@@ -63,6 +64,7 @@ final class ArchiveChoice {
         throw new IllegalArgumentException(Title.refuseStale(loader, pinned.source(), source));
       }
       requireSameCode(requireNonNull(submission.from()));
+      isUnfenced = loader.cutsOf(pinned.source()) == null;
       inherited = growth;
       isInMirror = pinned.moved() != null;
       Archiving.Forebear forebear = new Archiving.Forebear(source, growth.owner(), growth.terms());
@@ -118,6 +120,7 @@ final class ArchiveChoice {
   void check(CodeTrial.Tried tried, Consumer<String> notices) {
     Growth growth = inherited;
     if (growth == null) {
+      Fingerprint.requireMarks(tried.spec(), Set.of());
       return;
     }
     if (growth.repeatable() && !isInMirror && !tried.traits().repeatsBatches()) {
@@ -131,6 +134,10 @@ final class ArchiveChoice {
       throw new IllegalArgumentException(
           "the archived job's source had no %s, and its heir must read all that it would have; give the address as it was, or make a copy, with another sink and no such --archive"
               .formatted(String.join(" or ", added)));
+    }
+    if (isUnfenced && !submission.originalStopped()) {
+      throw new IllegalArgumentException(
+          "no source of the job has stored cuts, so nothing keeps the original job from committing other rows than the restored one, or shows that a replica of the archive is stale. Stop the old cluster for good, and add --original-stopped");
     }
     Export.CodeNote code = from.code();
     List<String> unknown =

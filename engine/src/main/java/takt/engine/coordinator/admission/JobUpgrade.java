@@ -18,6 +18,7 @@ import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
 import takt.engine.job.CodeArchive;
+import takt.engine.job.Fingerprint;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
@@ -80,6 +81,10 @@ public final class JobUpgrade {
                 Code.following(from.shape(), name, options, from.revision() + 1)
                     .tolerantIf(old.listedCode().stream().anyMatch(had -> had.tolerates(jar)))
                     .forLevelOf(term.roster()));
+    // A rollback gives an earlier revision's options as they were.
+    Set<String> earlier = new TreeSet<>(from.options().keySet());
+    old.listedCode().forEach(had -> earlier.addAll(had.options().keySet()));
+    Fingerprint.requireMarks(next, earlier);
     requireRoom(old.withCode(next.code(), null).withoutSurplusCode(from.revision()));
     EarlierFields.find(
         term,

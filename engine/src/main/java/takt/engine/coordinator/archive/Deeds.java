@@ -45,7 +45,7 @@ public final class Deeds {
 
   /** Why a description that deeds {@link #outdate} gives no heir. */
   public static String refusalOf(String address) {
-    return "what was read of %s is stale, as a replica can be: since then, its job has been changed or another has taken over. Submit from the archive that the job writes. If that is lost, give another sink and no such --archive"
+    return "what was read of %s is stale, as a replica can be: since then, its job has been changed or another has taken over. Submit from the archive that the job writes, and let nobody change the job meanwhile. If that archive is lost, give another sink and no such --archive"
         .formatted(address);
   }
 
