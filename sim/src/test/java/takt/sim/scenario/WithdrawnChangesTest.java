@@ -168,8 +168,16 @@ class WithdrawnChangesTest {
     for (int i = 0; i < answers.size(); i++) {
       CompletableFuture<Long> answer = answers.get(i);
       if (answer.isDone() && !answer.isCompletedExceptionally()) {
-        long from = answer.join();
-        assertThat(restored.cluster().job(NAME).parameters()).anyMatch(p -> p.fromBatch() == from);
+        Parameter confirmed = valueFrom(i, answer.join());
+        JobRecord next = restored.cluster().job(NAME);
+        long first = Math.max(confirmed.fromBatch(), next.spec().descent().firstBatch());
+        assertThat(job().parameters()).contains(confirmed);
+        boolean isReplaced =
+            job().parameters().stream()
+                .dropWhile(value -> !value.equals(confirmed))
+                .skip(1)
+                .anyMatch(later -> later.fromBatch() <= first);
+        assertThat(isReplaced || next.parameters().contains(confirmed)).as("" + confirmed).isTrue();
       }
     }
   }
