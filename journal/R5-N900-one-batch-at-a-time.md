@@ -14,6 +14,8 @@ up to the batch that is due then, replays included (`SlowCatchUp`). If there is 
 | Only up to the batch that is due | A job that cannot catch up singly would otherwise stay slow for good. |
 | Three times an hour at most | A full heap stalls a worker, and so puts any job behind. A leak would else restart its job without end. |
 
+**What it broke.** A function that ran away was now tried several times, and a JVM gives only its first few `OutOfMemoryError`s a stack. So the failure no longer named the function, which `SteeringTest` caught. It now quotes the first lack too.
+
 **Left.** A job without a clock fails as before. The test raises the worker's alarm by hand: the failure was not repeated in a real heap, so it is not shown how much this frees there.
 
 **Test.** `CatchUpMemoryTest`.

@@ -202,5 +202,8 @@ public final class FailureTuning {
 
   public static final long SLOWDOWNS_MS = 3_600_000;
 
+  /** A lack of memory within this time of the last is taken to have the same cause. */
+  public static final long SAME_LACK_MS = 120_000;
+
   private FailureTuning() {}
 }

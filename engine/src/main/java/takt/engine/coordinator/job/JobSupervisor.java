@@ -392,10 +392,14 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
       }
     }
     if (mayPass) {
+      catchUp.excuse(trouble.message(), scope.millis());
       // It is then loaded again, as on any worker that lacks it.
       term.send(seat, new Control.Unload(term.epoch(), record().id()));
     } else {
-      fail(trouble.message());
+      fail(
+          trouble.lacksMemory()
+              ? catchUp.failure(trouble.message(), scope.millis())
+              : trouble.message());
     }
   }
 

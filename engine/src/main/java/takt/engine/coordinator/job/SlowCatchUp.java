@@ -17,6 +17,11 @@ final class SlowCatchUp {
   private long committed = -1;
   private long singlyBefore;
 
+  /** What a worker said when it first gave this job up, and when one last did. */
+  private String firstLack = "";
+
+  private long lackedAtMs;
+
   void committed(long batch) {
     committed = Math.max(committed, batch);
   }
@@ -37,6 +42,23 @@ final class SlowCatchUp {
     singlyBefore = job.batchesClosedBy(clusterMs);
     beganAtMs.add(loopMs);
     return true;
+  }
+
+  /** Hears that the job goes on, though a worker has given it up. */
+  void excuse(String lack, long loopMs) {
+    firstLack = hasLackedLately(loopMs) ? firstLack : lack;
+    lackedAtMs = loopMs;
+  }
+
+  /** Quotes the first lack too, since a JVM gives only its first few such errors a stack. */
+  String failure(String lack, long loopMs) {
+    return hasLackedLately(loopMs) && !lack.equals(firstLack)
+        ? lack + " Before it was tried again: " + firstLack
+        : lack;
+  }
+
+  private boolean hasLackedLately(long loopMs) {
+    return !firstLack.isEmpty() && loopMs - lackedAtMs < FailureTuning.SAME_LACK_MS;
   }
 
   /** Whether heaps may still be full of what it held before. */
