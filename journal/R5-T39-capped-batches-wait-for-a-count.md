@@ -2,7 +2,7 @@
 
 **How it showed.** With `LogAppendTime` and no fault, a new partition's first record went to a later batch than its stamp named, while another partition overflowed `cap_bytes`.
 
-**Cause.** A batch that the cap ends needs no later record, so it never passed [the count of partitions](R4-T39-new-partition-is-late.md). One entry sealed all records in hand,
+**Cause.** A batch that the cap ends needs no later record, so it never passed [the count of partitions](R4-T39-added-partition-has-no-proof.md). One entry sealed all records in hand,
 and declared every unknown partition absent for all the batches that they would fill, which lay in the future.
 
 **Fix.** One rule for all batches: none is cut before its log has an entry whose time has reached the batch's end, and no entry's time lies beyond a count.
