@@ -56,9 +56,10 @@ final class JoinedNames {
 
   /** A map is written in the order of its keys. */
   private static boolean keepsOrder(Type older, Type newer) {
-    return older instanceof Type.Choice from && newer instanceof Type.Choice to
-        ? to.names().stream().filter(from.names()::contains).toList().equals(from.names())
-        : older.equals(newer);
+    if (older instanceof Type.Choice from && newer instanceof Type.Choice to) {
+      return to.names().stream().filter(from.names()::contains).toList().equals(from.names());
+    }
+    return older.equals(newer);
   }
 
   private static boolean keepsField(String name, Type.Struct older, Type.Struct newer) {
