@@ -16,6 +16,12 @@
 
 An image is taken within a transaction. The others abort it, trim its records, and compact its marker away. The comparison begins at their start, and so finds the copies equal. Kafka's snapshot of producers still has the transaction, so the image would hide every later record from `read_committed` consumers. Now a copy is replaced, without its snapshots, if another has both trimmed and compacted beyond its end. That copy had been fetched for the comparison anyway.
 
+On three real brokers of 2b5a7ad3, a consumer got nothing from the returned one. With the fix it got every record. Two tries at that showed nothing: Kafka keeps a marker while its transaction's batch is in the file, even an empty one before the log's start. The trimmed segment must be deleted before compaction merges it.
+
+## Two tests of A6 had no verdict
+
+They waited for a tombstone and a marker to be compacted while a replica was away. `Tombstones` keeps exactly those, on purpose, so the product was right. The other records went, and these two went once the replica was in sync again. The tests now demand both.
+
 ## A compaction waited with its draft
 
 `CleanerRoom` waited for any replaced segment to be deleted, however small, while its half-written one kept producers out. It now waits only if its draft costs producers nothing. Otherwise it writes on, or gives up. Deleting a replaced segment at once would also end the minute for which a finished one holds its room, but a read that meets the closed file takes Kafka's whole folder offline.

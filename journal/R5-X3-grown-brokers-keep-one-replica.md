@@ -22,4 +22,6 @@
 
 **Cost.** On a grown cluster no topic can keep fewer than three replicas. The first broker goes on leading the old partitions.
 
+On real processes, with a job and 100 records a second, a new broker and then the first were killed during the growth. The first then lost its disk. All 3,411 acknowledged records had one row each.
+
 **Tests.** `GrowthTest` and `GrownBrokersTest`.
