@@ -146,6 +146,20 @@ class SinkTurnsTest {
   }
 
   @Test
+  void andNotEvenThereIfTimeGivesItRows() throws IOException {
+    String body =
+        "pipeline.source(In.class).watermarks(In::id, java.time.Duration.ZERO).output(\"main\");";
+    String timed = Jars.build(dir, "marks", "public record In(long id) {}", body).toString();
+    submit("untimed", "g-in", "g");
+    takt("submit", "timed", timed, source("g-in"));
+    send("g-in", 0, 5);
+    exportAfter("untimed", 5);
+    exportAfter("timed", 5);
+
+    assertThatThrownBy(() -> goOn("timed", "g-in", "g")).hasMessageContaining("windows or timers");
+  }
+
+  @Test
   void thatHoldsPastAnUnrelatedJobAndAfterADelete() {
     submit("gone", "f-in", "f");
     takt("submit", "beside", jar, source("f-in"));
