@@ -178,7 +178,7 @@ class SameJobTest {
     }
     String heir = job + "-heir";
     String restore =
-        "submit --cluster=%s --name=%s --from=%s %s %s --option=fee="
+        "submit --cluster=%s --name=%s --from=%s %s %s --original-stopped --option=fee="
             .formatted(cluster.folder(), heir, archive(), source, sink);
 
     assertThat(server.takt((restore + "7 --option=secret.secret_fee=1").split(" ")))
@@ -228,7 +228,7 @@ class SameJobTest {
     client.delete(job);
     send(2);
     String restore =
-        "submit --cluster=%s --name=%s --from=%s %s %s --option=secret.secret_fee="
+        "submit --cluster=%s --name=%s --from=%s %s %s --original-stopped --option=secret.secret_fee="
             .formatted(cluster.folder(), job, archive(), source, sink);
 
     assertThat(server.takt((restore + "77").split(" "))).startsWith("0");
