@@ -77,7 +77,7 @@ class SilentSourceTest {
 
   private void runBatches(int count) throws IOException {
     for (int i = 0; i < count; i++) {
-      LocalRun.Batch batch = run.run(PARTITIONS, sent::read, false);
+      LocalRun.Batch batch = run.run(PARTITIONS, sent, false);
       labels.addAll(batch.read(program.outputs().get(0)));
       behind += batch.late();
       sent.clear();

@@ -48,7 +48,6 @@ final class ClaimTopic implements Closeable {
   record Read(long offset, ClaimEntry entry, long timeMs) {}
 
   final String name;
-  private final KafkaConnection connection;
   private final PieceSender sender;
   private final AtomicBoolean doubtsLeader = new AtomicBoolean();
 
@@ -59,7 +58,6 @@ final class ClaimTopic implements Closeable {
 
   /** Only the topic with this id. Does not wait for the network. */
   ClaimTopic(KafkaConnection connection, String inputTopicId, Uuid id) {
-    this.connection = connection;
     name = nameFor(inputTopicId);
     sender = new PieceSender(connection, name, id.toString());
   }
