@@ -17,7 +17,7 @@ So the claims that write follow one another, each has fenced all before it, and 
 
 It applies from semantics V6, which a job gets only once all nodes can read the entry. A `LogSink` keeps the job's id, and only an open sink shows its kind, so a `Sink` is opened twice.
 
-On real processes with PostgreSQL, with one shard and with three, one copy failed by name and the other went on, with each row once and in order. That was one run each.
+On real processes with PostgreSQL, with one shard and with three, one copy failed by name and the other went on, with each row once and in order. That was one run each. The release before also stopped one copy in that run, since the copies did not keep level, so only the test below shows the bug.
 
 **Cost.** A read and a write of the metastore for each claim; not timed. A restored cluster now also fails if its sink has got batches since the backup that the backup had already committed, under a later opening.
 
