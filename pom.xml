@@ -10,29 +10,29 @@
 
   <modules>
     <module>api</module>
-    <module>base</module>
-    <module>simworld</module>
-    <module>fuzzer</module>
-    <module>knownbugs</module>
-    <module>testports</module>
-    <module>runtime</module>
-    <module>store</module>
-    <module>model</module>
-    <module>engine</module>
-    <module>s3</module>
-    <module>connectors</module>
-    <module>broker</module>
-    <module>kafka</module>
-    <module>jobs</module>
-    <module>reference</module>
-    <module>platform</module>
-    <module>sim</module>
-    <module>testkit</module>
-    <module>client</module>
-    <module>server</module>
-    <module>console</module>
-    <module>tools</module>
-    <module>cli</module>
+    <module>core/base</module>
+    <module>core/runtime</module>
+    <module>core/store</module>
+    <module>core/engine-model</module>
+    <module>core/engine</module>
+    <module>core/platform</module>
+    <module>connectors/builtin</module>
+    <module>connectors/kafka</module>
+    <module>connectors/s3</module>
+    <module>server/node</module>
+    <module>server/broker</module>
+    <module>server/jobs</module>
+    <module>clients/java</module>
+    <module>clients/commands</module>
+    <module>clients/tools</module>
+    <module>clients/cli</module>
+    <module>testing/testkit</module>
+    <module>testing/sim</module>
+    <module>testing/simworld</module>
+    <module>testing/reference</module>
+    <module>testing/fuzzer</module>
+    <module>testing/knownbugs</module>
+    <module>testing/testports</module>
     <module>dist</module>
     <module>starter</module>
   </modules>
@@ -59,7 +59,7 @@
       <dependency><groupId>dev.takt</groupId><artifactId>takt-testports</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-runtime</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-store</artifactId><version>${project.version}</version></dependency>
-      <dependency><groupId>dev.takt</groupId><artifactId>takt-model</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-engine-model</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-engine</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-s3</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-connectors</artifactId><version>${project.version}</version></dependency>
@@ -72,7 +72,7 @@
       <dependency><groupId>dev.takt</groupId><artifactId>takt-testkit</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-server</artifactId><version>${project.version}</version></dependency>
-      <dependency><groupId>dev.takt</groupId><artifactId>takt-console</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-commands</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-tools</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-cli</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.netty</groupId><artifactId>netty-bom</artifactId><version>4.2.21.Final</version><type>pom</type><scope>import</scope></dependency>
@@ -132,11 +132,11 @@
 
   <profiles>
     <!-- Runs the same tests, but the slow suites at the same time and not one after another. It is off
-         because it gains nothing without -T and cores to spare, and because "-pl kafka" then runs no test.
+         because it gains nothing without -T and cores to spare, and because "-pl connectors/kafka" then runs no test.
          Turn it on for a full run, as .ci/run does. See journal/build-time.md. -->
     <profile>
       <id>side-by-side</id>
-      <modules><module>suites</module></modules>
+      <modules><module>testing/suites</module></modules>
     </profile>
     <!-- The formatter uses the compiler's insides, and no release of it runs on both 17 and 25. -->
     <profile>

@@ -8,7 +8,7 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>../server/src/main/resources/takt/server/node/jvm.options</source>
+      <source>../server/node/src/main/resources/takt/server/node/jvm.options</source>
       <outputDirectory>lib</outputDirectory>
       <fileMode>0644</fileMode>
     </file>
@@ -33,12 +33,13 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <!-- The walk through the code links to these. -->
-        <include>*/src/main/java/**</include>
-        <include>jobs/src/main/**</include>
+        <include>api/src/main/java/**</include>
+        <include>*/*/src/main/java/**</include>
+        <include>server/jobs/src/main/**</include>
         <include>journal/**</include>
         <include>profiles/**</include>
         <include>starter/**</include>
-        <include>testkit/src/test/java/takt/examples/*</include>
+        <include>testing/testkit/src/test/java/takt/examples/*</include>
       </includes>
       <excludes>
         <exclude>**/__pycache__/**</exclude>
@@ -58,7 +59,7 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>../testkit/src/test/java/takt/examples</directory>
+      <directory>../testing/testkit/src/test/java/takt/examples</directory>
       <outputDirectory>examples</outputDirectory>
       <fileMode>0644</fileMode>
       <includes>

@@ -1,0 +1,109 @@
+package takt.cli.jobs;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import takt.client.ClusterStatus;
+import takt.client.JobStatus;
+import takt.client.Json;
+import takt.client.TaktClient;
+import takt.commands.TextTable;
+import takt.engine.job.JobState;
+import takt.platform.Access;
+
+/** {@code takt status}. It succeeds whatever is down, since that is what it is asked to tell. */
+@Command(name = "status", description = "Shows a cluster's nodes and jobs.")
+public final class StatusCommand extends ClientCommand {
+  @Option(names = "--json", description = "Prints one JSON object, with more detail.")
+  boolean json;
+
+  @Override
+  void prepare(Access access) {}
+
+  /** The result says it. */
+  @Override
+  String waitingFor(TaktClient client) {
+    return "";
+  }
+
+  @Override
+  void run(TaktClient client) throws IOException {
+    ClusterStatus status = LocalNodes.status(client);
+    if (status.problem() != null) {
+      tell("takt: " + status.problem());
+    }
+    if (json) {
+      print(Json.text(status));
+      return;
+    }
+    if (status.epoch() > 0) {
+      print("Epoch " + status.epoch() + ". Status page and API: " + status.http());
+    }
+    if (!status.kafka().isEmpty()) {
+      print("Kafka: " + status.kafka());
+    }
+    print("\n" + nodes(status));
+    if (status.problem() != null) {
+      print("\nJobs cannot be listed: " + status.problem() + ".");
+    } else if (status.jobs().isEmpty()) {
+      print("\nNo jobs yet; start one with 'takt submit'.");
+    } else {
+      print("\n" + jobs(status));
+    }
+    for (JobStatus job : status.jobs()) {
+      if (job.state() == JobState.FAILED) {
+        print("\n" + job.name() + " has failed: " + job.failure());
+      } else if (!job.waitingFor().isEmpty()) {
+        print("\n" + job.name() + ": " + job.waitingFor());
+      }
+      if (!job.silentSource().isEmpty()) {
+        print(
+            "\n%s: its watermark waits for source '%s', which is silent while others replay history. Load that source's history, or give its watermarks an idle time"
+                .formatted(job.name(), job.silentSource()));
+      }
+      JobStatus.Archive archive = job.archive();
+      if (archive != null) {
+        print(
+            "\n%s: its archive %s goes on at batch %d, and is %d s behind%s"
+                .formatted(
+                    job.name(),
+                    archive.address(),
+                    archive.nextBatch(),
+                    archive.lagMs() / 1000,
+                    archive.trouble().isEmpty() ? "" : ": " + archive.trouble()));
+      }
+    }
+  }
+
+  private static TextTable nodes(ClusterStatus status) {
+    TextTable table = new TextTable("NODE", "STATE", "ADDRESS", "PID");
+    for (ClusterStatus.Node node : status.nodes()) {
+      String state = node.leader() ? "leader" : node.alive() ? "alive" : "no answer";
+      boolean notable =
+          node.standing() != null && !node.standing().equals(node.alive() ? "up" : "down");
+      table.add(
+          node.id(),
+          notable ? state + ", listed as " + node.standing() : state,
+          node.address(),
+          node.pid());
+    }
+    return table;
+  }
+
+  private static TextTable jobs(ClusterStatus status) {
+    TextTable table =
+        new TextTable("JOB", "STATE", "BATCH", "RECORDS", "REJECTS", "LATE", "CODE", "SOURCE");
+    for (JobStatus job : status.jobs()) {
+      table.add(
+          job.name(),
+          job.stateName(),
+          job.committedBatch(),
+          job.records(),
+          job.rejects(),
+          job.lateForWindows(),
+          job.job(),
+          job.source());
+    }
+    return table;
+  }
+}

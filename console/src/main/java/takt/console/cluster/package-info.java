@@ -1,5 +1,0 @@
-/** Starts and stops a cluster of processes on this machine. */
-@NullMarked
-package takt.console.cluster;
-
-import org.jspecify.annotations.NullMarked;

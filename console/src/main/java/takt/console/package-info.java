@@ -1,5 +1,0 @@
-/** What the commands share: how they print, and the options that several take. */
-@NullMarked
-package takt.console;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.takt</groupId>
+    <artifactId>takt</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>takt-engine</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-engine-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-connectors</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-fuzzer</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,37 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.takt</groupId>
+    <artifactId>takt</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>takt-jobs</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-connectors</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-reference</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.takt</groupId>
+      <artifactId>takt-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
