@@ -30,9 +30,7 @@
     <module>testing/sim</module>
     <module>testing/simworld</module>
     <module>testing/reference</module>
-    <module>testing/fuzzer</module>
-    <module>testing/knownbugs</module>
-    <module>testing/testports</module>
+    <module>testing/support</module>
     <module>dist</module>
     <module>starter</module>
   </modules>
@@ -54,9 +52,7 @@
       <dependency><groupId>dev.takt</groupId><artifactId>takt-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-base</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-simworld</artifactId><version>${project.version}</version></dependency>
-      <dependency><groupId>dev.takt</groupId><artifactId>takt-fuzzer</artifactId><version>${project.version}</version></dependency>
-      <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><version>${project.version}</version></dependency>
-      <dependency><groupId>dev.takt</groupId><artifactId>takt-testports</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-test-support</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-runtime</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-engine-model</artifactId><version>${project.version}</version></dependency>

@@ -13,8 +13,7 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-tools</artifactId>
     </dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-testports</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.takt</groupId><artifactId>takt-test-support</artifactId><scope>test</scope></dependency>
   </dependencies>
   <build>
     <plugins>

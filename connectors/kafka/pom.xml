@@ -54,12 +54,10 @@
     </dependency>
     <dependency>
       <groupId>dev.takt</groupId>
-      <artifactId>takt-fuzzer</artifactId>
+      <artifactId>takt-test-support</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-mirror</artifactId><version>${kafka.version}</version><scope>test</scope></dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-testports</artifactId><scope>test</scope></dependency>
   </dependencies>
   <build>
     <plugins>

@@ -57,9 +57,8 @@
     </dependency>
     <dependency>
       <groupId>dev.takt</groupId>
-      <artifactId>takt-fuzzer</artifactId>
+      <artifactId>takt-test-support</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -63,11 +63,9 @@
     </dependency>
     <dependency>
       <groupId>dev.takt</groupId>
-      <artifactId>takt-fuzzer</artifactId>
+      <artifactId>takt-test-support</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-testports</artifactId><scope>test</scope></dependency>
   </dependencies>
   <profiles>
     <!-- testing/suites runs the tests instead. -->

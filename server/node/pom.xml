@@ -27,7 +27,7 @@
     </dependency>
     <dependency>
       <groupId>dev.takt</groupId>
-      <artifactId>takt-fuzzer</artifactId>
+      <artifactId>takt-test-support</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -35,6 +35,5 @@
       <artifactId>takt-engine</artifactId>
     </dependency>
     <dependency><groupId>dev.takt</groupId><artifactId>takt-s3</artifactId></dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -33,7 +33,7 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-simworld</artifactId>
     </dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.takt</groupId><artifactId>takt-test-support</artifactId><scope>test</scope></dependency>
   </dependencies>
   <profiles>
     <!-- Leaves half of the cores to the suites that run in real time. -->

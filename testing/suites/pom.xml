@@ -23,9 +23,7 @@
   <!-- The tested modules' own test dependencies, which Maven does not pass on. -->
   <dependencies>
     <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId><version>1.5.38</version><scope>test</scope></dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-fuzzer</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-testports</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.takt</groupId><artifactId>takt-test-support</artifactId><scope>test</scope></dependency>
   </dependencies>
   <build>
     <pluginManagement>

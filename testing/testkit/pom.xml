@@ -19,8 +19,7 @@
       <version>42.7.15</version>
       <scope>test</scope>
     </dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-testports</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>dev.takt</groupId><artifactId>takt-knownbugs</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.takt</groupId><artifactId>takt-test-support</artifactId><scope>test</scope></dependency>
   </dependencies>
   <build>
     <plugins>

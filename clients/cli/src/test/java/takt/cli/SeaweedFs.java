@@ -16,7 +16,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import takt.s3.Bucket;
-import takt.testports.ReservedPorts;
+import takt.testsupport.ReservedPorts;
 import takt.tools.bench.BenchCluster;
 
 /** A real S3 server on loopback, with one bucket and one login. */

@@ -37,7 +37,7 @@ import org.apache.kafka.server.policy.AlterConfigPolicy;
 import takt.broker.Broker;
 import takt.broker.BrokerOptions;
 import takt.broker.Ensemble;
-import takt.testports.ReservedPorts;
+import takt.testsupport.ReservedPorts;
 
 /** One real broker in this process, for all of the module's tests. It also has a SASL port. */
 public final class SharedBroker {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
-import takt.testports.ReservedPorts;
+import takt.testsupport.ReservedPorts;
 
 /** A call that meets only a silent broker is played by a client that reaches none. */
 public final class UnluckyClient implements Closeable {

@@ -22,7 +22,7 @@ import takt.base.MessageCodec;
 import takt.base.StoredFormat;
 import takt.base.Wire;
 import takt.engine.protocol.Control;
-import takt.fuzzer.Fuzzer;
+import takt.testsupport.Fuzzer;
 
 /** Mangles the engine's stored records and messages. */
 @Timeout(120)

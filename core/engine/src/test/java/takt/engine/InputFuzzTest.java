@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import takt.api.connector.Decoder;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
-import takt.fuzzer.Fuzzer;
+import takt.testsupport.Fuzzer;
 
 /** Mangles records as producers and files give them. Unlike all else, these have no checksum. */
 @Timeout(600)

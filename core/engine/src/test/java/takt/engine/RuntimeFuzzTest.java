@@ -35,7 +35,6 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
 import takt.connectors.format.Format;
-import takt.fuzzer.Fuzzer;
 import takt.runtime.DamagedDataException;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
@@ -47,6 +46,7 @@ import takt.runtime.Routing;
 import takt.runtime.RowReader;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
+import takt.testsupport.Fuzzer;
 
 /** Mangles what a job's lanes write, behind the checksums that guard it on disks and links. */
 @Timeout(600)

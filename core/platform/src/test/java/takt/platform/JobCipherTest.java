@@ -9,7 +9,7 @@ import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import takt.base.DamagedException;
-import takt.fuzzer.Fuzzer;
+import takt.testsupport.Fuzzer;
 
 class JobCipherTest {
   private static final String PATH = "/jobs/pay";

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import takt.base.ClusterId;
 import takt.base.Protocol;
-import takt.knownbugs.KnownBug;
 import takt.platform.ClusterSettings.Transport;
+import takt.testsupport.KnownBug;
 
 /** A node of this build meets others, over real sockets. */
 class VersionsTest {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import takt.api.Aggregator;
 import takt.api.Job;
 import takt.api.Windows;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 /** What a lane says of a call that is under way, as the status would if that never returned. */
 class ActivityTest {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import takt.fuzzer.Fuzzer;
+import takt.testsupport.Fuzzer;
 
 /** Mangles what a broker reads from its disk and from the others, before Kafka starts. */
 @Timeout(600)

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import takt.testports.ReservedPorts;
+import takt.testsupport.ReservedPorts;
 
 /** Brokers that a test can kill, each in a process of its own. */
 final class BrokerProcesses implements AutoCloseable {

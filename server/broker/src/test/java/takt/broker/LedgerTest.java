@@ -12,7 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import takt.fuzzer.Fuzzer;
+import takt.testsupport.Fuzzer;
 
 class LedgerTest {
   private static final RecordedLogEnd REACH = new RecordedLogEnd(Folders.TOPIC, 1, 6, 2, 4, 3);

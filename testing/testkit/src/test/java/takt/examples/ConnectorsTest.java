@@ -27,7 +27,7 @@ import takt.api.connector.ShardProgress;
 import takt.api.connector.ShardWriter;
 import takt.api.connector.Sink;
 import takt.api.connector.SinkContext;
-import takt.testports.ReservedPorts;
+import takt.testsupport.ReservedPorts;
 
 class ConnectorsTest {
   private static final Path DEBIANS_SERVERS = Path.of("/usr/lib/postgresql");

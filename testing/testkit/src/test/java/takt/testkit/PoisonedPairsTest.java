@@ -28,7 +28,6 @@ import takt.api.Job;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
-import takt.knownbugs.KnownBug;
 import takt.runtime.Drops;
 import takt.runtime.ErrorBudget;
 import takt.runtime.GateBudget;
@@ -36,6 +35,7 @@ import takt.runtime.LocalRun;
 import takt.runtime.Program;
 import takt.runtime.Programs;
 import takt.testkit.Jobs.Event;
+import takt.testsupport.KnownBug;
 
 /** Joins whose function throws for some pairs. Payments have even times, and refunds odd ones. */
 class PoisonedPairsTest {

@@ -19,9 +19,9 @@ import takt.client.TaktClient;
 import takt.commands.cluster.LocalCluster;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
-import takt.knownbugs.KnownBug;
 import takt.platform.Secret;
 import takt.server.node.Role;
+import takt.testsupport.KnownBug;
 
 @Timeout(300)
 class NewSecretTest {

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import takt.client.TaktClient;
 import takt.commands.cluster.LocalCluster;
-import takt.knownbugs.KnownBug;
 import takt.server.node.Role;
+import takt.testsupport.KnownBug;
 
 @Timeout(300)
 class RestoredTokensTest {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 /** A job from an export gives what the exported job gives, whatever commands that one has had. */
 @ExtendWith(Shared.class)

@@ -35,9 +35,9 @@ import takt.engine.job.JobState;
 import takt.engine.job.Pack;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.AppendProgress;
-import takt.knownbugs.KnownBug;
 import takt.s3.Bucket;
 import takt.s3.S3Address;
+import takt.testsupport.KnownBug;
 import takt.tools.bench.BenchCluster;
 
 /** An heir is the archived job, or nothing leaves it. With a real broker and a real S3 server. */

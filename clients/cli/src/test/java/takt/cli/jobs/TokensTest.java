@@ -21,7 +21,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import takt.cli.Main;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.Tokens;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 @ExtendWith(Shared.class)
 @Timeout(180)

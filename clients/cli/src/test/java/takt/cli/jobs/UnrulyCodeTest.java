@@ -26,7 +26,7 @@ import takt.client.TaktClient;
 import takt.commands.cluster.LocalCluster;
 import takt.engine.job.Export;
 import takt.engine.job.JobState;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 /** Code that would end or hold up the node that runs it. No node of the shared cluster may end. */
 @ExtendWith(Shared.class)

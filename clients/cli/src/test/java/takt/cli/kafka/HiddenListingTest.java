@@ -23,7 +23,7 @@ import takt.broker.BrokerOptions;
 import takt.broker.Ensemble;
 import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
-import takt.testports.ReservedPorts;
+import takt.testsupport.ReservedPorts;
 import takt.tools.bench.BenchCluster;
 
 @Timeout(240)

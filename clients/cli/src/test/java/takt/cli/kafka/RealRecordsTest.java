@@ -17,7 +17,7 @@ import takt.cli.jobs.Jars;
 import takt.commands.cluster.LocalCluster;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
-import takt.testports.ReservedPorts;
+import takt.testsupport.ReservedPorts;
 import takt.tools.bench.BenchCluster;
 
 /** A worker that rehearses shows a job's functions no record but those of its input. */

@@ -37,8 +37,8 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.SourceReading;
-import takt.fuzzer.Fuzzer;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.Fuzzer;
+import takt.testsupport.KnownBug;
 
 class FilesTest {
   record Sale(long saleId, String item, byte label) {}

@@ -37,7 +37,7 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
-import takt.fuzzer.Fuzzer;
+import takt.testsupport.Fuzzer;
 
 class FramedFormatsTest {
   enum Channel {

@@ -24,7 +24,7 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 /** A value that disagrees with its schema is a reject, and is never read as another value. */
 class MisfitsTest {

@@ -16,10 +16,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import takt.fuzzer.Fuzzer;
 import takt.kafka.ingest.ClaimEntry.Searched;
 import takt.kafka.ingest.ClaimEntry.Settlement;
 import takt.kafka.ingest.ClaimEntry.Tick;
+import takt.testsupport.Fuzzer;
 
 class ClaimsTest {
   private static final long KEPT_MS = ClaimAges.KEPT.toMillis();

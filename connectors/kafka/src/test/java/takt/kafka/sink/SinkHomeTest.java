@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 /** Another cluster at the sink's address is played by a plan that names another than the shared. */
 @Timeout(120)

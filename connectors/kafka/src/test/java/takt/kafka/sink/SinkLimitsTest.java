@@ -34,7 +34,7 @@ import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.kafka.KafkaConnection;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 /** Limits, quotas and clocks of brokers that work as they should. */
 @Timeout(120)

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 @Timeout(120)
 class BeginningTest {

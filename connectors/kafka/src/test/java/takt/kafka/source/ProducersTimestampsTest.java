@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 /**
  * What a log with its producers' timestamps cannot tell. See journal/R4-W16-what-no-log-tells.md.

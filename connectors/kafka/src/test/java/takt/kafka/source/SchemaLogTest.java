@@ -24,7 +24,7 @@ import takt.connectors.Pins;
 import takt.connectors.format.DecodeException;
 import takt.connectors.registry.Registry;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 @Timeout(60)
 class SchemaLogTest {

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Cut;
 import takt.kafka.BrokerRequests;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 /** A range makes the batches of the job that has cut its topic. */
 @Timeout(120)

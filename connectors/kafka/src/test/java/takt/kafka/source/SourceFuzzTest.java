@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
-import takt.fuzzer.Fuzzer;
+import takt.testsupport.Fuzzer;
 
 /** Mangles what a source fetches. */
 @Timeout(600)

@@ -16,7 +16,7 @@ import takt.api.Options;
 import takt.api.connector.Decoder;
 import takt.connectors.Pins;
 import takt.kafka.SharedBroker;
-import takt.knownbugs.KnownBug;
+import takt.testsupport.KnownBug;
 
 /** A job from an export reads its topic as the exported job did, or is refused. */
 @Timeout(120)

@@ -12,9 +12,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import takt.knownbugs.KnownBug;
 import takt.platform.metastore.Inquiry.Phase;
 import takt.platform.metastore.Inquiry.Report;
+import takt.testsupport.KnownBug;
 
 class FloorTest {
   private final Map<Integer, Report> reports = new HashMap<>();

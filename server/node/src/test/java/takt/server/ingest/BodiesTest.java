@@ -20,8 +20,8 @@ import takt.api.connector.SourceContext;
 import takt.client.Room;
 import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
-import takt.fuzzer.Fuzzer;
 import takt.server.http.HttpError;
+import takt.testsupport.Fuzzer;
 
 class BodiesTest {
   record Sale(String shopName, int country, double price, boolean paid, List<Long> items) {}

@@ -12,11 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.Export;
-import takt.knownbugs.KnownBug;
 import takt.runtime.JobFailedException;
 import takt.runtime.Step;
 import takt.sim.input.SimCuts;
 import takt.sim.input.SimLog;
+import takt.testsupport.KnownBug;
 
 /** A job that another cluster takes over from its archive, in the same sink. */
 class HeirTest {

@@ -18,7 +18,6 @@ import takt.engine.meta.LeaseRecord;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Tombstone;
 import takt.engine.policy.SpaceTuning;
-import takt.knownbugs.KnownBug;
 import takt.sim.check.HeldResources;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimJob;
@@ -30,6 +29,7 @@ import takt.sim.workload.Fraud;
 import takt.simworld.SimDisk;
 import takt.simworld.SimMetastore;
 import takt.simworld.Simulation;
+import takt.testsupport.KnownBug;
 
 /** Nodes know their cluster, and delete blocks only for a tombstone. */
 class IdentityTest {

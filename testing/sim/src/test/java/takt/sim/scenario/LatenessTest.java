@@ -6,12 +6,12 @@ import org.junit.jupiter.api.Test;
 import takt.api.Job;
 import takt.api.StateSpec;
 import takt.engine.job.Settings;
-import takt.knownbugs.KnownBug;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.simworld.Simulation;
+import takt.testsupport.KnownBug;
 
 /** Where the promised times are not kept. */
 class LatenessTest {

@@ -18,7 +18,6 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
 import takt.engine.protocol.Hold;
-import takt.knownbugs.KnownBug;
 import takt.runtime.Step;
 import takt.sim.cluster.SimJob;
 import takt.sim.input.Traffic;
@@ -27,6 +26,7 @@ import takt.sim.workload.Fraud;
 import takt.sim.workload.Timed;
 import takt.sim.workload.Workload;
 import takt.simworld.SimMachine;
+import takt.testsupport.KnownBug;
 
 /** New code takes over the live state at a batch. Each revision has digests of its own. */
 class LiveUpgradeTest {

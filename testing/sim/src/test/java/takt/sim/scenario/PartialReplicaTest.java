@@ -10,8 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
 import takt.engine.job.Pack;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.SimCuts;
+import takt.testsupport.KnownBug;
 
 /** A replica that has the newest description, and not yet all that this names. */
 class PartialReplicaTest {

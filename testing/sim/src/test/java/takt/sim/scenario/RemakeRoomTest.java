@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.Settings;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.simworld.Simulation;
 import takt.store.BlockRef;
+import takt.testsupport.KnownBug;
 
 class RemakeRoomTest {
   /** With four times the heap, the output is made again. */

@@ -24,7 +24,6 @@ import takt.engine.policy.Intervals;
 import takt.engine.protocol.Machine;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
-import takt.knownbugs.KnownBug;
 import takt.runtime.Lane;
 import takt.runtime.Splitting;
 import takt.sim.cluster.SimCluster;
@@ -41,6 +40,7 @@ import takt.simworld.Simulation;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.placement.BlockPlacement;
+import takt.testsupport.KnownBug;
 
 /** A worker that "has left" may be thrown away, so it must have handed over all its copies. */
 class RetireTest {

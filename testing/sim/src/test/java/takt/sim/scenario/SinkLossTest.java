@@ -9,12 +9,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
 import takt.sim.workload.Enriched;
 import takt.sim.workload.Fraud;
+import takt.testsupport.KnownBug;
 
 /** What publishing does when the sink no longer has, or no longer knows, what was written. */
 class SinkLossTest {

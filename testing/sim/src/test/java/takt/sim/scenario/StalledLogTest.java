@@ -7,11 +7,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.engine.job.Settings;
-import takt.knownbugs.KnownBug;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
 import takt.sim.workload.Fraud;
+import takt.testsupport.KnownBug;
 
 /** A sink that asks for no order across its logs. Its check holds each log's rows and order. */
 class StalledLogTest {

@@ -12,7 +12,6 @@ import takt.base.Roster;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.protocol.Machine;
-import takt.knownbugs.KnownBug;
 import takt.sim.check.Reader;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
@@ -23,6 +22,7 @@ import takt.sim.workload.Fraud;
 import takt.simworld.SimDisk;
 import takt.simworld.Simulation;
 import takt.store.placement.BlockPlacement;
+import takt.testsupport.KnownBug;
 
 /** Rows of the table "What is survived", and remakes that must not hold each other up. */
 class StoreLimitsTest {

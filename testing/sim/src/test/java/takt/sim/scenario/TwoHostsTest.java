@@ -12,7 +12,6 @@ import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.log.Head;
 import takt.engine.policy.CheckpointTuning;
-import takt.knownbugs.KnownBug;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
@@ -21,6 +20,7 @@ import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.simworld.Simulation;
 import takt.store.StoreMessages;
+import takt.testsupport.KnownBug;
 
 /** Three workers, of which the last is alone on its host. */
 class TwoHostsTest {

@@ -19,7 +19,6 @@ import takt.engine.coordinator.ClusterView;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.policy.FailureTuning;
-import takt.knownbugs.KnownBug;
 import takt.runtime.Programs;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
@@ -29,6 +28,7 @@ import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.WordCount;
 import takt.simworld.SimMachine;
 import takt.simworld.Simulation;
+import takt.testsupport.KnownBug;
 
 /** A job's code ends its worker's process, as a signal or an abort does. */
 class UntracedEndsTest {

@@ -1,4 +1,4 @@
-package takt.knownbugs;
+package takt.testsupport;
 
 import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;

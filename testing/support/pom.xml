@@ -7,5 +7,8 @@
     <version>0.1.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>takt-testports</artifactId>
+  <artifactId>takt-test-support</artifactId>
+  <dependencies>
+    <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter-api</artifactId></dependency>
+  </dependencies>
 </project>

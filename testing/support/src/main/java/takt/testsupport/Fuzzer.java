@@ -1,4 +1,4 @@
-package takt.fuzzer;
+package takt.testsupport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

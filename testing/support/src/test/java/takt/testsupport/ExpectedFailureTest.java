@@ -1,4 +1,4 @@
-package takt.knownbugs;
+package takt.testsupport;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,4 +1,4 @@
-package takt.testports;
+package takt.testsupport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

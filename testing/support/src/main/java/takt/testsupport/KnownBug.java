@@ -1,4 +1,4 @@
-package takt.knownbugs;
+package takt.testsupport;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;

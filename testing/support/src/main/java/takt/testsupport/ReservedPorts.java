@@ -1,4 +1,4 @@
-package takt.testports;
+package takt.testsupport;
 
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,2 +1,0 @@
-/** Marks the tests that show open bugs. */
-package takt.knownbugs;

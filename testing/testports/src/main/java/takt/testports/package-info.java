@@ -1,2 +1,0 @@
-/** Ports for the servers that other modules' tests start. */
-package takt.testports;
