@@ -44,7 +44,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
-import takt.kafka.source.DeletedJobs;
+import takt.kafka.source.retention.DeletedJobs;
 
 /**
  * Answers the requests that Takt's source and sink need. Consumer groups are refused, but for the

@@ -20,9 +20,19 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import takt.kafka.BrokerRequests;
 import takt.kafka.Topics;
+import takt.kafka.source.cuts.CutRules;
+import takt.kafka.source.cuts.TopicOrigin;
+import takt.kafka.source.cuts.TopicRange;
+import takt.kafka.source.fetch.Cursor;
+import takt.kafka.source.fetch.Fetches;
+import takt.kafka.source.fetch.OffsetGaps;
+import takt.kafka.source.fetch.RecordSearch;
+import takt.kafka.source.fetch.TimeSearch;
+import takt.kafka.source.fetch.TopicRecord;
+import takt.kafka.source.retention.Groups;
 
 /** Finds where in a topic a new job begins, by the address's {@code start}. */
-final class Beginning implements Fetches.Subject {
+public final class Beginning implements Fetches.Subject {
   /** What the address says. */
   sealed interface Start permits Place, Time {}
 
@@ -34,7 +44,7 @@ final class Beginning implements Fetches.Subject {
 
   record Time(Instant at) implements Start {}
 
-  static final int FETCH_BYTES = 16 << 10;
+  public static final int FETCH_BYTES = 16 << 10;
 
   /** Most transactions last under a second, and the whole submit has 20. */
   private static final Duration TRANSACTION_PATIENCE = Duration.ofSeconds(5);
@@ -263,7 +273,7 @@ final class Beginning implements Fetches.Subject {
     return range.closedAt(offsets, timesMs);
   }
 
-  RecordSearch search(Duration patience) throws IOException {
+  public RecordSearch search(Duration patience) throws IOException {
     return new RecordSearch(topics, topic.name(), this, gaps, patience);
   }
 
@@ -274,7 +284,7 @@ final class Beginning implements Fetches.Subject {
   }
 
   /** Since it was made. */
-  long elapsedMs() {
+  public long elapsedMs() {
     return (System.nanoTime() - madeNanos) / 1_000_000;
   }
 
@@ -283,7 +293,8 @@ final class Beginning implements Fetches.Subject {
   }
 
   /** Where the partitions end for a reader of committed records: before any open transaction. */
-  static List<Long> stableEnds(Topics topics, String topic, int partitions) throws IOException {
+  public static List<Long> stableEnds(Topics topics, String topic, int partitions)
+      throws IOException {
     // Waits until the brokers know the topic, which may be new.
     List<Long> ends = new ArrayList<>();
     topics.offsets(topic, partitions, OffsetSpec.latest()).forEach(end -> ends.add(end.offset()));

@@ -17,27 +17,35 @@ import takt.api.connector.Position;
 import takt.kafka.KafkaFailure;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
+import takt.kafka.source.cuts.PartitionCount;
+import takt.kafka.source.cuts.TopicRange;
+import takt.kafka.source.ends.TopicActivity;
+import takt.kafka.source.fetch.Cursor;
+import takt.kafka.source.fetch.Fetches;
+import takt.kafka.source.fetch.Marks;
+import takt.kafka.source.fetch.OffsetGaps;
+import takt.kafka.source.fetch.SecondOpinion;
 
 /**
  * One process's connections to a job's topic. It also decides when input counts as lost.
  * Thread-safe.
  */
-final class InputTopic implements Closeable, Fetches.Subject {
+public final class InputTopic implements Closeable, Fetches.Subject {
   /** A backlog counts as coming in for this long after each part of it. */
   private static final long FLOWING_MS = 1_000;
 
-  final PinnedTopic pinned;
-  final Links links;
-  final TopicHistory history;
-  final PartitionCount count;
-  final TopicActivity activity;
-  final TimestampsWatch timestamps = new TimestampsWatch();
+  public final PinnedTopic pinned;
+  public final Links links;
+  public final TopicHistory history;
+  public final PartitionCount count;
+  public final TopicActivity activity;
+  public final TimestampsWatch timestamps = new TimestampsWatch();
   private final AtomicInteger fetchesShrunk = new AtomicInteger(1);
   private volatile @Nullable Boolean gaps;
   private volatile long flowsUntilMs;
   private volatile boolean keepsMetadata;
 
-  InputTopic(PinnedTopic pinned) {
+  public InputTopic(PinnedTopic pinned) {
     this.pinned = pinned;
     gaps = pinned.gaps();
     links = new Links(pinned.connection(), pinned.topic());
@@ -46,12 +54,12 @@ final class InputTopic implements Closeable, Fetches.Subject {
     activity = new TopicActivity(links, pinned, count);
   }
 
-  Topics topics() throws IOException {
+  public Topics topics() throws IOException {
     return links.topics();
   }
 
   /** From now on, all records are unpacked with their keys and headers. */
-  void keepMetadata() {
+  public void keepMetadata() {
     keepsMetadata = true;
   }
 
@@ -61,7 +69,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
   }
 
   /** A cursor for a reader of so many partitions. */
-  Cursor cursor(Position from, int partitions) throws IOException {
+  public Cursor cursor(Position from, int partitions) throws IOException {
     var cursor =
         new Cursor(from.partition(), from.offset(), hasGaps(), Fetches.limitBytes(partitions));
     cursor.size.learnWith(fetchesShrunk);
@@ -71,7 +79,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
   }
 
   /** Hears that a reader has fetched records, and that more follow them. */
-  void fetchedBacklog(long nowMs) {
+  public void fetchedBacklog(long nowMs) {
     flowsUntilMs = nowMs + FLOWING_MS;
   }
 
@@ -81,12 +89,12 @@ final class InputTopic implements Closeable, Fetches.Subject {
   }
 
   /** Makes sure that the topic is still the one that was pinned, and counts its partitions. */
-  int verify() throws IOException {
+  public int verify() throws IOException {
     return describe().partitions().size();
   }
 
   /** Those of its present settings. */
-  TopicRisks risks(long rereadMs) throws IOException {
+  public TopicRisks risks(long rereadMs) throws IOException {
     return new TopicRisks(topics(), describe()).asInput(rereadMs);
   }
 
@@ -95,7 +103,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
     return OffsetGaps.isCompacted(topics(), pinned.topic());
   }
 
-  TopicDescription describe() throws IOException {
+  public TopicDescription describe() throws IOException {
     TopicDescription found = topics().describe(pinned.topic()).orElse(null);
     if (found == null) {
       SecondOpinion.confirmMissing(topics(), pinned.topic());
@@ -110,7 +118,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
     return found;
   }
 
-  long endOffset(int partition) throws IOException {
+  public long endOffset(int partition) throws IOException {
     TopicPartition its = new TopicPartition(pinned.topic(), partition);
     var answer =
         topics().admin().listOffsets(Map.of(its, OffsetSpec.latest())).partitionResult(its);
@@ -193,7 +201,7 @@ final class InputTopic implements Closeable, Fetches.Subject {
   }
 
   /** Version 1 did not store whether the user accepted compaction, which it otherwise refused. */
-  boolean hasGaps() throws IOException {
+  public boolean hasGaps() throws IOException {
     Boolean known = gaps;
     if (known == null) {
       known = isCompacted();

@@ -14,6 +14,15 @@ import takt.api.connector.Position;
 import takt.api.connector.ReaderContext;
 import takt.api.connector.RecordSink;
 import takt.api.connector.SourceReader;
+import takt.kafka.source.cuts.CutRules;
+import takt.kafka.source.cuts.SharedCuts;
+import takt.kafka.source.cuts.SharedKeeper;
+import takt.kafka.source.fetch.DueRecords;
+import takt.kafka.source.fetch.FetchThread;
+import takt.kafka.source.fetch.Fetcher;
+import takt.kafka.source.fetch.ReaderPartitions;
+import takt.kafka.source.fetch.Replayer;
+import takt.kafka.source.schemas.EarlyDecoding;
 
 /**
  * Cuts a lane's partitions. A thread of its own runs a {@link Fetcher}. Its seals go through the

@@ -20,6 +20,21 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.Pins;
 import takt.kafka.KafkaFailure;
+import takt.kafka.source.cuts.CutRules;
+import takt.kafka.source.cuts.CutTopic;
+import takt.kafka.source.cuts.LostCuts;
+import takt.kafka.source.cuts.RangeReader;
+import takt.kafka.source.cuts.SealedRangeReader;
+import takt.kafka.source.cuts.SharedCuts;
+import takt.kafka.source.cuts.TopicRange;
+import takt.kafka.source.fetch.Marks;
+import takt.kafka.source.fetch.ReaderPartitions;
+import takt.kafka.source.fetch.Replayer;
+import takt.kafka.source.fetch.TimeSearch;
+import takt.kafka.source.retention.InputHold;
+import takt.kafka.source.retention.JobProgress;
+import takt.kafka.source.schemas.Decoders;
+import takt.kafka.source.schemas.SchemaLog;
 
 /** A pinned topic, in one process. */
 final class KafkaSource implements Source {

@@ -22,6 +22,26 @@ import takt.kafka.KafkaFailure;
 import takt.kafka.ReservedTopics;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
+import takt.kafka.source.cuts.CutTopic;
+import takt.kafka.source.cuts.CutTopicPins;
+import takt.kafka.source.cuts.CutTopicSetup;
+import takt.kafka.source.cuts.OriginChoice;
+import takt.kafka.source.cuts.RangeEndSeal;
+import takt.kafka.source.cuts.TopicOrigin;
+import takt.kafka.source.cuts.TopicRange;
+import takt.kafka.source.ends.ClockCheck;
+import takt.kafka.source.fetch.LatestTimes;
+import takt.kafka.source.fetch.OffsetGaps;
+import takt.kafka.source.restore.DeedLog;
+import takt.kafka.source.restore.Landmarks;
+import takt.kafka.source.restore.MirrorSearch;
+import takt.kafka.source.restore.TopicReading;
+import takt.kafka.source.retention.Groups;
+import takt.kafka.source.retention.InputHold;
+import takt.kafka.source.retention.JobProgress;
+import takt.kafka.source.schemas.Decoders;
+import takt.kafka.source.schemas.DecodingSettings;
+import takt.kafka.source.schemas.RegistryMoves;
 
 /** Serves {@code kafka://HOST:PORT/TOPIC} as a source. See docs/kafka-options.md. */
 public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Provider {
@@ -47,7 +67,7 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
           "cut_logs");
   private static final long CAP_BYTES_A_SECOND = 8 << 20;
   private static final long MAX_CAP_BYTES = 256 << 20;
-  static final long USUAL_KEEP_MS = TimeUnit.DAYS.toMillis(7);
+  public static final long USUAL_KEEP_MS = TimeUnit.DAYS.toMillis(7);
 
   @Override
   public String scheme() {

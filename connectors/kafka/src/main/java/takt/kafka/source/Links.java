@@ -13,20 +13,20 @@ import takt.kafka.Topics;
  * One process's wires and admin client for a topic. They outlast the readers, so that a recovery
  * does not wait for new connections. Thread-safe.
  */
-final class Links implements Closeable {
+public final class Links implements Closeable {
   private final KafkaConnection connection;
   private final String topic;
   private final Deque<BrokerRequests> idle = new ArrayDeque<>();
   private @Nullable Topics topics;
   private boolean closed;
 
-  Links(KafkaConnection connection, String topic) {
+  public Links(KafkaConnection connection, String topic) {
     this.connection = connection;
     this.topic = topic;
   }
 
   /** Made on first use, since a worker that only reads needs none. */
-  synchronized Topics topics() throws IOException {
+  public synchronized Topics topics() throws IOException {
     if (closed) {
       throw new IOException("the source " + connection + "/" + topic + " is closed");
     }
@@ -36,7 +36,7 @@ final class Links implements Closeable {
     return topics;
   }
 
-  BrokerRequests borrow() throws IOException {
+  public BrokerRequests borrow() throws IOException {
     synchronized (this) {
       if (!idle.isEmpty()) {
         return idle.pop();
@@ -45,7 +45,7 @@ final class Links implements Closeable {
     return new BrokerRequests(connection, topic);
   }
 
-  synchronized void giveBack(BrokerRequests wire) {
+  public synchronized void giveBack(BrokerRequests wire) {
     if (closed) {
       wire.close();
     } else {
@@ -53,7 +53,7 @@ final class Links implements Closeable {
     }
   }
 
-  IOException failure(Throwable cause) {
+  public IOException failure(Throwable cause) {
     return connection.failure("read topic '" + topic + "'", cause);
   }
 

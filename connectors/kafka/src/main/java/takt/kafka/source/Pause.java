@@ -3,7 +3,7 @@ package takt.kafka.source;
 import java.io.InterruptedIOException;
 
 /** The wait between two looks at something that another process is doing. */
-final class Pause {
+public final class Pause {
   private static final long PAUSE_MS = 100;
 
   private Pause() {}
@@ -13,7 +13,7 @@ final class Pause {
    *
    * @param during completes "interrupted while"
    */
-  static void briefly(String during) throws InterruptedIOException {
+  public static void briefly(String during) throws InterruptedIOException {
     try {
       Thread.sleep(PAUSE_MS);
     } catch (InterruptedException e) {

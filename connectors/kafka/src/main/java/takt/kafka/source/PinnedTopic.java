@@ -12,6 +12,12 @@ import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
 import takt.kafka.KafkaConnection;
 import takt.kafka.RegistrySettings;
+import takt.kafka.source.cuts.CutTopic;
+import takt.kafka.source.cuts.CutTopicSetup;
+import takt.kafka.source.cuts.TopicOrigin;
+import takt.kafka.source.cuts.TopicRange;
+import takt.kafka.source.fetch.Marks;
+import takt.kafka.source.retention.JobProgress;
 
 /**
  * All that is fixed about a job's input when it is submitted.
@@ -42,7 +48,7 @@ import takt.kafka.RegistrySettings;
  * @param takesKeyless see {@link TopicIngest#KEYLESS}; false before version 4
  * @param accepted the address's accepted risks; null before version 5
  */
-record PinnedTopic(
+public record PinnedTopic(
     KafkaConnection connection,
     String topic,
     String topicId,
@@ -67,35 +73,35 @@ record PinnedTopic(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String firstRegistry,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takesKeyless,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> accepted) {
-  static final int VERSION = 6;
+  public static final int VERSION = 6;
 
-  PinnedTopic {
+  public PinnedTopic {
     connection = ownCluster.isEmpty() ? connection : asTakt(connection);
   }
 
   /** On brokers that Takt runs, backpressure slows every client that has another id than Takt's. */
-  static KafkaConnection asTakt(KafkaConnection connection) {
+  public static KafkaConnection asTakt(KafkaConnection connection) {
     Map<String, String> settings = new TreeMap<>(connection.settings());
     return settings.remove("client.id") == null
         ? connection
         : new KafkaConnection(connection.bootstrap(), settings);
   }
 
-  static PinnedTopic read(String pinned) throws IOException {
+  public static PinnedTopic read(String pinned) throws IOException {
     return Pins.read(pinned, VERSION, PinnedTopic.class);
   }
 
-  String write() throws IOException {
+  public String write() throws IOException {
     boolean pinsCuts = cuts != null && cuts.topicId() != null;
     return Pins.write(pinsCuts ? VERSION : accepted == null ? 4 : 5, this);
   }
 
-  boolean usesRegistry() {
+  public boolean usesRegistry() {
     return decoder.isEmpty() && Format.named(format).isFramed();
   }
 
   /** Under which the registry's answers are stored, or null if there is none. */
-  @Nullable String registryAddress() {
+  public @Nullable String registryAddress() {
     if (firstRegistry != null) {
       return firstRegistry;
     }
@@ -103,31 +109,31 @@ record PinnedTopic(
   }
 
   /** Under which a registry has the schemas of the topic's values. */
-  String subject() {
+  public String subject() {
     return topic + "-value";
   }
 
-  boolean isVersion1() {
+  public boolean isVersion1() {
     return gaps == null;
   }
 
-  boolean isRangeWithoutCuts() {
+  public boolean isRangeWithoutCuts() {
     return range != null && range.cuts() == null;
   }
 
-  boolean ours() {
+  public boolean ours() {
     return !ownCluster.isEmpty();
   }
 
   /** Null if the job keeps its cuts to itself, as a range does. */
-  CutTopic.@Nullable Pin sharedCuts() {
+  public CutTopic.@Nullable Pin sharedCuts() {
     if (range != null) {
       return null;
     }
     return cuts == null && isVersion1() ? CutTopicSetup.ofVersion1(this) : cuts;
   }
 
-  Position start(int partition) {
+  public Position start(int partition) {
     int witness =
         firstWitnesses != null && partition < firstWitnesses.size()
             ? firstWitnesses.get(partition)
@@ -135,7 +141,7 @@ record PinnedTopic(
     return Marks.start(partition, firstOffset(partition), witness, startMs > 0);
   }
 
-  long firstOffset(int partition) {
+  public long firstOffset(int partition) {
     return partition < firstOffsets.size() ? firstOffsets.get(partition) : 0;
   }
 

@@ -16,9 +16,10 @@ import org.apache.kafka.common.requests.ProduceResponse;
 import takt.kafka.BrokerRequests;
 import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
+import takt.kafka.source.cuts.CutTopic;
 
 /** Appends records that do no harm if they are written twice, and so need no producer id. */
-final class PlainWrites {
+public final class PlainWrites {
   /** A shorter record gains nothing from compression. */
   private static final int COMPRESS_FROM_BYTES = 100;
 
@@ -32,7 +33,7 @@ final class PlainWrites {
   private PlainWrites() {}
 
   /** A request that appends some records to each of some partitions. */
-  static ProduceRequest.Builder request(
+  public static ProduceRequest.Builder request(
       BrokerRequests wire, Map<Integer, SimpleRecord[]> records, int replicatedWithinMs) {
     var topic =
         new ProduceRequestData.TopicProduceData().setName(wire.topic()).setTopicId(wire.topicId());
@@ -55,14 +56,14 @@ final class PlainWrites {
   }
 
   /** Returns once the records are durable, all or none of them. */
-  static void append(
+  public static void append(
       BrokerRequests wire, KafkaConnection connection, int partition, SimpleRecord... records)
       throws IOException {
     appendTo(Uuid.ZERO_UUID, wire, connection, partition, records);
   }
 
   /** The same, but not to a later topic of that name. A zero id stands for any. */
-  static void appendTo(
+  public static void appendTo(
       Uuid id,
       BrokerRequests wire,
       KafkaConnection connection,

@@ -14,6 +14,17 @@ import takt.connectors.Pins;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
+import takt.kafka.source.cuts.CutLogStarts;
+import takt.kafka.source.cuts.CutTopic;
+import takt.kafka.source.cuts.CutTopicPins;
+import takt.kafka.source.cuts.CutTopicSetup;
+import takt.kafka.source.cuts.LostCuts;
+import takt.kafka.source.cuts.TopicRange;
+import takt.kafka.source.fetch.OffsetGaps;
+import takt.kafka.source.restore.DeedLog;
+import takt.kafka.source.schemas.Decoders;
+import takt.kafka.source.schemas.DecodingSettings;
+import takt.kafka.source.schemas.RegistryMoves;
 
 /** Gives a pinned topic the brokers and client settings of a new address, once they work. */
 final class Relogin {

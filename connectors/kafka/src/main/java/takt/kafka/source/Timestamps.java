@@ -7,9 +7,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import takt.kafka.KafkaAddress;
 import takt.kafka.Topics;
+import takt.kafka.source.ends.ProducerPatience;
 
 /** Whose clock stamps a topic's records, and so decides their batches. */
-enum Timestamps {
+public enum Timestamps {
   /** A record bears the time of its arrival at the leader, so no fault can make it late. */
   BROKERS("LogAppendTime"),
 
@@ -50,7 +51,7 @@ enum Timestamps {
     return BROKERS.value.equals(value) ? BROKERS : PRODUCERS;
   }
 
-  static Timestamps of(Topics topics, String topic) throws IOException {
+  public static Timestamps of(Topics topics, String topic) throws IOException {
     return ofSetting(topics.settings(topic).get(SETTING));
   }
 

@@ -10,12 +10,15 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfig
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import takt.kafka.BrokerRequests;
+import takt.kafka.source.ends.BrokerPauses;
+import takt.kafka.source.fetch.Cursor;
+import takt.kafka.source.fetch.Fetches;
 
 /**
  * Who stamps the input's next records, as one process has last heard. Its records cannot tell: a
  * partition may have none, and the setting can change while a job runs. Thread-safe.
  */
-final class TimestampsWatch {
+public final class TimestampsWatch {
   /** Less than brokers take to replace a leader, so a change counts by the next such wait. */
   private static final Duration ANSWER_STANDS = Duration.ofSeconds(2);
 
@@ -26,12 +29,12 @@ final class TimestampsWatch {
   private volatile long dueAtNanos = System.nanoTime();
 
   /** False until a broker has said so, since a needless wait costs only time. */
-  boolean areBrokers() {
+  public boolean areBrokers() {
     return timestamps == Timestamps.BROKERS;
   }
 
   /** Asks one of the brokers that serve these cursors, if that is due. Returns whether it has. */
-  boolean ask(
+  public boolean ask(
       BrokerRequests wire, List<Cursor> cursors, BrokerPauses pauses, LongSupplier clockMs) {
     for (int i = 0; i < cursors.size() && System.nanoTime() - dueAtNanos >= 0; i++) {
       Node broker = Fetches.usualBroker(wire, cursors.get(i));

@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
+import takt.kafka.source.cuts.TopicRange;
+import takt.kafka.source.restore.TopicReading;
 
 /**
  * What a submit finds out about a topic at that moment, and a job from an export keeps. The
  * components are those of {@link PinnedTopic}. It holds no password.
  */
-record TopicFacts(
+public record TopicFacts(
     String topicId,
     List<Long> firstOffsets,
     List<Integer> firstWitnesses,
@@ -26,7 +28,7 @@ record TopicFacts(
 
   private static final int VERSION = 3;
 
-  static TopicFacts of(String text) throws IOException {
+  public static TopicFacts of(String text) throws IOException {
     PinnedTopic pinned = PinnedTopic.read(text);
     return new TopicFacts(
         pinned.topicId(),
@@ -41,12 +43,12 @@ record TopicFacts(
         TopicReading.of(pinned));
   }
 
-  static TopicFacts read(String text) throws IOException {
+  public static TopicFacts read(String text) throws IOException {
     return Pins.read(text, VERSION, TopicFacts.class);
   }
 
   /** Whether a range from an export with these facts, which may be empty, follows stored cuts. */
-  static boolean followsCuts(String text) throws IOException {
+  public static boolean followsCuts(String text) throws IOException {
     if (text.isEmpty()) {
       return false;
     }
@@ -59,7 +61,7 @@ record TopicFacts(
   }
 
   /** For a job from this one's export, which ends so. The same end stays where it was. */
-  TopicFacts ending(@Nullable TopicRange asked) {
+  public TopicFacts ending(@Nullable TopicRange asked) {
     return endsLike(asked)
         ? this
         : new TopicFacts(
@@ -76,7 +78,7 @@ record TopicFacts(
   }
 
   /** In the oldest version that holds it. */
-  String write() throws IOException {
+  public String write() throws IOException {
     return Pins.write(reading != null && reading.needsVersion3() ? VERSION : 2, this);
   }
 }

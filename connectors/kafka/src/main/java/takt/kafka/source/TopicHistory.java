@@ -13,7 +13,7 @@ import takt.kafka.BrokerRequests;
  * What one process's readers have seen of a topic, for a reader to which a partition is new.
  * Thread-safe.
  */
-final class TopicHistory {
+public final class TopicHistory {
   private static final long LOOK_EVERY_MS = 1_000;
 
   private record Term(int epoch, long sinceMs) {}
@@ -30,7 +30,7 @@ final class TopicHistory {
   }
 
   /** Notes what a wire knows of all partitions. May be called often. */
-  void note(BrokerRequests wire, long nowMs) {
+  public void note(BrokerRequests wire, long nowMs) {
     if (Math.abs(nowMs - notedMs) < LOOK_EVERY_MS || !wire.knowsTopic()) {
       return;
     }
@@ -42,7 +42,7 @@ final class TopicHistory {
   }
 
   /** When a partition was first seen in this epoch or a later one. Its lead had moved by then. */
-  synchronized long sinceMs(int partition, int epoch, long nowMs) {
+  public synchronized long sinceMs(int partition, int epoch, long nowMs) {
     return terms
         .merge(partition, new Term(epoch, nowMs), (old, now) -> old.epoch() < epoch ? now : old)
         .sinceMs();
@@ -52,7 +52,7 @@ final class TopicHistory {
    * A broker with its address, which the metadata leaves out for one that is down. Null until that
    * is found; brokers before Kafka 4.0 never give it. Does not wait for them.
    */
-  synchronized @Nullable Node withAddress(Node broker, long nowMs) throws IOException {
+  public synchronized @Nullable Node withAddress(Node broker, long nowMs) throws IOException {
     Node known = broker.isEmpty() ? addresses.get(broker.id()) : broker;
     if (known == null
         && (lookup == null || (lookup.isDone() && nowMs - lookedUpMs >= LOOK_EVERY_MS))) {

@@ -20,6 +20,11 @@ import takt.kafka.ReservedTopics;
 import takt.kafka.TopicEnds;
 import takt.kafka.ingest.RequestAppender;
 import takt.kafka.ingest.SharedAppenders;
+import takt.kafka.source.fetch.FirstRecords;
+import takt.kafka.source.retention.DeletedJobs;
+import takt.kafka.source.retention.InputHold;
+import takt.kafka.source.retention.JobProgress;
+import takt.kafka.source.retention.RiskWatch;
 
 /**
  * The producers' side of a job's topic. It measures the backlog, slows producers down, and appends

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs.Tip;
-import takt.kafka.source.DeposedLeader;
+import takt.kafka.source.ends.DeposedLeader;
 
 @Timeout(180)
 class WitnessedEndTest {

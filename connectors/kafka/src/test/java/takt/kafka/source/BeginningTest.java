@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.kafka.SharedBroker;
+import takt.kafka.source.fetch.FirstRecords;
+import takt.kafka.source.retention.Groups;
 import takt.testsupport.KnownBug;
 
 @Timeout(120)

@@ -46,32 +46,32 @@ import org.apache.kafka.common.utils.Utils;
 import takt.kafka.KafkaConnection;
 
 /** Three brokers that each have a copy of a topic's only partition, and answer as a test says. */
-abstract class FakeBrokers implements Closeable {
-  static final String TOPIC = "input";
-  static final Uuid ID = new Uuid(7, 7);
-  static final List<Integer> COPIES = List.of(0, 1, 2);
+public abstract class FakeBrokers implements Closeable {
+  public static final String TOPIC = "input";
+  public static final Uuid ID = new Uuid(7, 7);
+  public static final List<Integer> COPIES = List.of(0, 1, 2);
 
-  final List<ServerSocket> servers = new ArrayList<>();
+  public final List<ServerSocket> servers = new ArrayList<>();
 
-  FakeBrokers() throws IOException {
+  public FakeBrokers() throws IOException {
     while (servers.size() < COPIES.size()) {
       servers.add(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
     }
   }
 
   /** Starts them. Clients first turn to the given one. */
-  KafkaConnection start(int first) {
+  public KafkaConnection start(int first) {
     COPIES.forEach(id -> KafkaConnection.daemon("broker-" + id, () -> accept(id)).start());
     return new KafkaConnection("127.0.0.1:" + servers.get(first).getLocalPort(), Map.of());
   }
 
-  String topic() {
+  public String topic() {
     return TOPIC;
   }
 
-  abstract PartitionData fetch(int id, FetchPartition asked);
+  public abstract PartitionData fetch(int id, FetchPartition asked);
 
-  ListOffsetsPartitionResponse end(int id, int epoch, boolean ofLog) {
+  public ListOffsetsPartitionResponse end(int id, int epoch, boolean ofLog) {
     throw new AssertionError("broker " + id + " was asked for its end");
   }
 
@@ -90,7 +90,7 @@ abstract class FakeBrokers implements Closeable {
   void hungUp(int id) {}
 
   /** Whether the others have found a broker down. They then list it only if asked for such. */
-  boolean isFenced(int id) {
+  public boolean isFenced(int id) {
     return false;
   }
 
@@ -105,7 +105,7 @@ abstract class FakeBrokers implements Closeable {
   }
 
   /** As a broker sees it. Broker n leads in epoch n + 1. */
-  int epoch(int id) {
+  public int epoch(int id) {
     return 1;
   }
 

@@ -15,11 +15,11 @@ import org.apache.kafka.metadata.storage.Formatter;
 import takt.kafka.SharedBroker;
 
 /** One broker without Takt's guards, which answers as a user's own would. */
-final class PlainKafka implements AutoCloseable {
-  final String bootstrap;
+public final class PlainKafka implements AutoCloseable {
+  public final String bootstrap;
   private final KafkaRaftServer server;
 
-  PlainKafka(Path dir) throws Exception {
+  public PlainKafka(Path dir) throws Exception {
     // This starts the shared broker, which must be the first to load Kafka's classes.
     int[] ports = SharedBroker.freePorts(2);
     bootstrap = "127.0.0.1:" + ports[0];

@@ -21,26 +21,27 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.kafka.SharedBroker;
+import takt.kafka.source.fetch.ReaderPartitions;
 
 /** Drives a source as the engine does, and keeps what it gave. */
-final class ReaderRun implements AutoCloseable {
-  static final long INTERVAL_MS = 100;
+public final class ReaderRun implements AutoCloseable {
+  public static final long INTERVAL_MS = 100;
   private static final AtomicLong IDS = new AtomicLong();
 
-  record Word(String text) {}
+  public record Word(String text) {}
 
-  final SourceContext job;
-  String pinned;
-  Source source;
-  long originMs;
+  public final SourceContext job;
+  public String pinned;
+  public Source source;
+  public long originMs;
 
   /** As "batch partition value". */
-  final List<String> records = new ArrayList<>();
+  public final List<String> records = new ArrayList<>();
 
   /** Where the partitions stood before the first batch that was cut, and after each. */
-  final List<List<Position>> cuts = new ArrayList<>();
+  public final List<List<Position>> cuts = new ArrayList<>();
 
-  long late;
+  public long late;
 
   private final Semaphore woken = new Semaphore(0);
   private final List<SourceReader> readers = new ArrayList<>();
@@ -50,15 +51,15 @@ final class ReaderRun implements AutoCloseable {
   private boolean counts = true;
   private long keptBytes = ReaderPartitions.USUAL_KEPT_BYTES;
 
-  ReaderRun(String topic, String options) throws IOException {
+  public ReaderRun(String topic, String options) throws IOException {
     this(SharedBroker.address(topic, options));
   }
 
-  ReaderRun(String address) throws IOException {
+  public ReaderRun(String address) throws IOException {
     this(address, UnaryOperator.identity());
   }
 
-  ReaderRun(String address, UnaryOperator<String> rewrite) throws IOException {
+  public ReaderRun(String address, UnaryOperator<String> rewrite) throws IOException {
     this(address, rewrite, null, "");
   }
 
@@ -93,15 +94,15 @@ final class ReaderRun implements AutoCloseable {
    *
    * @param withFacts false for an export of a release that stored none
    */
-  ReaderRun heir(String options, boolean withFacts) throws IOException {
+  public ReaderRun heir(String options, boolean withFacts) throws IOException {
     String address = SharedBroker.address(PinnedTopic.read(pinned).topic(), options);
     String facts = withFacts ? new KafkaSourceProvider().facts(pinned) : "";
     return new ReaderRun(address, UnaryOperator.identity(), this, facts);
   }
 
   /** A job from this one's export, on another topic. This one then stands where that begins. */
-  ReaderRun inMirror(String topic, String options, String landmarks, Consumer<String> notices)
-      throws IOException {
+  public ReaderRun inMirror(
+      String topic, String options, String landmarks, Consumer<String> notices) throws IOException {
     var provider = new KafkaSourceProvider();
     String address = SharedBroker.address(topic, options);
     String facts = provider.facts(pinned);
@@ -111,12 +112,12 @@ final class ReaderRun implements AutoCloseable {
     return new ReaderRun(address, UnaryOperator.identity(), backAt(found, batch), facts);
   }
 
-  String landmarks() throws IOException {
+  public String landmarks() throws IOException {
     return new KafkaSourceProvider().landmarks(pinned, positions());
   }
 
   /** Stops, and stands where an earlier checkpoint did. */
-  ReaderRun backAt(List<Position> positions, long nextBatch) throws IOException {
+  public ReaderRun backAt(List<Position> positions, long nextBatch) throws IOException {
     pause();
     cuts.add(positions);
     batch = nextBatch;
@@ -132,7 +133,7 @@ final class ReaderRun implements AutoCloseable {
   }
 
   /** Does what {@code takt delete} does on the brokers. */
-  void delete() throws IOException {
+  public void delete() throws IOException {
     pause();
     try (TopicIngest deleted = new TopicIngest(pinned, job.jobName(), job.jobId())) {
       deleted.forgetJob();
@@ -140,7 +141,7 @@ final class ReaderRun implements AutoCloseable {
   }
 
   /** A job whose source is stored as the last release did it. */
-  static ReaderRun ofVersion1(String topic) throws IOException {
+  public static ReaderRun ofVersion1(String topic) throws IOException {
     return new ReaderRun(
         SharedBroker.address(topic, "cuts=none"),
         pinned ->
@@ -150,19 +151,19 @@ final class ReaderRun implements AutoCloseable {
   }
 
   /** Stops, and goes on in a process that remembers nothing once it is reopened. */
-  void moveToAnotherWorker() throws IOException {
+  public void moveToAnotherWorker() throws IOException {
     close();
     source = new KafkaSourceProvider().open(pinned, job);
   }
 
-  ReaderRun inLanes(int count) throws IOException {
+  public ReaderRun inLanes(int count) throws IOException {
     lanes = count;
     reopen();
     return this;
   }
 
   /** Sets its readers' clock ahead. It still steps by the true time. */
-  ReaderRun ahead(Duration by) throws IOException {
+  public ReaderRun ahead(Duration by) throws IOException {
     pause();
     aheadMs = by.toMillis();
     reopen();
@@ -170,38 +171,38 @@ final class ReaderRun implements AutoCloseable {
   }
 
   /** Prolongs the moment in which its readers have not heard of a new partition. */
-  ReaderRun unaware() throws IOException {
+  public ReaderRun unaware() throws IOException {
     counts = false;
     reopen();
     return this;
   }
 
-  ReaderRun keeping(long bytes) throws IOException {
+  public ReaderRun keeping(long bytes) throws IOException {
     keptBytes = bytes;
     reopen();
     return this;
   }
 
-  long nextBatch() {
+  public long nextBatch() {
     return batch;
   }
 
   /** Shows its progress in its consumer group. */
-  ReaderRun report() throws IOException {
+  public ReaderRun report() throws IOException {
     source.committed(positions());
     return this;
   }
 
-  List<Position> positions() {
+  public List<Position> positions() {
     return cuts.get(cuts.size() - 1);
   }
 
   /** Starts a new attempt, with any new partitions. */
-  SourceReader reopen() throws IOException {
+  public SourceReader reopen() throws IOException {
     return reopenWith(source.partitions());
   }
 
-  SourceReader reopenWith(int partitions) throws IOException {
+  public SourceReader reopenWith(int partitions) throws IOException {
     pause();
     List<Position> from = new ArrayList<>(positions());
     IntStream.range(from.size(), partitions).mapToObj(source::start).forEach(from::add);
@@ -223,14 +224,14 @@ final class ReaderRun implements AutoCloseable {
   }
 
   /** Reads nothing more until it is reopened. */
-  void pause() throws IOException {
+  public void pause() throws IOException {
     for (SourceReader reader : readers) {
       reader.close();
     }
     readers.clear();
   }
 
-  ReaderRun until(int count) throws IOException, InterruptedException {
+  public ReaderRun until(int count) throws IOException, InterruptedException {
     while (records.size() < count) {
       step();
     }
@@ -238,32 +239,32 @@ final class ReaderRun implements AutoCloseable {
   }
 
   /** Starts a new attempt. */
-  ReaderRun recoverUntil(int count) throws IOException, InterruptedException {
+  public ReaderRun recoverUntil(int count) throws IOException, InterruptedException {
     reopen();
     return until(count);
   }
 
   /** Does what {@code takt reconnect} does. It goes on once it is reopened. */
-  ReaderRun reconnect(String options) throws IOException {
+  public ReaderRun reconnect(String options) throws IOException {
     String address = SharedBroker.address(PinnedTopic.read(pinned).topic(), options);
     return repinned(new KafkaSourceProvider().repin(pinned, address, job));
   }
 
-  ReaderRun repinned(String next) throws IOException {
+  public ReaderRun repinned(String next) throws IOException {
     pinned = next;
     moveToAnotherWorker();
     return this;
   }
 
   /** A source as release 2b5a7ad3 stored it. */
-  static String ofVersion5(String pinned) {
+  public static String ofVersion5(String pinned) {
     return pinned
         .replace("\"version\":6", "\"version\":5")
         .replaceFirst("(\"accepts_loss\":\\w+),\"topic_id\":\"[^\"]*\"", "$1");
   }
 
   /** Cuts every batch that has opened by now. */
-  ReaderRun untilNow() throws IOException, InterruptedException {
+  public ReaderRun untilNow() throws IOException, InterruptedException {
     long last = (System.currentTimeMillis() - originMs) / INTERVAL_MS;
     while (batch <= last) {
       step();
@@ -272,7 +273,7 @@ final class ReaderRun implements AutoCloseable {
   }
 
   /** Cuts batches until the first reader says what it waits for. */
-  String untilStuck() throws IOException, InterruptedException {
+  public String untilStuck() throws IOException, InterruptedException {
     SourceReader reader = readers.get(0);
     while (true) {
       if (reader.ready(batch)) {
@@ -285,14 +286,14 @@ final class ReaderRun implements AutoCloseable {
     }
   }
 
-  ReaderRun untilEnd() throws IOException, InterruptedException {
+  public ReaderRun untilEnd() throws IOException, InterruptedException {
     while (batch != Cut.ENDED) {
       step();
     }
     return this;
   }
 
-  void step() throws IOException, InterruptedException {
+  public void step() throws IOException, InterruptedException {
     Thread.sleep(Math.max(0, originMs + (batch + 1) * INTERVAL_MS - System.currentTimeMillis()));
     while (!readers.stream().allMatch(reader -> reader.ready(batch))) {
       woken.acquire();
@@ -321,7 +322,7 @@ final class ReaderRun implements AutoCloseable {
     batch = next;
   }
 
-  List<String> values() {
+  public List<String> values() {
     return records.stream().map(record -> record.split(" ", 3)[2]).toList();
   }
 

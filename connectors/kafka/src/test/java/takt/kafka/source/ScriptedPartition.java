@@ -39,76 +39,76 @@ import takt.kafka.KafkaConnection;
  * A reader of one partition on brokers that a test scripts. The test also sets the reader's clock,
  * on which batch 0 opens at {@link #ORIGIN_MS}. Broker 0 leads at first.
  */
-abstract class ScriptedPartition {
-  static final long ORIGIN_MS = 1_800_000_000_000L;
+public abstract class ScriptedPartition {
+  public static final long ORIGIN_MS = 1_800_000_000_000L;
   static final String HELD_UP = "the batch of a record that its broker held up";
 
-  final List<Long> timesMs = new CopyOnWriteArrayList<>();
-  final List<Long> batches = new ArrayList<>();
-  final AtomicLong clock = new AtomicLong(ORIGIN_MS);
-  final Set<Integer> askedForEnd = ConcurrentHashMap.newKeySet();
-  final AtomicInteger fetchesAtEnd = new AtomicInteger();
+  public final List<Long> timesMs = new CopyOnWriteArrayList<>();
+  public final List<Long> batches = new ArrayList<>();
+  public final AtomicLong clock = new AtomicLong(ORIGIN_MS);
+  public final Set<Integer> askedForEnd = ConcurrentHashMap.newKeySet();
+  public final AtomicInteger fetchesAtEnd = new AtomicInteger();
   final AtomicInteger askedForSettings = new AtomicInteger();
-  final AtomicInteger askedForProducers = new AtomicInteger();
-  volatile int producers;
-  volatile int epoch = 1;
-  volatile boolean probed;
-  volatile boolean pausesAll;
-  volatile int askedBytes = Integer.MAX_VALUE;
-  volatile int firstAskedBytesAtFive;
+  public final AtomicInteger askedForProducers = new AtomicInteger();
+  public volatile int producers;
+  public volatile int epoch = 1;
+  public volatile boolean probed;
+  public volatile boolean pausesAll;
+  public volatile int askedBytes = Integer.MAX_VALUE;
+  public volatile int firstAskedBytesAtFive;
 
   /** How many records broker 0 has, and how many are committed there, at most. */
-  volatile int stored = Integer.MAX_VALUE;
+  public volatile int stored = Integer.MAX_VALUE;
 
-  volatile int committed = Integer.MAX_VALUE;
+  public volatile int committed = Integer.MAX_VALUE;
 
   /** The offset at which a transaction is open. */
-  volatile int stable = Integer.MAX_VALUE;
+  public volatile int stable = Integer.MAX_VALUE;
 
   /** The stamps of records that the leader has yet to write. */
-  final BlockingQueue<Long> appending = new LinkedBlockingQueue<>();
+  public final BlockingQueue<Long> appending = new LinkedBlockingQueue<>();
 
   /** By broker, how far its clock is behind. Only Takt's brokers tell. */
-  final Map<Integer, Long> behindMs = new ConcurrentHashMap<>();
+  public final Map<Integer, Long> behindMs = new ConcurrentHashMap<>();
 
-  final AtomicInteger fetchesOfFollowers = new AtomicInteger();
-  volatile List<Integer> copies = FakeBrokers.COPIES;
+  public final AtomicInteger fetchesOfFollowers = new AtomicInteger();
+  public volatile List<Integer> copies = FakeBrokers.COPIES;
 
   /** The brokers that serve only the other brokers. */
-  final Set<Integer> hidden = ConcurrentHashMap.newKeySet();
+  public final Set<Integer> hidden = ConcurrentHashMap.newKeySet();
 
-  volatile boolean frozen;
-  volatile boolean fenced;
+  public volatile boolean frozen;
+  public volatile boolean fenced;
 
   /** Whether all records but the first are in one aborted transaction, with 100 of them. */
-  volatile boolean aborted;
+  public volatile boolean aborted;
 
-  volatile boolean paused;
+  public volatile boolean paused;
 
   /** Whether a paused broker does not even greet. */
-  volatile boolean outOfReach;
+  public volatile boolean outOfReach;
 
   /** By how much the reader's clock leaps during each fetch. */
-  volatile long fetchLeapMs;
+  public volatile long fetchLeapMs;
 
   /** How long each fetch takes, on the true clock. */
-  volatile long fetchTakesMs = 2;
+  public volatile long fetchTakesMs = 2;
 
   /** The same for every request. */
-  volatile long requestTakesMs;
+  public volatile long requestTakesMs;
 
   volatile boolean holdsRequest;
-  volatile TimestampType stamps = TimestampType.CREATE_TIME;
-  volatile Errors othersSay = Errors.NONE;
-  volatile Errors leaderSays = Errors.NONE;
+  public volatile TimestampType stamps = TimestampType.CREATE_TIME;
+  public volatile Errors othersSay = Errors.NONE;
+  public volatile Errors leaderSays = Errors.NONE;
 
   private Brokers brokers;
-  KafkaConnection connection;
+  public KafkaConnection connection;
   private String pinned;
-  Source source;
-  SourceReader reader;
-  Position at = new Position(0, 0, 0);
-  long batch;
+  public Source source;
+  public SourceReader reader;
+  public Position at = new Position(0, 0, 0);
+  public long batch;
 
   @BeforeEach
   void readOneRecord() throws Exception {
@@ -132,12 +132,13 @@ abstract class ScriptedPartition {
   }
 
   /** A topic with one partition, a grace of 50 ms and no stored cuts. */
-  static String pin(KafkaConnection connection, String topic, String topicId) throws IOException {
+  public static String pin(KafkaConnection connection, String topic, String topicId)
+      throws IOException {
     return pin(connection, topic, topicId, "");
   }
 
   /** From the next {@link #open} on. */
-  void takeBrokersForTakts() throws IOException {
+  public void takeBrokersForTakts() throws IOException {
     pinned = pin(connection, FakeBrokers.TOPIC, FakeBrokers.ID.toString(), "fake");
   }
 
@@ -173,13 +174,13 @@ abstract class ScriptedPartition {
   }
 
   /** As another worker, which knows nothing of the brokers yet. */
-  void open() throws IOException {
+  public void open() throws IOException {
     var job = new SourceContext("job", 1, 100, ReaderRun.Word.class, Set.of());
     source = new KafkaSourceProvider().open(pinned, job);
     reader = source.open(List.of(at), new ReaderContext(ORIGIN_MS, clock::get, () -> {}, 1));
   }
 
-  void startOver() throws IOException {
+  public void startOver() throws IOException {
     reader.close();
     source.close();
     at = new Position(0, 0, 0);
@@ -188,7 +189,7 @@ abstract class ScriptedPartition {
     open();
   }
 
-  void startStampedBy(TimestampType type) throws Exception {
+  public void startStampedBy(TimestampType type) throws Exception {
     stamps = type;
     startOver();
     awaitSettingHeard();
@@ -196,14 +197,14 @@ abstract class ScriptedPartition {
   }
 
   /** A reader has taken in a broker's answer by the time that it next fetches from it. */
-  void awaitSettingHeard() throws Exception {
+  public void awaitSettingHeard() throws Exception {
     int asked = askedForSettings.get();
     cutUntil(() -> askedForSettings.get() > asked, 0);
     askedBytes = 0;
     cutUntil(() -> askedBytes > 0, 0);
   }
 
-  void idle() throws Exception {
+  public void idle() throws Exception {
     clock.addAndGet(60_000);
     long nowBatch = batchOf(clock.get());
     // The leap looks like a stall. Only the wait after it is hurried, so that no answer looks slow.
@@ -214,52 +215,52 @@ abstract class ScriptedPartition {
   }
 
   /** Returns once the reader waits for the paused leader. */
-  void pause() throws Exception {
+  public void pause() throws Exception {
     paused = true;
     cutUntil(() -> holdsRequest, 0);
   }
 
-  static long batchOf(long timeMs) {
+  public static long batchOf(long timeMs) {
     return (timeMs - ORIGIN_MS) / 100;
   }
 
   /** The record comes as soon as the reader waits for it, or has closed its batch. */
-  void assertKeepsItsBatch(long sentMs) throws Exception {
+  public void assertKeepsItsBatch(long sentMs) throws Exception {
     cutUntil(() -> reader.isPatient() || batch > batchOf(sentMs));
     assertComesInItsBatch(sentMs);
   }
 
-  void assertKeepsItsBatchFor(long heldMs, long sentMs) throws Exception {
+  public void assertKeepsItsBatchFor(long heldMs, long sentMs) throws Exception {
     cutUntil(() -> reader.isPatient() || batch > batchOf(sentMs));
     cutUntil(() -> clock.get() > sentMs + heldMs, 100);
     assertComesInItsBatch(sentMs);
   }
 
-  void assertComesInItsBatch(long sentMs) throws Exception {
+  public void assertComesInItsBatch(long sentMs) throws Exception {
     int index = batches.size();
     timesMs.addAll(List.of(sentMs, clock.get()));
     cutUntil(() -> batches.size() > index);
     assertThat(batches.get(index)).as(HELD_UP).isEqualTo(batchOf(sentMs));
   }
 
-  void changeLeader() {
+  public void changeLeader() {
     epoch = 2;
     clock.addAndGet(2_500);
   }
 
   /** The clock runs, and no batch but the one that was open is closed. */
-  void assertWaitsFor(String what) throws Exception {
+  public void assertWaitsFor(String what) throws Exception {
     boolean byChoice = what.contains("producers");
     cutUntil(
         () -> (reader.waitingFor().contains(what) && reader.isPatient() == byChoice) || batch > 2);
     assertThat(batch).isLessThanOrEqualTo(2);
   }
 
-  void cutUntil(BooleanSupplier done) throws Exception {
+  public void cutUntil(BooleanSupplier done) throws Exception {
     cutUntil(done, 10);
   }
 
-  void cutUntil(BooleanSupplier done, long tickMs) throws Exception {
+  public void cutUntil(BooleanSupplier done, long tickMs) throws Exception {
     while (!done.getAsBoolean()) {
       if (reader.ready(batch)) {
         Cut cut = reader.read(batch, at, (offset, bytes, start, length) -> batches.add(batch));
@@ -277,7 +278,7 @@ abstract class ScriptedPartition {
     Brokers() throws IOException {}
 
     @Override
-    int epoch(int id) {
+    public int epoch(int id) {
       return id == 0 && stored < Integer.MAX_VALUE ? 1 : epoch;
     }
 
@@ -316,7 +317,7 @@ abstract class ScriptedPartition {
     }
 
     @Override
-    boolean isFenced(int id) {
+    public boolean isFenced(int id) {
       return id == 0 && fenced;
     }
 
@@ -331,7 +332,7 @@ abstract class ScriptedPartition {
     }
 
     @Override
-    PartitionData fetch(int id, FetchPartition asked) {
+    public PartitionData fetch(int id, FetchPartition asked) {
       askedBytes = asked.partitionMaxBytes();
       if (asked.fetchOffset() == 5 && firstAskedBytesAtFive == 0) {
         firstAskedBytesAtFive = asked.partitionMaxBytes();
@@ -370,7 +371,7 @@ abstract class ScriptedPartition {
     }
 
     @Override
-    ListOffsetsPartitionResponse end(int id, int askedEpoch, boolean ofLog) {
+    public ListOffsetsPartitionResponse end(int id, int askedEpoch, boolean ofLog) {
       sitOutPause(id);
       if (id == askedEpoch - 1) {
         askedForEnd.add(id);

@@ -22,6 +22,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
+import takt.kafka.source.cuts.CutEntry;
+import takt.kafka.source.cuts.CutRules;
+import takt.kafka.source.cuts.PartitionSealer;
+import takt.kafka.source.cuts.Seal;
+import takt.kafka.source.cuts.TopicOrigin;
+import takt.kafka.source.fetch.Cursor;
+import takt.kafka.source.fetch.CursorTest;
+import takt.kafka.source.fetch.DueRecords;
+import takt.kafka.source.fetch.Fetches;
+import takt.kafka.source.fetch.TopicRecord;
+import takt.kafka.source.fetch.Unpacker;
 import takt.testsupport.Fuzzer;
 
 /** Mangles what a source fetches. */

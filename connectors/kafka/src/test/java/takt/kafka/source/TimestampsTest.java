@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.kafka.BrokerRequests;
 import takt.kafka.SharedBroker;
+import takt.kafka.source.ends.ClockCheck;
 
 /** Whose timestamps an input topic has, and what its submit says of them. */
 @Timeout(120)

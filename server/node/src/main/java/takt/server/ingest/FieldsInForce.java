@@ -8,7 +8,7 @@ import takt.connectors.format.InputField;
 import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
-import takt.kafka.source.TopicLayout;
+import takt.kafka.source.schemas.TopicLayout;
 import takt.server.job.InputFields;
 
 /**

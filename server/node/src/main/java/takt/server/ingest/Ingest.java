@@ -25,7 +25,7 @@ import takt.kafka.ingest.AppendedRecords;
 import takt.kafka.ingest.KeyedRequest;
 import takt.kafka.ingest.RequestAppender;
 import takt.kafka.source.TopicIngest;
-import takt.kafka.source.TopicLayout;
+import takt.kafka.source.schemas.TopicLayout;
 import takt.server.http.HttpError;
 import takt.server.http.HttpRoutes;
 import takt.server.http.Request;

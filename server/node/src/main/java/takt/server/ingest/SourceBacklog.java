@@ -13,7 +13,7 @@ import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.kafka.source.TopicIngest;
-import takt.kafka.source.TopicLayout;
+import takt.kafka.source.schemas.TopicLayout;
 
 /**
  * How many records wait for one source of a job, as last measured, and since taken in. Thread-safe.

@@ -19,7 +19,7 @@ import takt.engine.job.Code;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobSpec;
 import takt.kafka.KafkaAddress;
-import takt.kafka.source.TopicLayout;
+import takt.kafka.source.schemas.TopicLayout;
 
 /**
  * The fields that one revision of a job reads from a topic, as {@link Code#inputFields} keeps them.
