@@ -71,7 +71,7 @@ def judge_damage(findings: Findings, key: str, submit: Submit) -> None:
 
 
 def judge_kept_input(findings: Findings, next_batch: int, rows: list[Row], kept: set[Place]) -> None:
-    """An heir would begin at `next_batch`. The rows were committed before the log was seen to have `kept`."""
+    """A restored job would begin at `next_batch`. The rows were committed before the log was seen to have `kept`."""
     needed = [(row.partition, row.offset) for row in rows if row.batch >= next_batch]
     gone = [place for place in needed if place not in kept]
     findings.require((76,), needed and not gone,

@@ -64,7 +64,7 @@ def state_from_the_archive(site: Site, findings: Findings) -> None:
 
 
 def archive_behind(site: Site, findings: Findings) -> None:
-    """No input that an heir needs is trimmed while the store is frozen. Then every worker loses its disk."""
+    """No input that a restored job needs is trimmed while the store is frozen. Then every worker loses its disk."""
     job, store = _trimmed_job(site, findings, "behind"), _store(site)
     store.process.send_signal(signal.SIGSTOP)
     for _ in range(CHECKPOINTS):  # A state that does not change keeps its older checkpoint, and so its input.
@@ -80,10 +80,10 @@ def archive_behind(site: Site, findings: Findings) -> None:
     site.up()
     name = job.name
     if not job.reaches("committed_batch", job.status()["committed_batch"] + 1, seconds=45):
-        # The archive never got the lineage of its outage, so only an heir can go on.
+        # The archive never got the lineage of its outage, so only a restored job can go on.
         findings.require((48,), until(lambda: "lineage" in job.standing()),
                          f"the job does not say what it lacks: {job.standing()}")
-        name = "behind-heir"
+        name = "behind-restored"
         job.must("submit", "--from", _archive(job), *job.source(), *job.sink(), name=name, promises=(72, 76))
     _end_exact(job, name, first)
 

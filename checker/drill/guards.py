@@ -32,7 +32,7 @@ def refusals(site: Site, findings: Findings) -> None:
     for index, line in enumerate(WRONG_SETTINGS):
         cases[line.split("=")[0]] = source_with(job, f"wrong{index}", line)
     for file, text in (("short.csv", b"id,account\n1,2\n"), ("wide.jsonl", '{"id":1}\n'.encode("utf-16")),
-                       ("sheet.xlsx", b"PK")):
+                       ("buffer-segment.xlsx", b"PK")):
         folder = site.folder / f"files{len(cases)}"
         folder.mkdir()
         (folder / file).write_bytes(text)

@@ -4,7 +4,7 @@ import time
 
 from .account import Account
 from .answers import judge_hold
-from .changes import compare_with_heir, exported, look_back
+from .changes import compare_with_restored_job, exported, look_back
 from .findings import Findings, until
 from .limits import TRAP_CENTS
 from .site import Site
@@ -70,4 +70,4 @@ def skipped_record(site: Site, findings: Findings) -> None:
         export = exported(job, "skipped.export")
         job.must("resume", promises=(34,))
         job.must_move((15,), "after its record was skipped")
-        look_back(job, compare_with_heir(job, *export))
+        look_back(job, compare_with_restored_job(job, *export))

@@ -36,13 +36,13 @@ def take_over(site: Site, findings: Findings) -> None:
         findings.insist((54,), not (unready := site.revive()), f"on the old folders, {unready} are not ready")
         running.must_move((54,), "on this build")
         stopped.must("submit", "--from", export, *stopped.source(accept="unchecked_export"), "--sink", "store",
-                     *stopped.option_words(), name="heir", promises=(54,))
+                     *stopped.option_words(), name="restored", promises=(54,))
         stopped.must("resume", promises=(54,))
         stopped.must_move((54,), "on this build")
     running.finish((54,))
     stopped.drain((54,))
-    stopped.reaches("committed_batch", stopped.status()["committed_batch"], "heir")
-    stopped.finish((54,), View("the job from the last release's export", stopped.rows("heir"), (37,), first))
+    stopped.reaches("committed_batch", stopped.status()["committed_batch"], "restored")
+    stopped.finish((54,), View("the job from the last release's export", stopped.rows("restored"), (37,), first))
 
 
 def one_node_at_a_time(site: Site, findings: Findings) -> None:

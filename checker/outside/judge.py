@@ -5,7 +5,7 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import chain
 from pathlib import Path
 
-from . import inputs, leaders, outputs, pair, remade_judge, retention_judge, side_judge
+from . import inputs, leaders, outputs, pair, recomputed_judge, retention_judge, side_judge
 from .fraud import BATCH_MS
 from .gate.judge import judge_gate
 from .record import (BACKFILL_JOB, JOBS, KAFKA_JOB, SHARDED_TOPICS, SINK_TOPICS, STORE_JOB, Entry,
@@ -22,7 +22,7 @@ def judge(folder: Path, timing_binds: bool) -> Verdict:
         for part in (pool.submit(_judge_kafka_job, folder), pool.submit(_judge_store_job, folder),
                      pool.submit(side_judge.judge_timed_job, folder), pool.submit(side_judge.judge_fit_job, folder),
                      pool.submit(_judge_leaders, folder), pool.submit(_judge_run, folder, timing_binds),
-                     pool.submit(side_judge.judge_tally_job, folder), pool.submit(remade_judge.judge_remade, folder),
+                     pool.submit(side_judge.judge_tally_job, folder), pool.submit(recomputed_judge.judge_recomputed, folder),
                      pool.submit(retention_judge.judge_brief_job, folder),
                      *(pool.submit(judge_gate, gate) for gate in folder.glob("gate"))):
             verdict.include(part.result())

@@ -10,7 +10,7 @@ from typing import Iterable
 from outside import pair, refit, tally, timed
 from outside.fraud import BATCH_MS, Transaction, decode
 from outside.outputs import COLUMNS, Expected, Input, plain_loop
-from outside.record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, HEIR_BATCHES, KAFKA_JOB, PAIR_JOB,
+from outside.record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, RESTORED_JOB_BATCHES, KAFKA_JOB, PAIR_JOB,
                             REPLAYED_JOBS, STORE_JOB, TALLY_JOB, TIMED_JOB, Entry, times_of)
 from outside.traffic import Traffic
 
@@ -46,7 +46,7 @@ def write(folder: Path) -> None:
     jobs += [_timed_job(folder, inputs), _fit_job(folder, inputs), _tally_job(folder, inputs),
              _brief_job(folder, inputs), _pair_job(folder, inputs)]
     shutil.copy(folder / f"{STORE_JOB}.input", folder / "small.input")
-    _remade(folder)
+    _recomputed(folder)
     _json(folder / "steering", [{"job": TIMED_JOB, "verb": "upgrade", "status": 0},
                                 {"job": TALLY_JOB, "verb": "upgrade", "status": 0},
                                 {"job": TALLY_JOB, "verb": "downgrade", "status": 1, "answer": "refused"},
@@ -133,14 +133,14 @@ def _brief_job(folder: Path, inputs: list[Input]) -> Entry:
     return job
 
 
-def _remade(folder: Path) -> None:
+def _recomputed(folder: Path) -> None:
     for job in REPLAYED_JOBS:
         batches = [line.split(",")[:3] for line in (folder / f"{job}.batches.final").read_text().splitlines()[1:]]
         rows = [",".join([*cells, str(int(cells[0]) // 150)]) for cells in batches]
         _text(folder / f"{job}.replay", ["header", *rows])
         for kind in ("batches", "replay"):
-            _text(folder / f"export-{job}.{kind}", ["header", *rows[10:10 + HEIR_BATCHES]])
-    _json(folder / "heirs", ({"job": job, "export": f"export-{job}", "first_batch": 10} for job in EXPORTED_JOBS))
+            _text(folder / f"export-{job}.{kind}", ["header", *rows[10:10 + RESTORED_JOB_BATCHES]])
+    _json(folder / "restoreds", ({"job": job, "export": f"export-{job}", "first_batch": 10} for job in EXPORTED_JOBS))
 
 
 def _request(kind: str, url: str, at_ms: int, body: str, answer: Entry) -> Entry:

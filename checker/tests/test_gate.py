@@ -133,7 +133,7 @@ class DoctoredGate(unittest.TestCase):
         self.record["steering"][1]["status"] = 124
         self.caught(1, "did not end")
 
-    def test_a_lost_cluster_that_goes_on_or_an_heir_that_differs(self) -> None:
+    def test_a_lost_cluster_that_goes_on_or_a_restored_job_that_differs(self) -> None:
         self.record["0.job.json"][0]["state"] = "running"
         self.caught(7, "the cluster that woke is running")
         self.record["0.decisions"][-1]["limit"] = 5000
@@ -141,7 +141,7 @@ class DoctoredGate(unittest.TestCase):
         self.record["1.decisions"][0]["count"] = 1
         self.caught(7, "on cluster 1")
         self.record["calls"][4]["status"] = 504
-        self.caught(7, "heir 2 decided no new call")
+        self.caught(7, "restored job 2 decided no new call")
         self.record["calls"][2]["status"] = 504
         self.caught(7, "while the store was away")
 

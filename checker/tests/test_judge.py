@@ -232,7 +232,7 @@ class DoctoredRecords(unittest.TestCase):
     def test_a_replay_or_an_exports_job_that_differs_or_ends_early_is_found(self) -> None:
         files = ["check-kafka.replay", "export-check-timed.batches", "export-check-timed.replay"]
         self.expect(1, files, replace(rb"\b[0-9a-f]{16}\b", b"0123456789abcdef"))
-        self.expect(1, ["check-fit.replay", "heirs"], lambda lines: lines[:-1])
+        self.expect(1, ["check-fit.replay", "restoreds"], lambda lines: lines[:-1])
 
     def test_a_row_that_one_of_two_sinks_lacks_or_repeats_is_found(self) -> None:
         for edit in (drop, duplicate):

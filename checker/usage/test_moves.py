@@ -43,7 +43,7 @@ class Exports(ClusterTest):
 
     def test_a_damaged_export_or_other_input_starts_nothing(self) -> None:
         export, _ = self.export("whole")
-        submit = ("submit", "--cluster", self.folder, "--name", "heir", "--from")
+        submit = ("submit", "--cluster", self.folder, "--name", "restored", "--from")
         self.assertEqual(1, takt(*submit, export, "--source", SOURCE.replace("900", "901")).returncode)
         for index, (name, harm) in enumerate((name, harm) for name in ("checkpoint", "state")
                                              for harm in (damage.flip_bit, damage.remove)):
@@ -52,7 +52,7 @@ class Exports(ClusterTest):
                 result = takt(*submit, copy, "--source", SOURCE)
                 self.assertEqual(1, result.returncode)
                 self.assertNotIn("\tat ", result.stderr)
-        self.assertNotIn("heir", [job["name"] for job in status_of(TAKT, self.folder)["jobs"]])
+        self.assertNotIn("restored", [job["name"] for job in status_of(TAKT, self.folder)["jobs"]])
 
     def test_a_replay_gives_the_rows_that_were_discarded_and_refuses_changed_input(self) -> None:
         source, expected = self.messy_files("replayed")

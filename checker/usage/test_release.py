@@ -135,12 +135,12 @@ class FirstRelease(ClusterTest):
                 self.require_sink(name, expected, last)
 
     def test_an_export_goes_on_in_its_jobs_sink(self) -> None:
-        heir = ["--name", "heir", "--from", str(self.scratch / "export"), "--source", SOURCE, "--sink"]
-        refused = takt("submit", "--cluster", self.folder, *heir, self.new.address("heirloom"))
+        restored_job = ["--name", "restored", "--from", str(self.scratch / "export"), "--source", SOURCE, "--sink"]
+        refused = takt("submit", "--cluster", self.folder, *restored_job, self.new.address("heirloom"))
         self.assertEqual(1, refused.returncode)
         self.assertIn("accept=unchecked_export", refused.stderr)
-        self.ok("submit", *heir, self.new.address("heirloom", accept="unchecked_export"))
-        self.require_sink("heirloom", self.expected("stopped"), self.finish("heir"))
+        self.ok("submit", *restored_job, self.new.address("heirloom", accept="unchecked_export"))
+        self.require_sink("heirloom", self.expected("stopped"), self.finish("restored"))
 
     def test_a_job_on_a_topic_answers_each_record_once(self) -> None:
         self.produce()
@@ -166,9 +166,9 @@ class ThirdRelease(FirstRelease):
 
     def test_an_export_goes_on_in_its_jobs_sink(self) -> None:
         """From this release on, an export has the facts by which its sink is checked."""
-        self.ok("submit", "--name", "heir", "--from", str(self.scratch / "export"), "--source", SOURCE,
+        self.ok("submit", "--name", "restored", "--from", str(self.scratch / "export"), "--source", SOURCE,
                 "--sink", self.new.address("heirloom"))
-        self.require_sink("heirloom", self.expected("stopped"), self.finish("heir"))
+        self.require_sink("heirloom", self.expected("stopped"), self.finish("restored"))
 
 
 class FourthRelease(ThirdRelease):

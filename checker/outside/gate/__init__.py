@@ -1,1 +1,1 @@
-"""A payment gateway's job, with its callers, its archive and its heirs."""
+"""A payment gateway's job, with its callers, its archive and its restored jobs."""

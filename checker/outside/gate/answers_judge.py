@@ -46,7 +46,7 @@ def judge_answers(verdict: Verdict, log: dict[Place, Message], truth: Truth, cal
     for call in calls:
         key, status, due = call["key"], call["status"], truth.rows.get(places.get(call["body"], (-1, -1)))
         said = f"{call['url']} answered {key} at {call['answered_ms']} with {status} {call['answer']}"
-        # An heir has no job until its submit, a job does not run during an upgrade, and tokens are judged apart.
+        # A restored job has no job until its submit, a job does not run during an upgrade, and tokens are judged apart.
         if status not in (*OPEN, 401, 409, 429, *[404] * bool(call["site"]), *(_flaw(call, bodies) or (200, 410))):
             verdict.breach(6, said)
         elif status == 410 and not (due and due.row["batch"] < jobs[call["site"]]["first_batch"]):
@@ -69,7 +69,7 @@ def judge_answers(verdict: Verdict, log: dict[Place, Message], truth: Truth, cal
 
 
 def judge_looks(verdict: Verdict, truth: Truth, looks: list[Entry], calls: list[Entry]) -> None:
-    """A state is held only against the answers of its own cluster, since an heir begins further back."""
+    """A state is held only against the answers of its own cluster, since a restored job begins further back."""
     latest_before = {site: _latest_batch(call for call in calls if call["site"] == site)
                      for site in {look["site"] for look in looks}}
     ever = {frozenset(truth.counters(batch).items()) for batch in (-1, *truth.records)}

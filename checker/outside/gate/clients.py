@@ -21,7 +21,7 @@ PERIOD_SECONDS, BURST_SECONDS = 90, 30
 
 
 class Site(NamedTuple):
-    """The first cluster has the number 0, and those of the heirs follow."""
+    """The first cluster has the number 0, and those of the restored jobs follow."""
 
     number: int
     cluster: Cluster

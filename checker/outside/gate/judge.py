@@ -164,7 +164,7 @@ def _judge_ending(verdict: Verdict, steering: list[Entry], calls: list[Entry], j
     for site, job in enumerate(jobs[1:], 1):
         decided = sum(call["site"] == site for call in fresh)
         if not decided:
-            verdict.breach(7, f"heir {site} decided no new call")
-        verdict.note(7, f"heir {site} began at batch {job['first_batch']:,}, was on time"
+            verdict.breach(7, f"restored job {site} decided no new call")
+        verdict.note(7, f"restored job {site} began at batch {job['first_batch']:,}, was on time"
                         f" {(at_ms['restored', site] - at_ms['restore', site]) / 1000:.0f} s after its submit began,"
                         f" and decided {decided:,} new calls")

@@ -196,7 +196,8 @@ final class BlockPrefetcher {
       noticeMissing(missing.get(0));
     } else if (follower.stalledMs() >= NOTICE_AFTER_MS) {
       notice(
-          "waiting for the commit log, which is out of reach; 'takt status' shows which nodes are down");
+          "waiting for the commit log, which is out of reach; 'takt status' shows which nodes are"
+              + " down");
     }
   }
 
@@ -234,12 +235,12 @@ final class BlockPrefetcher {
   }
 
   private void noticeMissing(BlockId block) {
-    String remaking = blocks.remaking(block);
+    String recomputing = blocks.recomputing(block);
     notice(
         "waiting for block "
             + block
             + ", of which no worker in reach has a copy"
-            + (remaking.isEmpty() ? "; start the workers that are down" : ". " + remaking));
+            + (recomputing.isEmpty() ? "; start the workers that are down" : ". " + recomputing));
   }
 
   private void notice(String text) {

@@ -147,7 +147,8 @@ public final class TaktClient implements AutoCloseable {
     try {
       return Waits.get(standstills.ask(brief.leader())).about(job);
     } catch (UnavailableException e) {
-      return "The metastore does not answer. Check with 'takt status' that most of its members run.";
+      return "The metastore does not answer. Check with 'takt status' that most of its members"
+          + " run.";
     }
   }
 
@@ -419,7 +420,10 @@ public final class TaktClient implements AutoCloseable {
     delete(name, Set.of());
   }
 
-  /** Likewise, but lets Takt's brokers trim that input, so that the archive may give no heir. */
+  /**
+   * Likewise, but lets Takt's brokers trim that input, so that the archive may give no restored
+   * job.
+   */
   public void deleteAndFreeInput(String name) {
     delete(name, Set.of(DeleteOption.FREE_INPUT));
   }

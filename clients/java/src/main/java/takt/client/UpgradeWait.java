@@ -7,7 +7,7 @@ import takt.engine.log.Head;
 
 /**
  * Tells when an upgrade that the leader has stored is done: no batch is left for the code before
- * it, and an heir would run the new code too.
+ * it, and a restored job would run the new code too.
  *
  * @param before the job before the request
  */

@@ -254,9 +254,9 @@ public final class BrokerRequests implements Closeable {
    * a leader takes writes. For topics that Takt writes. Does not wait, and may be called often.
    */
   public void passLeadOn(int partition) {
-    Node heir = standIn(partition);
-    if (heir != null) {
-      leadMover.move(partition, heir);
+    Node restoredJob = standIn(partition);
+    if (restoredJob != null) {
+      leadMover.move(partition, restoredJob);
     }
   }
 

@@ -39,11 +39,11 @@ import takt.runtime.DamagedDataException;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.LocalRun;
-import takt.runtime.Parcel;
 import takt.runtime.Program;
 import takt.runtime.Programs;
 import takt.runtime.Routing;
 import takt.runtime.RowReader;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.testsupport.Fuzzer;
@@ -217,7 +217,7 @@ class RuntimeFuzzTest {
     }
   }
 
-  static Stream<Arguments> parcels() {
+  static Stream<Arguments> shuffleBuffers() {
     return Stream.of(
         Arguments.of(Named.of("keyed records", KEYED), 1),
         Arguments.of(Named.of("rows for a table", LOOKING_UP), 1),
@@ -225,24 +225,27 @@ class RuntimeFuzzTest {
   }
 
   @ParameterizedTest
-  @MethodSource("parcels")
-  void aMangledParcelGivesRecordsOrDamage(Job job, int stage) throws IOException {
+  @MethodSource("shuffleBuffers")
+  void aMangledShuffleBufferGivesRecordsOrDamage(Job job, int stage) throws IOException {
     Program program = Programs.compile(job, Map.of());
     Step step = new Step(0, 100, program.firstCarry(), Map.of());
-    List<byte[]> parcels;
+    List<byte[]> shuffleBuffers;
     try (Lane lane = newLane(program)) {
       StageResult before = runUpTo(stage, lane, step);
-      parcels = before.parcels().stream().map(each -> ByteBufUtil.getBytes(each.bytes())).toList();
+      shuffleBuffers =
+          before.shuffleBuffers().stream().map(each -> ByteBufUtil.getBytes(each.bytes())).toList();
       release(before);
     }
-    assertThat(parcels).isNotEmpty();
-    for (byte[] whole : parcels) {
+    assertThat(shuffleBuffers).isNotEmpty();
+    for (byte[] whole : shuffleBuffers) {
       Fuzzer.Decoder run =
           bytes -> {
-            List<Parcel> arriving =
-                parcels.stream()
+            List<ShuffleBuffer> arriving =
+                shuffleBuffers.stream()
                     .map(
-                        each -> new Parcel(0, Unpooled.wrappedBuffer(each == whole ? bytes : each)))
+                        each ->
+                            new ShuffleBuffer(
+                                0, Unpooled.wrappedBuffer(each == whole ? bytes : each)))
                     .toList();
             try (Lane lane = newLane(program)) {
               release(runUpTo(stage, lane, step));
@@ -257,7 +260,7 @@ class RuntimeFuzzTest {
     StageResult result = lane.runFirst(step, sinks -> sell(sinks.apply(0)));
     for (int next = 1; next < stage; next++) {
       StageResult before = result;
-      result = lane.run(step, next, before.parcels());
+      result = lane.run(step, next, before.shuffleBuffers());
       release(before);
     }
     return result;
@@ -282,7 +285,7 @@ class RuntimeFuzzTest {
 
   private static void release(StageResult result) {
     result.rows().release();
-    result.parcels().forEach(parcel -> parcel.bytes().release());
+    result.shuffleBuffers().forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
   }
 
   private static byte[] seal(byte[] body) {

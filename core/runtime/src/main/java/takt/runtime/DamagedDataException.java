@@ -1,6 +1,9 @@
 package takt.runtime;
 
-/** Rows, a chunk or a parcel are not what a lane writes, or are of a version it does not know. */
+/**
+ * Rows, a chunk or a shuffle buffer are not what a lane writes, or are of a version it does not
+ * know.
+ */
 public final class DamagedDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

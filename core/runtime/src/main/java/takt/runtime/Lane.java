@@ -51,32 +51,34 @@ public interface Lane extends AutoCloseable {
   /** Runs stage 0. The input is not called if the step does not read the source. */
   StageResult runFirst(Step step, Input input) throws IOException;
 
-  /** Runs a later stage on all its parcels. The caller still owns them. */
-  StageResult run(Step step, int stage, List<Parcel> parcels);
+  /** Runs a later stage on all its shuffle buffers. The caller still owns them. */
+  StageResult run(Step step, int stage, List<ShuffleBuffer> shuffleBuffers);
 
   /**
-   * Sorts anew the records of kept parcels, which any lanes made in one stage of one batch. It
-   * drops those whose key group goes to {@link Routing#NOWHERE}. The caller still owns the parcels,
-   * and owns the results.
+   * Sorts anew the records of kept shuffle buffers, which any lanes made in one stage of one batch.
+   * It drops those whose key group goes to {@link Routing#NOWHERE}. The caller still owns the
+   * shuffle buffers, and owns the results.
    */
-  List<Parcel> reroute(long batch, List<Parcel> kept, Routing routing);
+  List<ShuffleBuffer> reroute(long batch, List<ShuffleBuffer> kept, Routing routing);
 
   /**
    * Runs a stage's second round, in which this lane helps with hot keys. Every helper must run it
-   * if any lane has {@linkplain StageResult#setAside set aside} parcels for the stage. It touches
-   * no state, so later batches may have run the stage before.
+   * if any lane has {@linkplain StageResult#setAside set aside} shuffle buffers for the stage. It
+   * touches no state, so later batches may have run the stage before.
    *
    * <p>All that it makes is the work of the keys' owners, and would be made again by a replay of
    * their key groups. So it must not be kept for a recovery, and an owner's batch must count as not
    * kept.
    *
-   * @param parcels those set aside by the stage before, and those handed out by this stage. The
-   *     caller still owns them.
+   * @param shuffleBuffers those set aside by the stage before, and those handed out by this stage.
+   *     The caller still owns them.
    */
-  StageResult runSplit(Step step, int stage, List<Parcel> parcels);
+  StageResult runSplit(Step step, int stage, List<ShuffleBuffer> shuffleBuffers);
 
-  /** Like {@link #reroute}, for parcels that were set aside. They go to the present helpers. */
-  List<Parcel> rerouteAside(long batch, List<Parcel> kept);
+  /**
+   * Like {@link #reroute}, for shuffle buffers that were set aside. They go to the present helpers.
+   */
+  List<ShuffleBuffer> rerouteAside(long batch, List<ShuffleBuffer> kept);
 
   /** Says that batches up to this one will never be undone. */
   void committed(long batch);

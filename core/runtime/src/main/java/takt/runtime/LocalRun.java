@@ -186,17 +186,17 @@ public final class LocalRun implements AutoCloseable {
     Advance advance;
     try {
       for (int stage = 0; stage < program.stages(carry).size(); stage++) {
-        Map<Integer, List<Parcel>> parcels = byLane(sum.forNext);
-        List<Parcel> aside = new ArrayList<>(sum.setAside);
+        Map<Integer, List<ShuffleBuffer>> shuffleBuffers = byLane(sum.forNext);
+        List<ShuffleBuffer> aside = new ArrayList<>(sum.setAside);
         sum.beginStage();
         for (int i = 0; i < lanes.size(); i++) {
           sum.add(
               stage == 0
                   ? lanes.get(i).runFirst(step, share(partitions, input, i))
-                  : lanes.get(i).run(step, stage, parcels.getOrDefault(i, List.of())));
+                  : lanes.get(i).run(step, stage, shuffleBuffers.getOrDefault(i, List.of())));
         }
         aside.addAll(sum.handedOut);
-        for (Map.Entry<Integer, List<Parcel>> its : byLane(aside).entrySet()) {
+        for (Map.Entry<Integer, List<ShuffleBuffer>> its : byLane(aside).entrySet()) {
           sum.add(lanes.get(its.getKey()).runSplit(step, stage, its.getValue()));
         }
       }
@@ -206,7 +206,7 @@ public final class LocalRun implements AutoCloseable {
       assignGroups();
       throw e;
     } finally {
-      sum.parcels.forEach(parcel -> parcel.bytes().release());
+      sum.shuffleBuffers.forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
     }
     carry = advance.carry();
     lanes.forEach(lane -> lane.committed(step.batch()));
@@ -214,8 +214,8 @@ public final class LocalRun implements AutoCloseable {
     return sum.finish(step.batch(), advance);
   }
 
-  private static Map<Integer, List<Parcel>> byLane(List<Parcel> parcels) {
-    return parcels.stream().collect(Collectors.groupingBy(Parcel::lane));
+  private static Map<Integer, List<ShuffleBuffer>> byLane(List<ShuffleBuffer> shuffleBuffers) {
+    return shuffleBuffers.stream().collect(Collectors.groupingBy(ShuffleBuffer::lane));
   }
 
   private Lane.Input share(int[] partitions, Input input, int lane) {
@@ -303,14 +303,14 @@ public final class LocalRun implements AutoCloseable {
 
   /** A batch's results so far. */
   private final class Sum {
-    final List<Parcel> parcels = new ArrayList<>();
+    final List<ShuffleBuffer> shuffleBuffers = new ArrayList<>();
     final List<Long> workDigests = new ArrayList<>();
     final ByteArrayOutputStream rows = new ByteArrayOutputStream();
 
     // Of the stage under way.
-    final List<Parcel> forNext = new ArrayList<>();
-    final List<Parcel> setAside = new ArrayList<>();
-    final List<Parcel> handedOut = new ArrayList<>();
+    final List<ShuffleBuffer> forNext = new ArrayList<>();
+    final List<ShuffleBuffer> setAside = new ArrayList<>();
+    final List<ShuffleBuffer> handedOut = new ArrayList<>();
 
     byte[] partial = {};
     long records;
@@ -330,8 +330,8 @@ public final class LocalRun implements AutoCloseable {
     }
 
     void add(StageResult result) {
-      parcels.addAll(result.allParcels());
-      forNext.addAll(result.parcels());
+      shuffleBuffers.addAll(result.allShuffleBuffers());
+      forNext.addAll(result.shuffleBuffers());
       setAside.addAll(result.setAside());
       handedOut.addAll(result.handedOut());
       rows.writeBytes(take(result.rows()));

@@ -52,8 +52,8 @@ public interface Program {
   int slices();
 
   /**
-   * Whether some key groups can be replayed from the others' kept parcels. They cannot if the job
-   * reads a broadcast table, whose copies are made from the state of all groups.
+   * Whether some key groups can be replayed from the others' kept shuffle buffers. They cannot if
+   * the job reads a broadcast table, whose copies are made from the state of all groups.
    */
   boolean replaysInPart();
 

@@ -126,7 +126,7 @@ public final class RowTable {
     view.show(row, shape.columns(), shape.hasPlaces());
   }
 
-  /** Packs the rows that a stretch of an array names, in that order. */
+  /** Packs the rows that a range of an array names, in that order. */
   public void write(int[] rows, int from, int to, ByteWriter out) {
     while (from < to) {
       int end = from + 1;

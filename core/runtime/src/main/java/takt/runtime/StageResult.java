@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  * What a lane made in one stage of one batch. The caller owns the buffers. Digests are sums over
  * records, so that their totals over all lanes do not depend on placement.
  *
- * @param parcels for the next stage
+ * @param shuffleBuffers for the next stage
  * @param setAside records of hot keys, for the next stage's {@linkplain Lane#runSplit second round}
  * @param handedOut for this stage's second round; not empty if this lane owns a key that is split
  * @param splitKeys names the keys of this lane that senders have split
@@ -24,9 +24,9 @@ import java.util.stream.Stream;
  *     came, or {@link Long#MAX_VALUE}
  */
 public record StageResult(
-    List<Parcel> parcels,
-    List<Parcel> setAside,
-    List<Parcel> handedOut,
+    List<ShuffleBuffer> shuffleBuffers,
+    List<ShuffleBuffer> setAside,
+    List<ShuffleBuffer> handedOut,
     long[] splitKeys,
     ByteBuf rows,
     long records,
@@ -39,10 +39,10 @@ public record StageResult(
     long outputDigest,
     byte[] partial,
     long nextBatch) {
-  /** The parcels of all three kinds. */
-  public List<Parcel> allParcels() {
+  /** The shuffle buffers of all three kinds. */
+  public List<ShuffleBuffer> allShuffleBuffers() {
     return setAside.isEmpty() && handedOut.isEmpty()
-        ? parcels
-        : Stream.of(parcels, setAside, handedOut).flatMap(List::stream).toList();
+        ? shuffleBuffers
+        : Stream.of(shuffleBuffers, setAside, handedOut).flatMap(List::stream).toList();
   }
 }

@@ -299,9 +299,9 @@ class BorrowedStateTest implements Lender {
                 sink.accept(number * records + i, line, 0, line.length);
               }
             });
-    StageResult keyed = on.run(step, 1, read.parcels());
+    StageResult keyed = on.run(step, 1, read.shuffleBuffers());
     for (StageResult result : List.of(read, keyed)) {
-      result.allParcels().forEach(parcel -> parcel.bytes().release());
+      result.allShuffleBuffers().forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
       result.rows().release();
     }
     return List.of(keyed.workDigest(), keyed.outputDigest());

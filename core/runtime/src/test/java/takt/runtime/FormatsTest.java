@@ -213,9 +213,9 @@ class FormatsTest {
     lane.discardRows();
     Step step = new Step(0, 100, new byte[0], Map.of());
     StageResult first = lane.runFirst(step, input(List.of(INPUT)));
-    StageResult second = lane.run(step, 1, first.parcels());
-    first.parcels().forEach(parcel -> parcel.bytes().release());
-    second.parcels().forEach(parcel -> parcel.bytes().release());
+    StageResult second = lane.run(step, 1, first.shuffleBuffers());
+    first.shuffleBuffers().forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
+    second.shuffleBuffers().forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
     assertThat(first.rows().isReadable() || second.rows().isReadable()).isFalse();
     assertThat(first.outputDigest() + second.outputDigest())
         .isEqualTo(run.batch(INPUT).outputDigest());
@@ -232,19 +232,20 @@ class FormatsTest {
   }
 
   @Test
-  void damagedParcelsAreReportedOrStayInBounds() throws IOException {
+  void damagedShuffleBuffersAreReportedOrStayInBounds() throws IOException {
     Step step = new Step(0, 100, new byte[0], Map.of());
     for (List<String> lines :
         List.of(List.of("a", "much longer"), List.of("a", "b", "c", "d", "e", "f", "g"))) {
       Lane lane = newLane();
-      Parcel parcel = lane.runFirst(step, input(lines)).parcels().get(0);
-      byte[] intact = ByteBufUtil.getBytes(parcel.bytes());
-      parcel.bytes().release();
+      ShuffleBuffer shuffleBuffer = lane.runFirst(step, input(lines)).shuffleBuffers().get(0);
+      byte[] intact = ByteBufUtil.getBytes(shuffleBuffer.bytes());
+      shuffleBuffer.bytes().release();
       Consumer<byte[]> open =
           bytes -> {
-            var result = lane.run(step, 1, List.of(new Parcel(0, Unpooled.wrappedBuffer(bytes))));
+            var result =
+                lane.run(step, 1, List.of(new ShuffleBuffer(0, Unpooled.wrappedBuffer(bytes))));
             result.rows().release();
-            result.parcels().forEach(made -> made.bytes().release());
+            result.shuffleBuffers().forEach(made -> made.bytes().release());
           };
       assertThat(damage(intact, open)).isLessThan(8 * intact.length);
     }

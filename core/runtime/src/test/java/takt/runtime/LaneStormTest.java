@@ -24,7 +24,7 @@ import takt.runtime.disk.StateRoom;
 
 /**
  * Drives lanes as the engine does, in a seeded random order: overlapping batches, checkpoints in
- * slices, undo, moves, and rebuilding from a checkpoint and kept parcels.
+ * slices, undo, moves, and rebuilding from a checkpoint and kept shuffle buffers.
  */
 class LaneStormTest {
   private static final int BATCHES = 50;
@@ -35,14 +35,16 @@ class LaneStormTest {
 
   /** A batch, as far as it has run. */
   private static final class Flight {
-    final List<List<Parcel>> parcelsAfter = new ArrayList<>();
+    final List<List<ShuffleBuffer>> shuffleBuffersAfter = new ArrayList<>();
     final List<Long> workDigests = new ArrayList<>();
     final List<String> rows = new ArrayList<>();
     long inputDigest;
     long outputDigest;
 
     void release() {
-      parcelsAfter.forEach(parcels -> parcels.forEach(parcel -> parcel.bytes().release()));
+      shuffleBuffersAfter.forEach(
+          shuffleBuffers ->
+              shuffleBuffers.forEach(shuffleBuffer -> shuffleBuffer.bytes().release()));
     }
   }
 
@@ -154,11 +156,12 @@ class LaneStormTest {
     return stagesDone(batch) == STAGES;
   }
 
-  private StageResult run(int lane, int[] placement, long batch, int stage, List<Parcel> all)
+  private StageResult run(int lane, int[] placement, long batch, int stage, List<ShuffleBuffer> all)
       throws IOException {
     Step step = new Step(batch, TangledJob.INTERVAL_MS, program.firstCarry(), Map.of());
     if (stage > 0) {
-      List<Parcel> own = new ArrayList<>(all.stream().filter(p -> p.lane() == lane).toList());
+      List<ShuffleBuffer> own =
+          new ArrayList<>(all.stream().filter(p -> p.lane() == lane).toList());
       Collections.shuffle(own, random);
       return lanes.get(lane).run(step, stage, own);
     }
@@ -180,12 +183,12 @@ class LaneStormTest {
       return;
     }
     Flight flight = flights.computeIfAbsent(batch, b -> new Flight());
-    List<Parcel> input = stage == 0 ? List.of() : flight.parcelsAfter.get(stage - 1);
-    List<Parcel> output = new ArrayList<>();
+    List<ShuffleBuffer> input = stage == 0 ? List.of() : flight.shuffleBuffersAfter.get(stage - 1);
+    List<ShuffleBuffer> output = new ArrayList<>();
     long workDigest = 0;
     for (int lane = 0; lane < lanes.size(); lane++) {
       StageResult result = run(lane, owners, batch, stage, input);
-      output.addAll(result.parcels());
+      output.addAll(result.shuffleBuffers());
       workDigest += result.workDigest();
       flight.inputDigest += result.inputDigest();
       flight.outputDigest += result.outputDigest();
@@ -197,7 +200,7 @@ class LaneStormTest {
       }
       result.rows().release();
     }
-    flight.parcelsAfter.add(output);
+    flight.shuffleBuffersAfter.add(output);
     flight.workDigests.add(workDigest);
   }
 
@@ -283,19 +286,21 @@ class LaneStormTest {
   /** Deals a lost lane's groups to all lanes, which replay them beside the groups they have. */
   private void rebuild(int lost) throws IOException {
     lanes.set(lost, newLane()).close();
-    int[] heirs = new int[owners.length];
-    Arrays.setAll(heirs, g -> owners[g] == lost ? random.nextInt(lanes.size()) : Routing.NOWHERE);
-    Routing routing = new Routing(heirs, lanes.size());
+    int[] restoredJobs = new int[owners.length];
+    Arrays.setAll(
+        restoredJobs, g -> owners[g] == lost ? random.nextInt(lanes.size()) : Routing.NOWHERE);
+    Routing routing = new Routing(restoredJobs, lanes.size());
     for (Chunk chunk : counted) {
-      if (heirs[chunk.group()] != Routing.NOWHERE) {
-        lanes.get(heirs[chunk.group()]).restore(chunk.group(), chunk.bytes());
+      if (restoredJobs[chunk.group()] != Routing.NOWHERE) {
+        lanes.get(restoredJobs[chunk.group()]).restore(chunk.group(), chunk.bytes());
       }
     }
     for (int lane = 0; lane < lanes.size(); lane++) {
-      lanes.get(lane).assign(groupsOf(lane, heirs), routing, true);
+      lanes.get(lane).assign(groupsOf(lane, restoredJobs), routing, true);
     }
     if (pendingBatch >= 0) {
-      List<Chunk> kept = pending.stream().filter(c -> heirs[c.group()] == Routing.NOWHERE).toList();
+      List<Chunk> kept =
+          pending.stream().filter(c -> restoredJobs[c.group()] == Routing.NOWHERE).toList();
       kept.forEach(chunk -> chunk.bytes().retain());
       release(pending);
       pending.addAll(kept);
@@ -303,16 +308,20 @@ class LaneStormTest {
     }
     for (long batch = countedBatch + 1; batch <= committed; batch++) {
       for (int stage = 1; stage < STAGES; stage++) {
-        List<Parcel> parcels =
-            lanes.get(0).reroute(batch, flights.get(batch).parcelsAfter.get(stage - 1), routing);
+        List<ShuffleBuffer> shuffleBuffers =
+            lanes
+                .get(0)
+                .reroute(batch, flights.get(batch).shuffleBuffersAfter.get(stage - 1), routing);
         for (int lane = 0; lane < lanes.size(); lane++) {
-          StageResult result = run(lane, heirs, batch, stage, parcels);
+          StageResult result = run(lane, restoredJobs, batch, stage, shuffleBuffers);
           result.rows().release();
-          result.parcels().forEach(parcel -> parcel.bytes().release());
+          result.shuffleBuffers().forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
         }
-        parcels.forEach(parcel -> parcel.bytes().release());
+        shuffleBuffers.forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
       }
     }
-    Arrays.setAll(owners, group -> heirs[group] == Routing.NOWHERE ? owners[group] : heirs[group]);
+    Arrays.setAll(
+        owners,
+        group -> restoredJobs[group] == Routing.NOWHERE ? owners[group] : restoredJobs[group]);
   }
 }

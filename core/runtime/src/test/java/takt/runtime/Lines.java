@@ -74,10 +74,10 @@ record Lines(@Override int partitions) implements Source {
                     lines.get(i).length());
               }
             });
-    StageResult second = lane.run(step, 1, first.parcels());
+    StageResult second = lane.run(step, 1, first.shuffleBuffers());
     second.rows().release();
     first.rows().release();
-    first.parcels().forEach(parcel -> parcel.bytes().release());
+    first.shuffleBuffers().forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
     return second.workDigest();
   }
 

@@ -127,7 +127,7 @@ class RunAheadTest {
     }
 
     /** Runs each stage of all these batches before the next. */
-    void stretch(int from, int to, IntFunction<byte[]> carryOfStage0) throws IOException {
+    void batchRange(int from, int to, IntFunction<byte[]> carryOfStage0) throws IOException {
       List<Step> steps = new ArrayList<>();
       List<List<StageResult>> made = new ArrayList<>();
       for (int batch = from; batch < to; batch++) {
@@ -164,9 +164,11 @@ class RunAheadTest {
     }
 
     private List<StageResult> run(Step step, int stage, List<StageResult> before) {
-      List<Parcel> parcels = before.stream().flatMap(each -> each.parcels().stream()).toList();
+      List<ShuffleBuffer> shuffleBuffers =
+          before.stream().flatMap(each -> each.shuffleBuffers().stream()).toList();
       if (stage == 1) {
-        firstShuffleBytes += parcels.stream().mapToLong(p -> p.bytes().readableBytes()).sum();
+        firstShuffleBytes +=
+            shuffleBuffers.stream().mapToLong(p -> p.bytes().readableBytes()).sum();
       }
       List<StageResult> results =
           IntStream.range(0, lanes.size())
@@ -174,7 +176,10 @@ class RunAheadTest {
                   i ->
                       lanes
                           .get(i)
-                          .run(step, stage, parcels.stream().filter(p -> p.lane() == i).toList()))
+                          .run(
+                              step,
+                              stage,
+                              shuffleBuffers.stream().filter(p -> p.lane() == i).toList()))
               .toList();
       assertThat(results).allMatch(result -> result.partial().length == 0);
       return results;
@@ -223,13 +228,13 @@ class RunAheadTest {
   private static Run oneByOne(long[][][] times, int lanes) throws IOException {
     Run run = new Run(times, lanes);
     for (int batch = 0; batch < BATCHES; batch++) {
-      run.stretch(batch, batch + 1, its -> run.carry);
+      run.batchRange(batch, batch + 1, its -> run.carry);
     }
     return run;
   }
 
   @Test
-  void anyStretchesOnAnyLanesGiveTheSame() throws IOException {
+  void anyBatchRangesOnAnyLanesGiveTheSame() throws IOException {
     long late = 0;
     for (int seed = 0; seed < 12; seed++) {
       Random random = new Random(seed);
@@ -243,7 +248,7 @@ class RunAheadTest {
       Run run = new Run(times, 1 + seed % 4);
       for (int from = 0, to; from < BATCHES; from = to) {
         to = Math.min(BATCHES, from + 1 + random.nextInt(80));
-        run.stretch(from, to, batch -> random.nextInt(40) == 0 ? run.carry : Step.UNKNOWN_CARRY);
+        run.batchRange(from, to, batch -> random.nextInt(40) == 0 ? run.carry : Step.UNKNOWN_CARRY);
       }
       assertThat(run.outcomes).as("seed %d", seed).isEqualTo(expected);
     }
@@ -259,7 +264,7 @@ class RunAheadTest {
       Arrays.setAll(times[batch], partition -> random.longs(5, nowMs, nowMs + 200).toArray());
     }
     Run run = new Run(times, 3);
-    run.stretch(0, BATCHES, batch -> batch == 0 ? run.carry : Step.UNKNOWN_CARRY);
+    run.batchRange(0, BATCHES, batch -> batch == 0 ? run.carry : Step.UNKNOWN_CARRY);
 
     assertThat(run.firstShuffleBytes).isEqualTo(oneByOne(times, 3).firstShuffleBytes);
   }
@@ -269,7 +274,7 @@ class RunAheadTest {
     long[][][] times = times(new Random(1), ORIGIN_MS, 100);
     Arrays.fill(times, 100, BATCHES, new long[PARTITIONS][0]);
     Run run = new Run(times, 1);
-    run.stretch(0, 100, batch -> Step.UNKNOWN_CARRY);
+    run.batchRange(0, 100, batch -> Step.UNKNOWN_CARRY);
     StageResult last = null;
     int repeats = 0;
     for (int batch = 100; batch < BATCHES; batch++) {
@@ -288,7 +293,7 @@ class RunAheadTest {
   void aStaleCarryIsNoticedBeforeALateRecordCanBeMissed() {
     Run run = new Run(times(new Random(1), ORIGIN_MS, 100), 2);
     assertThatIllegalStateException()
-        .isThrownBy(() -> run.stretch(0, BATCHES, batch -> run.program.firstCarry()));
+        .isThrownBy(() -> run.batchRange(0, BATCHES, batch -> run.program.firstCarry()));
   }
 
   @Test
@@ -319,12 +324,12 @@ class RunAheadTest {
     long[][][] times = times(new Random(1), ORIGIN_MS, 100);
     Run paced = new Run(united, times, 1);
     for (int batch = 0; batch < BATCHES; batch++) {
-      paced.stretch(batch, batch + 1, its -> paced.carry);
+      paced.batchRange(batch, batch + 1, its -> paced.carry);
     }
     assertThat(paced.firstShuffleBytes).isPositive();
 
     Run behind = new Run(united, times, 1);
-    behind.stretch(
+    behind.batchRange(
         0, BATCHES, batch -> behind.program.runsAhead() ? Step.UNKNOWN_CARRY : behind.carry);
     assertThat(behind.outcomes).isEqualTo(paced.outcomes);
   }

@@ -128,15 +128,16 @@ class StepsTest {
     Map<String, Runnable> failures =
         Map.of(
             "too odd",
-                () -> {
-                  throw new RejectedException("too odd");
-                },
+            () -> {
+              throw new RejectedException("too odd");
+            },
             "java.lang.AssertionError: no",
-                () -> {
-                  throw new AssertionError("no");
-                },
-            "java.lang.ClassCastException: class java.lang.String cannot be cast to class takt.runtime.Lines$Line",
-                () -> ((Line) (Object) "text").text());
+            () -> {
+              throw new AssertionError("no");
+            },
+            "java.lang.ClassCastException: class java.lang.String cannot be cast to class"
+                + " takt.runtime.Lines$Line",
+            () -> ((Line) (Object) "text").text());
     failures.forEach(
         (reason, failure) -> {
           Lines.Run run = failingAfterCount(failure);
@@ -268,11 +269,11 @@ class StepsTest {
     for (long batch = 0; batch < 20; batch++) {
       Step step = new Step(batch, 100, new byte[0], Map.of());
       int records = batch == 0 ? 1 : 0;
-      List<Parcel> parcels =
+      List<ShuffleBuffer> shuffleBuffers =
           lane.runFirst(step, sinks -> sinks.apply(0).acceptAll(0, new byte[] {'a'}, 0, 1, records))
-              .parcels();
-      lane.run(step, 1, parcels).rows().release();
-      parcels.forEach(parcel -> parcel.bytes().release());
+              .shuffleBuffers();
+      lane.run(step, 1, shuffleBuffers).rows().release();
+      shuffleBuffers.forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
       lane.committed(batch);
       if (batch == 0) {
         lane.beginCheckpoint(0, -1);

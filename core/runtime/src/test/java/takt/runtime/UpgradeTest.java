@@ -133,10 +133,10 @@ class UpgradeTest {
     Step step = new Step(batch, 100, program.firstCarry(), Map.of());
     StageResult read =
         lane.runFirst(step, sinks -> sinks.apply(0).accept(batch, new byte[] {'a'}, 0, 1));
-    StageResult keyed = lane.run(step, 1, read.parcels());
+    StageResult keyed = lane.run(step, 1, read.shuffleBuffers());
     RowReader rows =
         new RowReader(program.outputs().get(0)).open(ByteBufUtil.getBytes(keyed.rows()));
-    read.parcels().forEach(parcel -> parcel.bytes().release());
+    read.shuffleBuffers().forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
     read.rows().release();
     keyed.rows().release();
     assertThat(rows.next()).isTrue();

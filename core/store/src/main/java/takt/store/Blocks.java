@@ -108,7 +108,7 @@ public interface Blocks {
   List<BlockId> missing();
 
   /** What was last heard of the making of missing output, as a sentence for users; or empty. */
-  default String remaking(BlockId block) {
+  default String recomputing(BlockId block) {
     return "";
   }
 

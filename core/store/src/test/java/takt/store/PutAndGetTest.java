@@ -270,13 +270,13 @@ class PutAndGetTest {
     holders.forEach(cluster::restart);
     cluster.sim.runFor(100);
     List<BlockId> lost = recordLosses();
-    cluster.await("a remake", 5000, () -> lost.contains(ref.id()));
+    cluster.await("a recomputation", 5000, () -> lost.contains(ref.id()));
   }
 
   private List<BlockId> recordLosses() {
     List<BlockId> lost = new ArrayList<>();
     for (StoreNode worker : cluster.workers) {
-      worker.messenger.on(RemakeRequests.Lost.class, (from, loss) -> lost.add(loss.block()));
+      worker.messenger.on(RecomputeRequests.Lost.class, (from, loss) -> lost.add(loss.block()));
     }
     return lost;
   }

@@ -135,11 +135,12 @@ final class Bytecode {
         "'" + name + "'");
   }
 
-  static MethodNode methodWith(ClassNode type, Predicate<AbstractInsnNode> step, String deed) {
+  static MethodNode methodWith(
+      ClassNode type, Predicate<AbstractInsnNode> step, String ownershipRecord) {
     return only(
         type.methods.stream()
             .filter(each -> Arrays.stream(each.instructions.toArray()).anyMatch(step)),
-        "the methods that " + deed);
+        "the methods that " + ownershipRecord);
   }
 
   static Predicate<AbstractInsnNode> isCall(String name) {

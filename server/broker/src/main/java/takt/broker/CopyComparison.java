@@ -42,13 +42,13 @@ final class CopyComparison {
 
   private final LogFolder folder;
   private final String log;
-  private final Stretch ours;
+  private final LogRange ours;
   private final Path fetched;
 
   private CopyComparison(LogFolder folder, String log, Copy own) throws IOException {
     this.folder = folder;
     this.log = log;
-    ours = Stretch.of(folder.path(log), firstOf(own), own.end());
+    ours = LogRange.of(folder.path(log), firstOf(own), own.end());
     fetched = folder.stage();
   }
 
@@ -91,8 +91,8 @@ final class CopyComparison {
         throw e;
       }
       throw new StartupRetry.Costly(
-          ("the disk of %s has no room to compare %s with its other copies, so it may have deleted or"
-                  + " aborted records. Add room, or empty %s. If the other brokers serve, this one"
+          ("the disk of %s has no room to compare %s with its other copies, so it may have deleted"
+                  + " or aborted records. Add room, or empty %s. If the other brokers serve, this one"
                   + " can also be started on an empty folder")
               .formatted(folder, log, folder.doubted()));
     } finally {
@@ -102,7 +102,7 @@ final class CopyComparison {
 
   /** Marks a log that was taken from a better copy, so that it is not replaced at every start. */
   static void noteTaken(Path log, Copy made, Better from) throws IOException {
-    if (from.agrees && Stretch.of(log, from.source.copy().end(), made.end()).isDense()) {
+    if (from.agrees && LogRange.of(log, from.source.copy().end(), made.end()).isDense()) {
       Files.createFile(log.resolve(MARK));
     }
   }
@@ -116,7 +116,7 @@ final class CopyComparison {
     Optional<Better> confirmed = Optional.empty();
     Optional<Better> surer = Optional.empty();
     boolean anyAgrees = false;
-    List<Stretch> differing = new ArrayList<>();
+    List<LogRange> differing = new ArrayList<>();
     for (Source other : others) {
       if (differing.isEmpty()) {
         // Drops the last copy. A disk with room for just one would otherwise go unchecked.
@@ -124,12 +124,12 @@ final class CopyComparison {
       }
       long end = other.copy().end();
       long common = Math.max(firstOf(other.copy()), Math.min(end, followedTo));
-      Stretch tail = fetch(other, common, end);
+      LogRange tail = fetch(other, common, end);
       boolean mayHaveMissed = !tail.isDense();
       if (!mayHaveMissed && (wasRight || !ours.startingAt(end).isDense())) {
         continue;
       }
-      Stretch theirs = fetch(other, firstOf(other.copy()), common).continuedBy(tail);
+      LogRange theirs = fetch(other, firstOf(other.copy()), common).continuedBy(tail);
       // A broker that serves may have compacted by records that came after it told its end.
       theirs = theirs.continuedBy(fetch(other, end, other.donor().copy(log, true).end()));
       Verdict verdict = SameContent.of(ours, ownTo, theirs);
@@ -145,7 +145,7 @@ final class CopyComparison {
       } else if (mayHaveMissed) {
         ahead = better;
       } else {
-        for (Stretch earlier : differing) {
+        for (LogRange earlier : differing) {
           if (SameContent.of(earlier, earlier.to(), theirs) != Verdict.DIFFERENT) {
             return better;
           }
@@ -165,7 +165,8 @@ final class CopyComparison {
     } else if (!differing.isEmpty() && !anyAgrees) {
       throw new StartupRetry.Costly(
           ("%s differs from its copy on %s, and no third one agrees with either. Start any other"
-                  + " broker that has it. Otherwise tell each broker that waits whose copy is right: %s")
+                  + " broker that has it. Otherwise tell each broker that waits whose copy is right:"
+                  + " %s")
               .formatted(
                   log,
                   others.stream().map(Source::donor).toList(),
@@ -174,17 +175,17 @@ final class CopyComparison {
     return Optional.empty();
   }
 
-  private Stretch fetch(Source source, long from, long to) throws IOException {
-    List<Stretch.Part> parts = new ArrayList<>();
+  private LogRange fetch(Source source, long from, long to) throws IOException {
+    List<LogRange.Part> parts = new ArrayList<>();
     for (long next = from; next < to; ) {
       Path file = Files.createTempFile(fetched, "", KafkaSegment.SUFFIX);
       try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 16)) {
         long reached = source.donor().readSome(log, next, to, out);
-        parts.add(new Stretch.Part(file, next, reached));
+        parts.add(new LogRange.Part(file, next, reached));
         next = reached;
       }
     }
-    return new Stretch(from, to, parts);
+    return new LogRange(from, to, parts);
   }
 
   private static long firstOf(Copy copy) {

@@ -16,7 +16,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a {@link Stretch} backward. A transaction's marker then comes before its records, and a
+ * Reads a {@link LogRange} backward. A transaction's marker then comes before its records, and a
  * key's last value before the others. Damage throws a {@code KafkaException}. For one thread.
  */
 final class NewestFirst implements Closeable {
@@ -43,7 +43,7 @@ final class NewestFirst implements Closeable {
 
   private record Marker(Fate says, long gapsAfter) {}
 
-  private final Deque<Stretch.Part> parts;
+  private final Deque<LogRange.Part> parts;
   private final Deque<Record> ready = new ArrayDeque<>();
 
   /** Of the records that are ready. */
@@ -62,17 +62,17 @@ final class NewestFirst implements Closeable {
   private int[] positions = {};
   private int unread;
 
-  NewestFirst(Stretch stretch) {
-    this(stretch, 0);
+  NewestFirst(LogRange logRange) {
+    this(logRange, 0);
   }
 
   /**
    * @param foreignFrom from where on another copy's cleaner may have made the gaps. A copy's own
    *     keeps a marker for as long as any of its transaction's records.
    */
-  NewestFirst(Stretch stretch, long foreignFrom) {
+  NewestFirst(LogRange logRange, long foreignFrom) {
     this.foreignFrom = foreignFrom;
-    parts = new ArrayDeque<>(stretch.parts());
+    parts = new ArrayDeque<>(logRange.parts());
   }
 
   /** Null after the oldest record. */
@@ -103,7 +103,7 @@ final class NewestFirst implements Closeable {
     }
   }
 
-  private void take(RecordBatch batch, Stretch.Part part) {
+  private void take(RecordBatch batch, LogRange.Part part) {
     batch.ensureValid();
     readyBatch = batch;
     for (Record record : batch) {

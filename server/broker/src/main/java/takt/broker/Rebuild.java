@@ -106,9 +106,9 @@ final class Rebuild {
     try {
       var remainder =
           Remainder.of(
-              Stretch.of(old, start, replaced.end()),
+              LogRange.of(old, start, replaced.end()),
               replaced.agreement(best),
-              Stretch.of(staged, start, made.end()));
+              LogRange.of(staged, start, made.end()));
       if (!remainder.isEmpty()) {
         remainder.write(rest);
         folder.keepRemainder(log, rest, start);

@@ -31,21 +31,21 @@ final class Remainder {
   /** Twice what an entry takes, so that the map is at most half full. */
   private static final int MAP_BYTES_A_KEY = 48;
 
-  private final Stretch old;
+  private final LogRange old;
 
   /** By a record's place in the old copy, counted from the newest. */
   private final BitSet kept = new BitSet();
 
   private int records;
 
-  private Remainder(Stretch old) {
+  private Remainder(LogRange old) {
     this.old = old;
   }
 
   /**
    * @param agreedTo where the old copy leaves the new one's branch. Nothing replaces later records.
    */
-  static Remainder of(Stretch old, long agreedTo, Stretch made) throws IOException {
+  static Remainder of(LogRange old, long agreedTo, LogRange made) throws IOException {
     var remainder = new Remainder(old);
     long mapBytes = MAP_BYTES_A_KEY * (made.countRecords() + 1);
     try (var olds = new NewestFirst(old);
@@ -87,7 +87,7 @@ final class Remainder {
   void write(Path segment) throws IOException {
     int place = records;
     try (FileChannel out = FileChannel.open(segment, CREATE_NEW, WRITE)) {
-      for (Stretch.Part part : old.parts()) {
+      for (LogRange.Part part : old.parts()) {
         FileRecords file = FileRecords.open(part.file().toFile(), false);
         try {
           for (RecordBatch batch : file.batches()) {

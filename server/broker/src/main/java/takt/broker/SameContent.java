@@ -53,13 +53,13 @@ final class SameContent {
   /**
    * @param ownTo up to where the first copy is known to have missed no marker
    */
-  static Verdict of(Stretch one, long ownTo, Stretch other) throws IOException {
+  static Verdict of(LogRange one, long ownTo, LogRange other) throws IOException {
     return of(one, ownTo, other, MOST_MAP_BYTES);
   }
 
-  static Verdict of(Stretch one, long ownTo, Stretch other, int mostMapBytes) throws IOException {
-    Stretch first = one.continuedBy(other).startingAt(other.from());
-    Stretch second = other.continuedBy(one).startingAt(one.from());
+  static Verdict of(LogRange one, long ownTo, LogRange other, int mostMapBytes) throws IOException {
+    LogRange first = one.continuedBy(other).startingAt(other.from());
+    LogRange second = other.continuedBy(one).startingAt(one.from());
     int mapBytes = Math.min(FIRST_MAP_BYTES, mostMapBytes);
     int shares = 1;
     try {
@@ -86,7 +86,7 @@ final class SameContent {
   }
 
   /** Null if the map has no room for the keys. */
-  private @Nullable Verdict compare(Stretch one, long ownTo, Stretch other)
+  private @Nullable Verdict compare(LogRange one, long ownTo, LogRange other)
       throws IOException, DigestException {
     try (var ones = new NewestFirst(one, ownTo);
         var others = new NewestFirst(other)) {

@@ -25,7 +25,7 @@ final class Histories {
 
   private Histories() {}
 
-  static Stretch write(Path log, String history) throws IOException {
+  static LogRange write(Path log, String history) throws IOException {
     Utils.delete(log.toFile());
     Files.createDirectories(log);
     Files.writeString(log.resolve(FolderSurvey.TOPIC_ID), PartitionStates.idFile(Folders.TOPIC));
@@ -36,7 +36,7 @@ final class Histories {
     }
     Files.createFile(KafkaSegment.path(log, words.length));
     Epochs.write(log, 0, List.of(new Span(0, words.length, EPOCH)));
-    return Stretch.of(log, 0, words.length);
+    return LogRange.of(log, 0, words.length);
   }
 
   private static MemoryRecords batch(long offset, String word) {

@@ -315,7 +315,7 @@ class RebuildTest {
     folder(broker).ledger().reset(Map.of(LOG, reach));
   }
 
-  /** Removes a file, cuts it, zeroes a stretch, or flips a bit, most often in a batch's head. */
+  /** Removes a file, cuts it, zeroes a log range, or flips a bit, most often in a batch's head. */
   private void harm(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int at = random.nextInt(bytes.length);

@@ -44,8 +44,8 @@ class SameContentTest {
 
   @Test
   void whatOneCopyHasTrimmedDoesNotCount(@TempDir Path root) throws IOException {
-    Stretch whole = Histories.write(root.resolve("whole"), "a=1 b=1 c=1");
-    Stretch thinned = Histories.write(root.resolve("thinned"), "- b=1 c=1");
+    LogRange whole = Histories.write(root.resolve("whole"), "a=1 b=1 c=1");
+    LogRange thinned = Histories.write(root.resolve("thinned"), "- b=1 c=1");
     assertThat(SameContent.of(whole, 0, thinned)).isEqualTo(Verdict.DIFFERENT);
     assertThat(SameContent.of(whole, 0, thinned.startingAt(1))).isEqualTo(Verdict.SAME);
     assertThat(SameContent.of(thinned.startingAt(1), 0, whole)).isEqualTo(Verdict.SAME);

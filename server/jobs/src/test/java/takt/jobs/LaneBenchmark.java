@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.Map;
 import takt.reference.Txn;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
 import takt.runtime.Program;
 import takt.runtime.Programs;
 import takt.runtime.Routing;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 
@@ -38,7 +38,7 @@ public final class LaneBenchmark {
   private final long[] nanos = new long[STAGES];
   private long inputNanos;
   private long records;
-  private long parcelBytes;
+  private long shuffleBufferBytes;
   private long chunkBytes;
   private long allocatedBefore;
 
@@ -87,9 +87,9 @@ public final class LaneBenchmark {
   }
 
   private void runBatch(Step step) throws IOException {
-    List<List<Parcel>> inboxes = List.of();
+    List<List<ShuffleBuffer>> inboxes = List.of();
     for (int stage = 0; stage < STAGES; stage++) {
-      List<List<Parcel>> next = new ArrayList<>();
+      List<List<ShuffleBuffer>> next = new ArrayList<>();
       Arrays.stream(lanes).forEach(lane -> next.add(new ArrayList<>()));
       long start = THREADS.getCurrentThreadCpuTime();
       for (int i = 0; i < lanes.length; i++) {
@@ -99,12 +99,12 @@ public final class LaneBenchmark {
                 : lanes[i].run(step, stage, inboxes.get(i));
         records += result.records();
         result.rows().release();
-        for (Parcel parcel : result.parcels()) {
-          parcelBytes += parcel.bytes().readableBytes();
-          next.get(parcel.lane()).add(parcel);
+        for (ShuffleBuffer shuffleBuffer : result.shuffleBuffers()) {
+          shuffleBufferBytes += shuffleBuffer.bytes().readableBytes();
+          next.get(shuffleBuffer.lane()).add(shuffleBuffer);
         }
       }
-      inboxes.forEach(inbox -> inbox.forEach(parcel -> parcel.bytes().release()));
+      inboxes.forEach(inbox -> inbox.forEach(shuffleBuffer -> shuffleBuffer.bytes().release()));
       nanos[stage] += THREADS.getCurrentThreadCpuTime() - start;
       inboxes = next;
     }
@@ -135,21 +135,21 @@ public final class LaneBenchmark {
     nanos[0] -= inputNanos;
     System.out.printf(
         "an event: %.0f ns = %.0f + %.0f + %.0f; input %.1f ns; %.0f B allocated;"
-            + " parcels %.1f B; checkpoints %.0f ns, %.1f B%n",
+            + " shuffle buffers %.1f B; checkpoints %.0f ns, %.1f B%n",
         Arrays.stream(nanos).sum() / events,
         nanos[0] / events,
         nanos[1] / events,
         nanos[2] / events,
         inputNanos / events,
         allocated / events,
-        parcelBytes / events,
+        shuffleBufferBytes / events,
         (THREADS.getCurrentThreadCpuTime() - start) / events,
         chunkBytes / events);
     Arrays.fill(nanos, 0);
     inputNanos = 0;
     records = 0;
     chunkBytes = 0;
-    parcelBytes = 0;
+    shuffleBufferBytes = 0;
     allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
   }
 

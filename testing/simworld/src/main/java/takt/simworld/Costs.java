@@ -13,7 +13,7 @@ package takt.simworld;
  * @param jsonRecordNanos fetching a record from a broker, and decoding it
  * @param stageNanos a stage on one lane, with no records
  * @param recordNanos one record in one stage
- * @param stateByteNanos saved, loaded, or sorted anew from a kept parcel
+ * @param stateByteNanos saved, loaded, or sorted anew from a kept shuffle buffer
  * @param siftedRowNanos decoding a stored row, and finding its partition in the sink
  * @param encodedRowNanos encoding, sorting, compressing and appending a row
  * @param appendWaitMs the brokers' time for a round of appends, which takes no CPU here

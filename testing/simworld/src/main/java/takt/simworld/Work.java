@@ -12,7 +12,7 @@ public enum Work {
   INPUT,
   /** The job's stages in live batches. */
   STAGES,
-  /** The same in a replay, and sorting kept parcels for one. */
+  /** The same in a replay, and sorting kept shuffle buffers for one. */
   REPLAY,
   /** Saving state into chunks. */
   SAVING,

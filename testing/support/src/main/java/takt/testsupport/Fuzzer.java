@@ -120,7 +120,7 @@ public final class Fuzzer {
     return decoded;
   }
 
-  /** Replaces a stretch, which may be empty or reach to the end, once or more. */
+  /** Replaces a range, which may be empty or reach to the end, once or more. */
   public byte[] mangle(byte[] whole) {
     int start = random.nextInt(whole.length + 1);
     int end =

@@ -126,8 +126,9 @@ class ConnectorsTest {
               .isInstanceOf(IOException.class);
         }
       }
-      var heir = new SinkContext("heir", job.jobId(), job.outputs(), 8);
-      try (ShardWriter last = provider.open(provider.pin("postgres:" + file, heir), heir).claim(0);
+      var restoredJob = new SinkContext("restored", job.jobId(), job.outputs(), 8);
+      try (ShardWriter last =
+              provider.open(provider.pin("postgres:" + file, restoredJob), restoredJob).claim(0);
           Connection db = DriverManager.getConnection(url);
           ResultSet all =
               db.createStatement()

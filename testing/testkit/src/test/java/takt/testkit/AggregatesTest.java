@@ -66,8 +66,8 @@ class AggregatesTest {
                   input.read(partition, sinks.apply(partition));
                 }
               });
-      long bytes = result.parcels().stream().mapToLong(p -> p.bytes().readableBytes()).sum();
-      result.parcels().forEach(parcel -> parcel.bytes().release());
+      long bytes = result.shuffleBuffers().stream().mapToLong(p -> p.bytes().readableBytes()).sum();
+      result.shuffleBuffers().forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
       return bytes;
     }
   }

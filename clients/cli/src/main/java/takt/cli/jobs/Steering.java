@@ -49,7 +49,8 @@ public final class Steering {
         throw new TaktException(
             "job '"
                 + name
-                + "' has been cancelled meanwhile, so its checkpoint or its sink may lack batches; resume it, and stop it again");
+                + "' has been cancelled meanwhile, so its checkpoint or its sink may lack batches;"
+                + " resume it, and stop it again");
       }
     }
   }
@@ -88,7 +89,8 @@ public final class Steering {
       name = "upgrade",
       description = {
         "Gives a job other code at a batch boundary, keeping its state.",
-        "A change that the state does not allow, or code that fails on recent input, is refused, and the job runs on. Give each of the job's options again, or --drop it."
+        "A change that the state does not allow, or code that fails on recent input, is refused,"
+            + " and the job runs on. Give each of the job's options again, or --drop it."
       })
   @SuppressWarnings("NullAway.Init")
   public static final class Upgrade extends JobCommand {
@@ -106,7 +108,8 @@ public final class Steering {
       Map<String, String> stored = byName("--sink", toStore);
       if (stored.containsKey("") || !stored.values().stream().allMatch("store"::equals)) {
         throw misuse(
-            "an upgrade takes only --sink OUTPUT=store; for another sink, export the job and submit it with --from");
+            "an upgrade takes only --sink OUTPUT=store; for another sink, export the job and submit"
+                + " it with --from");
       }
       if (!stored.isEmpty()) {
         options.put(SinkRoute.STORED_OPTION, String.join(",", stored.keySet()));
@@ -124,7 +127,8 @@ public final class Steering {
   @Command(
       name = "delete",
       description =
-          "Removes a job that has ended, with all its output and state, once its sinks have all committed rows.")
+          "Removes a job that has ended, with all its output and state, once its sinks have all"
+              + " committed rows.")
   public static final class Delete extends JobCommand {
     @Option(
         names = "--free-input",
@@ -151,7 +155,7 @@ public final class Steering {
       tell(name + ": deleted");
       if (holdsInput) {
         notice(
-            "Takt's brokers keep the input that its archive needs, until an heir has passed that, or you delete the consumer group takt-hold-%s-%d"
+            "Takt's brokers keep the input that its archive needs, until a restored job has passed that, or you delete the consumer group takt-hold-%s-%d"
                 .formatted(name, job.id()));
       }
     }

@@ -198,15 +198,15 @@ class ExportTest {
       submitFrom(source).failsWith(name);
       Files.write(file, whole);
     }
-    assertThat(client().catalog().latestJob("heir")).isEmpty();
+    assertThat(client().catalog().latestJob("restored")).isEmpty();
 
     submitFrom(source).ok();
-    Shared.awaitBatches("heir", 2);
+    Shared.awaitBatches("restored", 2);
   }
 
   private Shared.Result submitFrom(String source, String... more) {
     Stream<String> usual =
-        Stream.of("--name", "heir", "--from", path("export"), "--source", source);
+        Stream.of("--name", "restored", "--from", path("export"), "--source", source);
     return takt("submit", Stream.concat(usual, Stream.of(more)).toArray(String[]::new));
   }
 }

@@ -82,7 +82,8 @@ class ModelTest {
   @Test
   void aModelMayHoldNumbersThatAreNotFiniteAndAFieldNamedBatch() throws IOException {
     String model =
-        "public record Model(double best, float worst, double none, long batch, java.util.List<Float> odd) {}";
+        "public record Model(double best, float worst, double none, long batch,"
+            + " java.util.List<Float> odd) {}";
     Path fit =
         Jars.build(
             folder,
@@ -176,14 +177,14 @@ class ModelTest {
             "counted",
             "",
             """
-        var ids = ListSpec.of("ids", Long.class);
-        pipeline.source(takt.jobs.Transaction.class).keyBy(String.class, txn -> "a key").with(ids)
-            .map(StateSpec.of("count", Long.class), Long.class, (txn, count, context) -> {
-              count.set(count.orElse(0L) + 1);
-              if (count.get() <= 3) { count.list(ids).add(count.get()); }
-              return count.get();
-            }).output("counts");
-        """);
+            var ids = ListSpec.of("ids", Long.class);
+            pipeline.source(takt.jobs.Transaction.class).keyBy(String.class, txn -> "a key").with(ids)
+                .map(StateSpec.of("count", Long.class), Long.class, (txn, count, context) -> {
+                  count.set(count.orElse(0L) + 1);
+                  if (count.get() <= 3) { count.list(ids).add(count.get()); }
+                  return count.get();
+                }).output("counts");
+            """);
     takt("submit", "--name", "counted", "" + jar, "--source", SOURCE).ok();
     Shared.awaitBatches("counted", 2);
     takt("stop", "--name", "counted").ok();
@@ -218,7 +219,8 @@ class ModelTest {
     long first = Long.parseLong(takt("export", "--name", "tallied", "--to", export).ok().strip());
     takt("cancel", "--name", "tallied").ok();
     takt("submit", "--name", "tallied-on", jar, "--source", SOURCE, "--from", export).ok();
-    Shared.await("the heir", () -> Shared.client().job("tallied-on").committedBatch() > first);
+    Shared.await(
+        "the restored job", () -> Shared.client().job("tallied-on").committedBatch() > first);
     takt("cancel", "--name", "tallied-on").ok();
 
     KeyState state = KeyState.read(Shared.client(), "tallied-on", "count", "0", notice -> {});

@@ -40,7 +40,10 @@ import takt.s3.S3Address;
 import takt.testsupport.KnownBug;
 import takt.tools.bench.BenchCluster;
 
-/** An heir is the archived job, or nothing leaves it. With a real broker and a real S3 server. */
+/**
+ * A restored job is the archived job, or nothing leaves it. With a real broker and a real S3
+ * server.
+ */
 @Timeout(300)
 @EnabledIf(value = "takt.cli.Installed#seaweedFs", disabledReason = "needs weed on the PATH")
 class SameJobTest {
@@ -86,7 +89,7 @@ class SameJobTest {
   }
 
   @Test
-  void anHeirWithOtherCodeOrAnotherValueIsRefusedWhateverItsSink() throws IOException {
+  void aRestoredJobWithOtherCodeOrAnotherValueIsRefusedWhateverItsSink() throws IOException {
     job = "priced";
     assertThat(submit(job, jar, "--option=secret_fee=2"))
         .startsWith("1")
@@ -96,17 +99,17 @@ class SameJobTest {
     String newer =
         Jars.build(dir, "newer", RECORDS, BODY.replace("fee * it", "2 * fee * it")).toString();
 
-    assertThat(heir("--option=fee=50", "--option=secret.secret_fee=2"))
+    assertThat(restoredJob("--option=fee=50", "--option=secret.secret_fee=2"))
         .startsWith("1")
         .contains("another value");
-    assertThat(heir(newer, "--option=fee=5", "--option=secret.secret_fee=2"))
+    assertThat(restoredJob(newer, "--option=fee=5", "--option=secret.secret_fee=2"))
         .startsWith("1")
         .contains("archived code");
     assertThat(description().growth().owner()).isEqualTo(client.catalog().jobOrThrow(job).id());
-    assertThat(heir("--option=fee=5", "--option=secret.secret_fee=2"))
+    assertThat(restoredJob("--option=fee=5", "--option=secret.secret_fee=2"))
         .startsWith("0")
         .contains("[secret.secret_fee]");
-    client.cancel("priced-heir");
+    client.cancel("priced-restored");
   }
 
   /** As release c9991584 has written it. */
@@ -129,7 +132,7 @@ class SameJobTest {
     while (!description().code().fingerprint().equals(digest)) {
       awaitBatch(job, client.job(job).committedBatch() + 1);
     }
-    assertThat(heir("--option=fee=50")).startsWith("1").contains("another value");
+    assertThat(restoredJob("--option=fee=50")).startsWith("1").contains("another value");
     client.cancel(job);
   }
 
@@ -145,26 +148,26 @@ class SameJobTest {
     long last = client.job(job).committedBatch();
     Export.CodeNote code = description().code();
 
-    assertThat(heir("--option=secret.secret_fee=50", sink)).startsWith("0");
-    BenchCluster.await("its end", () -> client.job("hidden-heir").state() == JobState.FAILED);
-    assertThat(client.job("hidden-heir").failure()).contains("has come out otherwise");
-    assertThat(client.job("hidden-heir").records()).isZero();
+    assertThat(restoredJob("--option=secret.secret_fee=50", sink)).startsWith("0");
+    BenchCluster.await("its end", () -> client.job("hidden-restored").state() == JobState.FAILED);
+    assertThat(client.job("hidden-restored").failure()).contains("has come out otherwise");
+    assertThat(client.job("hidden-restored").records()).isZero();
     assertThat(description().code()).isEqualTo(code);
-    client.delete("hidden-heir");
+    client.delete("hidden-restored");
 
-    assertThat(heir("--option=secret.secret_fee=5", sink)).startsWith("0");
-    awaitBatch("hidden-heir", last);
-    long replayed = client.job("hidden-heir").records();
+    assertThat(restoredJob("--option=secret.secret_fee=5", sink)).startsWith("0");
+    awaitBatch("hidden-restored", last);
+    long replayed = client.job("hidden-restored").records();
     assertThat(replayed).isPositive();
     send();
     BenchCluster.await(
-        "the next record", () -> client.job("hidden-heir").records() == replayed + 1);
-    client.cancel("hidden-heir");
+        "the next record", () -> client.job("hidden-restored").records() == replayed + 1);
+    client.cancel("hidden-restored");
   }
 
   @ParameterizedTest
   @CsvSource({"halted,partitions=1", "uncut,partitions=1&cuts=none"})
-  void theSinkOfAStoppedJobMakesAnHeirToo(String name, String query) throws Exception {
+  void theSinkOfAStoppedJobMakesARestoredJobToo(String name, String query) throws Exception {
     job = name;
     String source = "--source=kafka://%s/%s?%s".formatted(cluster.kafka(), job, query);
     String sink = "--sink=kafka://%s/%s-out".formatted(cluster.kafka(), job);
@@ -176,10 +179,10 @@ class SameJobTest {
     while (!description().settled()) {
       Thread.sleep(100);
     }
-    String heir = job + "-heir";
+    String restoredJob = job + "-restored";
     String restore =
         "submit --cluster=%s --name=%s --from=%s %s %s --original-stopped --option=fee="
-            .formatted(cluster.folder(), heir, archive(), source, sink);
+            .formatted(cluster.folder(), restoredJob, archive(), source, sink);
 
     assertThat(server.takt((restore + "7 --option=secret.secret_fee=1").split(" ")))
         .startsWith("1")
@@ -188,10 +191,11 @@ class SameJobTest {
     assertThat(server.takt((restore + "5").split(" "))).startsWith("0");
 
     send();
-    BenchCluster.await("the next record", () -> client.job(heir).records() > 0);
-    client.stop(heir);
-    assertThat(client.awaitEnd(heir, status -> {}).state()).isEqualTo(JobState.STOPPED);
-    assertThat(description().growth().owner()).isEqualTo(client.catalog().jobOrThrow(heir).id());
+    BenchCluster.await("the next record", () -> client.job(restoredJob).records() > 0);
+    client.stop(restoredJob);
+    assertThat(client.awaitEnd(restoredJob, status -> {}).state()).isEqualTo(JobState.STOPPED);
+    assertThat(description().growth().owner())
+        .isEqualTo(client.catalog().jobOrThrow(restoredJob).id());
   }
 
   @Test
@@ -250,7 +254,7 @@ class SameJobTest {
   }
 
   @Test
-  void wrongHeirsWithOtherSinksLeaveTheArchivedOneToTheRightHeir() throws Exception {
+  void wrongRestoredJobsWithOtherSinksLeaveTheArchivedOneToTheRightRestoredJob() throws Exception {
     job = "barred";
     String sink = "--sink=kafka://" + cluster.kafka() + "/barred-out";
     assertThat(
@@ -263,16 +267,17 @@ class SameJobTest {
     long last = client.job(job).committedBatch();
 
     for (String other : List.of("--sink=store", sink + "2")) {
-      assertThat(heir("--option=secret.secret_fee=6", other)).startsWith("0");
-      BenchCluster.await("its end", () -> client.job("barred-heir").state() == JobState.FAILED);
-      assertThat(client.job("barred-heir").failure()).contains("has come out otherwise");
-      client.delete("barred-heir");
+      assertThat(restoredJob("--option=secret.secret_fee=6", other)).startsWith("0");
+      BenchCluster.await("its end", () -> client.job("barred-restored").state() == JobState.FAILED);
+      assertThat(client.job("barred-restored").failure()).contains("has come out otherwise");
+      client.delete("barred-restored");
     }
 
-    assertThat(heir("--option=secret.secret_fee=5", sink)).startsWith("0");
-    awaitBatch("barred-heir", last + 1);
-    client.stop("barred-heir");
-    assertThat(client.awaitEnd("barred-heir", status -> {}).state()).isEqualTo(JobState.STOPPED);
+    assertThat(restoredJob("--option=secret.secret_fee=5", sink)).startsWith("0");
+    awaitBatch("barred-restored", last + 1);
+    client.stop("barred-restored");
+    assertThat(client.awaitEnd("barred-restored", status -> {}).state())
+        .isEqualTo(JobState.STOPPED);
   }
 
   /** False if a checkpoint has come to cover those batches. */
@@ -288,22 +293,22 @@ class SameJobTest {
   }
 
   @Test
-  void anHeirThatAddsAnEndIsRefused() throws Exception {
+  void aRestoredJobThatAddsAnEndIsRefused() throws Exception {
     job = "ended";
     assertThat(submit(job, jar)).startsWith("0");
     send();
     BenchCluster.await("the record", () -> client.job(job).records() == 1);
 
     String range = "--source=kafka://" + cluster.kafka() + "/ended?end=latest";
-    assertThat(takt("ended-heir", Stream.of("--from=" + archive(), range)))
+    assertThat(takt("ended-restored", Stream.of("--from=" + archive(), range)))
         .startsWith("1")
         .contains("had no end");
-    assertThat(heir()).startsWith("0");
-    client.cancel("ended-heir");
+    assertThat(restoredJob()).startsWith("0");
+    client.cancel("ended-restored");
   }
 
   @Test
-  void anHeirsStateIsOnBothSides() throws IOException {
+  void aRestoredJobsStateIsOnBothSides() throws IOException {
     job = "sided";
     String source = "--source=" + new SampleTraffic(3, 600).paced();
     assertThat(takt(job, Stream.of("fraud", source))).startsWith("0");
@@ -312,14 +317,15 @@ class SameJobTest {
     long last = client.awaitEnd(job, status -> {}).committedBatch();
     BenchCluster.await("the archive", () -> client.job(job).archive().nextBatch() > last);
 
-    assertThat(takt("sided-heir", Stream.of("--from=" + archive(), source)))
+    assertThat(takt("sided-restored", Stream.of("--from=" + archive(), source)))
         .startsWith("1")
         .contains("--original-stopped");
-    assertThat(takt("sided-heir", Stream.of("--from=" + archive(), source, "--original-stopped")))
+    assertThat(
+            takt("sided-restored", Stream.of("--from=" + archive(), source, "--original-stopped")))
         .startsWith("0");
 
-    assertThat(ExportTest.isOnBothSides(cluster, "sided-heir", last)).isTrue();
-    client.cancel("sided-heir");
+    assertThat(ExportTest.isOnBothSides(cluster, "sided-restored", last)).isTrue();
+    client.cancel("sided-restored");
   }
 
   /**
@@ -372,8 +378,8 @@ class SameJobTest {
         SeaweedFs.clientOf(server.port(), SeaweedFs.SECRET), new S3Address(SeaweedFs.BUCKET, job));
   }
 
-  private String heir(String... arguments) throws IOException {
-    return submit(job + "-heir", "--from=" + archive(), arguments);
+  private String restoredJob(String... arguments) throws IOException {
+    return submit(job + "-restored", "--from=" + archive(), arguments);
   }
 
   private String submit(String name, String what, String... arguments) throws IOException {

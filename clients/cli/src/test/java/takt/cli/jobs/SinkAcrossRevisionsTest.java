@@ -159,8 +159,8 @@ class SinkAcrossRevisionsTest {
     takt("stop", name).ok();
     takt("export", name, "--to=" + folder.resolve("export")).ok();
 
-    takt("submit", name + "-heir", from, source, other).failsWith("rows could be repeated");
-    takt("submit", name + "-heir", from, source, same).ok();
+    takt("submit", name + "-restored", from, source, other).failsWith("rows could be repeated");
+    takt("submit", name + "-restored", from, source, same).ok();
     assertThat(folder.resolve("facts")).hasContent("kept all");
   }
 
@@ -364,22 +364,22 @@ class SinkAcrossRevisionsTest {
     Shared.awaitBatches("level", 1);
     takt("stop", "--name=level").ok();
     takt("export", "--name=level", "--to=" + export).ok();
-    Path hold = Files.createFile(folder.resolve("hold-level-heir"));
-    takt("submit", "--name=level-heir", "--from=" + export, source, sink).ok();
-    JobRecord heir = client().catalog().jobOrThrow("level-heir");
-    String bound = SinkRoute.of(heir).get(0).boundPath(heir.id(), 0);
+    Path hold = Files.createFile(folder.resolve("hold-level-restored"));
+    takt("submit", "--name=level-restored", "--from=" + export, source, sink).ok();
+    JobRecord restoredJob = client().catalog().jobOrThrow("level-restored");
+    String bound = SinkRoute.of(restoredJob).get(0).boundPath(restoredJob.id(), 0);
     Shared.await("its first try", () -> boundAt(bound).isPresent());
     long next = boundAt(bound).orElseThrow().nextBatch();
-    Path progress = folder.resolve("" + heir.spec().firstId());
+    Path progress = folder.resolve("" + restoredJob.spec().firstId());
     Files.writeString(Path.of(progress + ".by-" + next), "4711");
     Files.move(
         Files.writeString(folder.resolve("staged"), "" + next),
         progress,
         StandardCopyOption.ATOMIC_MOVE);
-    Shared.await("its end", () -> client().job("level-heir").state() == JobState.FAILED);
+    Shared.await("its end", () -> client().job("level-restored").state() == JobState.FAILED);
     Files.delete(hold);
 
-    assertThat(client().job("level-heir").failure()).contains("another job", "4711");
+    assertThat(client().job("level-restored").failure()).contains("another job", "4711");
     assertThat(progress).hasContent("" + next);
   }
 
@@ -436,14 +436,14 @@ class SinkAcrossRevisionsTest {
     Path export = folder.resolve("export");
     takt("export", "--name=behind", "--to=" + export).ok();
     String sink = "--sink=marks:" + Files.createDirectory(folder.resolve("new"));
-    takt("submit", "--name=behind-heir", "--from=" + export, source, sink).ok();
+    takt("submit", "--name=behind-restored", "--from=" + export, source, sink).ok();
 
     long last = client().job("behind").committedBatch();
     takt("delete", "--name=behind").failsWith("batches %d to %d".formatted(firstLacking, last));
     assertThat(takt("read", "--name=behind", "--output=all", "--from-batch=" + oldEnd).rows())
         .isNotEmpty();
     takt("delete", "--name=behind", "--drop-unpublished").ok();
-    takt("cancel", "--name=behind-heir").ok();
+    takt("cancel", "--name=behind-restored").ok();
   }
 
   @Test
@@ -490,17 +490,18 @@ class SinkAcrossRevisionsTest {
     takt("export", "--name=nameless", "--to=" + folder.resolve("export")).ok();
     String[] refusal = {"has not stored which job", "?accept=unchecked_export"};
 
-    takt("submit", "--name=nameless-heir", from, source, sink).failsWith(refusal);
+    takt("submit", "--name=nameless-restored", from, source, sink).failsWith(refusal);
     Files.delete(anonymous);
     JobRecord exported = client().catalog().jobOrThrow("nameless");
     Path progress = folder.resolve("" + exported.id());
     Files.delete(Path.of(progress + ".by-" + Files.readString(progress)));
-    takt("submit", "--name=nameless-heir", from, source, sink).failsWith(refusal);
-    takt("submit", "--name=nameless-heir", from, source, sink + "?accept=unchecked_export").ok();
-    Shared.awaitBatches("nameless-heir", 1);
-    takt("stop", "--name=nameless-heir").ok();
+    takt("submit", "--name=nameless-restored", from, source, sink).failsWith(refusal);
+    takt("submit", "--name=nameless-restored", from, source, sink + "?accept=unchecked_export")
+        .ok();
+    Shared.awaitBatches("nameless-restored", 1);
+    takt("stop", "--name=nameless-restored").ok();
 
-    assertThat(progress).hasContent("" + (client().job("nameless-heir").committedBatch() + 1));
+    assertThat(progress).hasContent("" + (client().job("nameless-restored").committedBatch() + 1));
   }
 
   @Test

@@ -147,7 +147,7 @@ class ArchiveInS3Test {
 
   @Test
   @EnabledIf(value = "takt.cli.Installed#kcat", disabledReason = "needs kcat on the PATH")
-  void anHeirTakesOverTheTopicsOfAJobThatStillRunsUnlessAPackIsDamaged() throws Exception {
+  void aRestoredJobTakesOverTheTopicsOfAJobThatStillRunsUnlessAPackIsDamaged() throws Exception {
     Path folder = dir.resolve("cluster");
     assertThat(
             server.takt(
@@ -172,15 +172,15 @@ class ArchiveInS3Test {
       String pack = ExportFolder.open(store).export().packsOf(Pack.STATE).get(0).name();
       byte[] sound = store.readVersioned(pack).bytes();
       store.write(pack, new byte[sound.length]);
-      String[] heir = {"submit", at, "--name=heir", "--from", archive, source, sink};
-      assertThat(server.takt(heir)).startsWith("1").contains(pack + " is damaged");
+      String[] restoredJob = {"submit", at, "--name=restored", "--from", archive, source, sink};
+      assertThat(server.takt(restoredJob)).startsWith("1").contains(pack + " is damaged");
       store.write(pack, sound);
 
       cluster.client.resume("old");
       cluster.client.setParameter("old", "weights", "[1,2,3,4,5,6,7,8,9]");
       cluster.kcat(KafkaJobsTest.lines(30, 60), "-P", "-t", "in");
       List<String> before = cluster.consume("out", 60);
-      assertThat(server.takt(heir)).startsWith("0").contains("its archive is " + archive);
+      assertThat(server.takt(restoredJob)).startsWith("0").contains("its archive is " + archive);
       BenchCluster.await("its end", () -> cluster.client.job("old").state() == JobState.FAILED);
       cluster.kcat(KafkaJobsTest.lines(60, 90), "-P", "-t", "in");
 
@@ -189,14 +189,14 @@ class ArchiveInS3Test {
           .hasSize(90)
           .doesNotHaveDuplicates()
           .containsAll(before)
-          .containsAll(cluster.stored("heir", "decisions"));
+          .containsAll(cluster.stored("restored", "decisions"));
       long next = 0;
       for (String marker : cluster.consume("out._batches", 1)) {
         assertThat(marker).contains("\"batch\":" + next + ",");
         next = Long.parseLong(marker.replaceAll(".*\"last_batch\":([0-9]+).*", "$1")) + 1;
       }
-      cluster.client.cancel("heir");
-      cluster.client.delete("heir", Set.of(DeleteOption.DROP_UNPUBLISHED));
+      cluster.client.cancel("restored");
+      cluster.client.delete("restored", Set.of(DeleteOption.DROP_UNPUBLISHED));
       eachOutputKeepsItsTopicAfterAnUpgrade(cluster, at);
       aSinkThatWasNeverOpenedIsTakenOverToo(cluster, at);
       soIsOneThatEndsWhereTheJobWasMoved(cluster, at);

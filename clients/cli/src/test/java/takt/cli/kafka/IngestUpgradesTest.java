@@ -186,11 +186,12 @@ class IngestUpgradesTest {
   void anExportWithoutFieldsGoesOnWithItsOwnCode() throws IOException {
     ExportFolder export = earlierExport("exported", Map.of());
 
-    assertThatThrownBy(() -> submitFrom(export, "heir", Map.of("fields", "swapped")))
+    assertThatThrownBy(() -> submitFrom(export, "restored", Map.of("fields", "swapped")))
         .hasMessageContainingAll("does not say which fields", "--drop takt.layout");
-    submitFrom(export, "sworn-heir", Map.of("fields", "wider", Drops.OPTION, Drops.LAYOUT));
-    submitFrom(export, "heir", Map.of());
-    assertThatThrownBy(() -> upgrade("heir", "swapped")).hasMessageContaining("moves the input");
+    submitFrom(export, "sworn-restored", Map.of("fields", "wider", Drops.OPTION, Drops.LAYOUT));
+    submitFrom(export, "restored", Map.of());
+    assertThatThrownBy(() -> upgrade("restored", "swapped"))
+        .hasMessageContaining("moves the input");
   }
 
   /** An export has no value of an option. */

@@ -371,11 +371,12 @@ class KafkaJobsTest {
     cluster.client.resume("m");
     String late = feedStopAndExport(30, 60);
     cluster.kcat(lines(60, 90), "-P", "-t", "m-in", "-p", "1");
-    Submission heir =
+    Submission restoredJob =
         new Submission("m2", "fraud", new byte[0], Map.of(), source, sink, Settings.DEFAULT);
 
     assertThatThrownBy(
-            () -> cluster.client.submit(heir, ExportFolder.open(Path.of(early)), notice -> {}))
+            () ->
+                cluster.client.submit(restoredJob, ExportFolder.open(Path.of(early)), notice -> {}))
         .hasMessageContaining("rows could be repeated or lost");
     String folder = cluster.local.folder().toString();
     KafkaCluster.takt(

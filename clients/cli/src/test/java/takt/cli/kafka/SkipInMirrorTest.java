@@ -30,13 +30,13 @@ class SkipInMirrorTest {
       sendToBoth(cluster, 1);
       String mirror = "--source=" + cluster.address("mirror");
 
-      assertThatThrownBy(() -> takt("submit", at, "--name=heir", "--from=" + export, mirror))
+      assertThatThrownBy(() -> takt("submit", at, "--name=restored", "--from=" + export, mirror))
           .hasMessageContainingAll("[0:1]", "start=", "accept=lost_skips");
-      assertThat(cluster.client.catalog().job("heir")).isEmpty();
+      assertThat(cluster.client.catalog().job("restored")).isEmpty();
 
       String accepting = mirror + (mirror.contains("?") ? "&" : "?") + "accept=lost_skips";
-      takt("submit", at, "--name=heir", "--from=" + export, accepting);
-      BenchCluster.await("the next record", () -> cluster.client.job("heir").records() == 1);
+      takt("submit", at, "--name=restored", "--from=" + export, accepting);
+      BenchCluster.await("the next record", () -> cluster.client.job("restored").records() == 1);
     }
   }
 

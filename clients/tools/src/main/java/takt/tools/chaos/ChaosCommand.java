@@ -149,7 +149,7 @@ public final class ChaosCommand extends TrialCommand {
         usual.partialRecovery());
   }
 
-  /** A hot merchant, a silence and a burst come between stretches of the usual rate. */
+  /** A hot merchant, a silence and a burst come between periods of the usual rate. */
   private Profile traffic() {
     double part = seconds / 20.0;
     double usual = (double) rate;

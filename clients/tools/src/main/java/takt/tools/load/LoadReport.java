@@ -19,7 +19,7 @@ public record LoadReport(
     List<String> problems)
     implements Verdict {
   /**
-   * A stretch in which answers took over 400 ms. Times count from the start of the load.
+   * A period in which answers took over 400 ms. Times count from the start of the load.
    *
    * @param fromMs when the first such record was due
    * @param untilMs when the last was answered

@@ -18,7 +18,7 @@ final class ArrivalTimes {
    * @param tickBits a millisecond has two to the power of this many ticks
    * @param firstInPhase how many of the phase's records the partitions before this one have
    */
-  record Stretch(
+  record Period(
       int phase,
       long startMs,
       long firstOffset,
@@ -98,12 +98,12 @@ final class ArrivalTimes {
     return firstOffset[firstOffset.length - 1][partition];
   }
 
-  /** The stretch that holds a record. */
-  Stretch stretchOf(int partition, long offset) {
+  /** The period that holds a record. */
+  Period periodOf(int partition, long offset) {
     if (offset < 0 || offset >= endOffset(partition)) {
       throw new IllegalArgumentException("partition " + partition + " has no offset " + offset);
     }
-    return stretch(lastPhaseUpTo(offset, phase -> firstOffset[phase][partition]), partition);
+    return period(lastPhaseUpTo(offset, phase -> firstOffset[phase][partition]), partition);
   }
 
   /** The first offset whose log time is not before the given one, or the partition's end. */
@@ -114,10 +114,10 @@ final class ArrivalTimes {
     if (logTimeMs <= 0) {
       return 0;
     }
-    Stretch stretch = stretch(lastPhaseUpTo(logTimeMs, phase -> startMs[phase]), partition);
-    long ticks = ((logTimeMs - stretch.startMs()) << stretch.tickBits()) - stretch.firstTicks();
-    long earlier = -Math.floorDiv(-ticks, stretch.stepTicks());
-    return Math.min(stretch.endOffset(), stretch.firstOffset() + earlier);
+    Period period = period(lastPhaseUpTo(logTimeMs, phase -> startMs[phase]), partition);
+    long ticks = ((logTimeMs - period.startMs()) << period.tickBits()) - period.firstTicks();
+    long earlier = -Math.floorDiv(-ticks, period.stepTicks());
+    return Math.min(period.endOffset(), period.firstOffset() + earlier);
   }
 
   private int lastPhaseUpTo(long value, IntToLongFunction startOfPhase) {
@@ -134,14 +134,14 @@ final class ArrivalTimes {
     return low;
   }
 
-  private Stretch stretch(int phase, int partition) {
+  private Period period(int phase, int partition) {
     long durationMs = startMs[phase + 1] - startMs[phase];
     long first = firstOffset[phase][partition];
     long end = firstOffset[phase + 1][partition];
     int tickBits = Long.numberOfLeadingZeros(durationMs) - 2;
     long stepTicks = (durationMs << tickBits) / Math.max(1, end - first);
     long firstTicks = IntegerHashes.below(stepTicks, (partition + 1) * IntegerHashes.GOLDEN);
-    return new Stretch(
+    return new Period(
         phase,
         startMs[phase],
         first,

@@ -38,7 +38,7 @@ public record Profile(
     List<Phase> phases) {
 
   /**
-   * A stretch of log time with one rate.
+   * A period of log time with one rate.
    *
    * @param preload whether the phase has one valid record for each card, and no other
    */

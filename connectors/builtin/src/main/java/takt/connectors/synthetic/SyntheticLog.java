@@ -65,9 +65,9 @@ public final class SyntheticLog {
 
   /** When a record is due, counted from the log's start and rounded down. */
   public long logTimeMicros(int partition, long offset) {
-    ArrivalTimes.Stretch stretch = schedule.stretchOf(partition, offset);
-    long fractionOfMs = stretch.ticks(offset) << (Long.SIZE - stretch.tickBits());
-    return stretch.logTimeMs(offset) * 1000 + IntegerHashes.below(1000, fractionOfMs);
+    ArrivalTimes.Period period = schedule.periodOf(partition, offset);
+    long fractionOfMs = period.ticks(offset) << (Long.SIZE - period.tickBits());
+    return period.logTimeMs(offset) * 1000 + IntegerHashes.below(1000, fractionOfMs);
   }
 
   /** Writes {@code count} records with consecutive offsets side by side, from {@code start} on. */
@@ -76,10 +76,10 @@ public final class SyntheticLog {
     LongBuffer out =
         ByteBuffer.wrap(into, start, count * RECORD_BYTES).order(LITTLE_ENDIAN).asLongBuffer();
     for (long next = offset; next < offset + count; ) {
-      ArrivalTimes.Stretch stretch = schedule.stretchOf(partition, next);
-      long end = Math.min(Math.min(offset + count, next + BLOCK_RECORDS), stretch.endOffset());
+      ArrivalTimes.Period period = schedule.periodOf(partition, next);
+      long end = Math.min(Math.min(offset + count, next + BLOCK_RECORDS), period.endOffset());
       int part = (int) (end - next);
-      byPhase[stretch.phase()].write(partition, stretch, next, part, words);
+      byPhase[period.phase()].write(partition, period, next, part, words);
       out.put(words, 0, part * Transactions.WORDS);
       next = end;
     }

@@ -93,20 +93,20 @@ final class Transactions {
   }
 
   /**
-   * Writes consecutive records of one stretch as six longs each, in several passes. One loop would
+   * Writes consecutive records of one period as six longs each, in several passes. One loop would
    * be a long chain of dependent steps, and the processor could not overlap many records.
    */
-  void write(int partition, ArrivalTimes.Stretch stretch, long offset, int count, long[] into) {
+  void write(int partition, ArrivalTimes.Period period, long offset, int count, long[] into) {
     int end = count * WORDS;
     long counter = IntegerHashes.mix(seed, partition) + offset * IntegerHashes.GOLDEN;
     drawCards(counter, into, end);
     if (preload) {
-      takeCardsInTurn(stretch.firstInPhase() + offset - stretch.firstOffset(), into, end);
+      takeCardsInTurn(period.firstInPhase() + offset - period.firstOffset(), into, end);
     }
     redirect(CARD, hotCard, HOT_CARD_LOT, hotCardOdds, into, end);
     drawMerchants(into, end);
     redirect(MERCHANT, hotMerchant, HOT_MERCHANT_LOT, hotMerchantOdds, into, end);
-    stamp(partition, stretch, offset, into, end);
+    stamp(partition, period, offset, into, end);
     finish(into, end);
   }
 
@@ -145,14 +145,13 @@ final class Transactions {
     }
   }
 
-  private void stamp(
-      int partition, ArrivalTimes.Stretch stretch, long offset, long[] into, int end) {
+  private void stamp(int partition, ArrivalTimes.Period period, long offset, long[] into, int end) {
     long partitions = profile.partitions();
     long txnId = offset * partitions + partition;
-    long startMs = SyntheticLog.EPOCH_MS + stretch.startMs();
-    long ticks = stretch.ticks(offset);
-    long stepTicks = stretch.stepTicks();
-    int tickBits = stretch.tickBits();
+    long startMs = SyntheticLog.EPOCH_MS + period.startMs();
+    long ticks = period.ticks(offset);
+    long stepTicks = period.stepTicks();
+    int tickBits = period.tickBits();
     for (int start = 0; start < end; start += WORDS) {
       into[start + TXN_ID] = txnId;
       into[start + TIME_MS] = startMs + (ticks >>> tickBits);

@@ -5,15 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.TopicDescription;
-import takt.api.connector.HeritableLogs.Extension;
 import takt.api.connector.Logs.Tip;
+import takt.api.connector.RestorableLogs.Extension;
 import takt.api.connector.SinkContext;
 import takt.kafka.TopicEnds;
 import takt.kafka.Topics;
 
 /**
  * The topic of an output that an upgrade has added. Its part of the {@link SinkPlan} is pinned, so
- * that the job and any heir extend an earlier plan alike.
+ * that the job and any restored job extend an earlier plan alike.
  *
  * @param starts where each partition ended when the job first added the topic. That is {@linkplain
  *     SinkClaims#firstEnds noted in the sink}, so a job whose cluster was restored still finds the

@@ -72,13 +72,13 @@ final class EarlierMarkers {
     }
   }
 
-  /** Reads ever wider stretches, each before the last, until one has a marker of the line. */
+  /** Reads ever wider ranges, each before the last, until one has a marker of the line. */
   private final class Search {
     private final long identity;
     private final long top;
     private long floor;
 
-    /** The stretch that is being read, and its next offset. */
+    /** The range that is being read, and its next offset. */
     private long from;
 
     private long to;

@@ -15,8 +15,8 @@ import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.jspecify.annotations.Nullable;
 import takt.api.Headers;
 import takt.api.connector.AuditedLogs;
-import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogException;
+import takt.api.connector.RestorableLogs;
 import takt.api.connector.Rows;
 import takt.api.connector.SinkContext;
 import takt.api.connector.WholeBatch;
@@ -24,7 +24,7 @@ import takt.connectors.format.Format;
 import takt.kafka.KafkaConnection;
 
 /** The partitions of all of a job's topics, as its {@link SinkPlan} numbers them. */
-final class KafkaLogs implements HeritableLogs, AuditedLogs {
+final class KafkaLogs implements RestorableLogs, AuditedLogs {
   private final PinnedSink pinned;
   private final long writer;
   private final String jobName;
@@ -45,7 +45,7 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
   private final List<Period> periods = new ArrayList<>();
 
   /** Null unless the job has an archive. */
-  private volatile @Nullable HeirWatch heirs;
+  private volatile @Nullable SuccessorWatch restoredJobs;
 
   /** Once there is one, it is the answer for every log. */
   private volatile @Nullable LogException gap;
@@ -235,7 +235,7 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
   }
 
   private CompletableFuture<Tip> unlessTakenOver(int log, CompletableFuture<Tip> tip) {
-    HeirWatch watch = heirs;
+    SuccessorWatch watch = restoredJobs;
     return watch == null || log < topicOfLog.size() - 1
         ? tip
         : tip.thenCompose(watch::unlessTakenOver);
@@ -299,7 +299,7 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
 
   @Override
   public void writeAs(int generation) {
-    heirs = new HeirWatch(pinned, claimant, generation);
+    restoredJobs = new SuccessorWatch(pinned, claimant, generation);
   }
 
   @Override
@@ -336,6 +336,6 @@ final class KafkaLogs implements HeritableLogs, AuditedLogs {
   public void close() {
     topics.forEach(SinkTopic::close);
     risks.close();
-    Optional.ofNullable(heirs).ifPresent(HeirWatch::close);
+    Optional.ofNullable(restoredJobs).ifPresent(SuccessorWatch::close);
   }
 }

@@ -18,10 +18,10 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
-import takt.api.connector.HeritableLogs;
-import takt.api.connector.HeritableLogs.Extension;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs;
+import takt.api.connector.RestorableLogs;
+import takt.api.connector.RestorableLogs.Extension;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
 import takt.kafka.BrokerRequests;
@@ -32,7 +32,7 @@ import takt.kafka.Topics;
 
 /** A job's topics as a sink of logs. */
 record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
-    implements HeritableLogs.Origin {
+    implements RestorableLogs.Origin {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long RETRY_MS = 50;
 

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogSink;
+import takt.api.connector.RestorableLogs;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkContext.Column;
@@ -30,7 +30,7 @@ import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
 
 /** Serves {@code kafka://HOST:PORT/TOPIC} as a sink. See docs/kafka-options.md. */
-public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSinks {
+public final class KafkaSinkProvider implements RestorableLogs.Provider, TendedSinks {
   private static final List<String> OPTIONS =
       List.of("format", "registry", "config", "accept", "key", "order", "partitions", "shards");
 
@@ -100,9 +100,10 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
   public Optional<String> pinToTakeOver(
       String text, String facts, LogSink.Opening reached, SinkContext job) throws IOException {
     KafkaAddress address = KafkaAddress.parse(text, OPTIONS);
-    Bequest bequest = new Bequest(SinkFacts.read(facts), reached);
-    return bequest.isAt(address, connectionOf(address))
-        ? Optional.of(bequest.appliedTo(pin(address, bequest.facts().names(), job)).write())
+    ArchivedSink archivedSink = new ArchivedSink(SinkFacts.read(facts), reached);
+    return archivedSink.isAt(address, connectionOf(address))
+        ? Optional.of(
+            archivedSink.appliedTo(pin(address, archivedSink.facts().names(), job)).write())
         : Optional.empty();
   }
 
@@ -118,8 +119,9 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
     boolean isFilled = isFilled(pinned, job);
     if (isFilled && pinned.earlierJobs() == null && !address.accepted().contains(UNCHECKED)) {
       throw new IllegalArgumentException(
-          ("the export does not say what the job wrote to topic '%s', so Takt cannot check that those rows are still there."
-                  + " Export the job again with this release, once it has run on it, or add accept=%s to the sink's address")
+          ("the export does not say what the job wrote to topic '%s', so Takt cannot check that"
+                  + " those rows are still there. Export the job again with this release, once it has"
+                  + " run on it, or add accept=%s to the sink's address")
               .formatted(address.topic(), UNCHECKED));
     }
     if (!isFilled) {
@@ -135,7 +137,8 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
           pinned,
           address.accepted().contains(UNCHECKED)
               ? null
-              : ". If only the code's columns differ, export the job again with this release, or add accept="
+              : ". If only the code's columns differ, export the job again with this release, or"
+                  + " add accept="
                   + UNCHECKED
                   + " to the sink's address");
       pinned = SchemaIds.inherited(exported, pinned, job);
@@ -394,7 +397,8 @@ public final class KafkaSinkProvider implements HeritableLogs.Provider, TendedSi
         throw new IllegalArgumentException(
             "the config file sets "
                 + name
-                + ", which a sink cannot follow; remove it, and use key=COLUMN to choose partitions");
+                + ", which a sink cannot follow; remove it, and use key=COLUMN to choose"
+                + " partitions");
       }
     }
     String compression = settings.getOrDefault("compression.type", "lz4").strip();

@@ -73,15 +73,16 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
     topics.requireAllowed(topic, NEEDED);
   }
 
-  /** The claim has the heir's own id in the place of a producer's, since all share that. */
+  /** The claim has the restored job's own id in the place of a producer's, since all share that. */
   void takeOver(long producerId, int generation, Claim ours) throws IOException {
-    Claim first = first(markers -> HeirWatch.keyOf(producerId, generation), ours);
+    Claim first = first(markers -> SuccessorWatch.keyOf(producerId, generation), ours);
     if (first.producerId() != ours.producerId()) {
       throw new LogException(
           LogException.Kind.LOST,
           "another job, '%s', has taken over the sink's topic '%s', from a copy of the same archive."
               .formatted(first.job(), pinned.base()),
-          "Go on from the archive that it keeps. If it has failed before its first row, delete this job and submit it again.");
+          "Go on from the archive that it keeps. If it has failed before its first row, delete this"
+              + " job and submit it again.");
     }
   }
 

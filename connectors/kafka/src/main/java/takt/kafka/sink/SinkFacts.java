@@ -26,7 +26,7 @@ record SinkFacts(
   /** Each output, and the id of its schema in the registry. */
   record Schemas(List<SinkContext.Output> outputs, List<Integer> ids) {}
 
-  /** What an heir must keep, to write the same records. See {@link PinnedSink}. */
+  /** What a restored job must keep, to write the same records. See {@link PinnedSink}. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Writing(
       String format,

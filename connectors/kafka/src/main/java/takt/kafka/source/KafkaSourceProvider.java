@@ -12,9 +12,9 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.api.connector.HeritableCuts;
 import takt.api.connector.MirroredLogs;
 import takt.api.connector.Position;
+import takt.api.connector.RestorableCuts;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.kafka.KafkaAddress;
@@ -32,9 +32,9 @@ import takt.kafka.source.cuts.TopicRange;
 import takt.kafka.source.ends.ClockCheck;
 import takt.kafka.source.fetch.LatestTimes;
 import takt.kafka.source.fetch.OffsetGaps;
-import takt.kafka.source.restore.DeedLog;
 import takt.kafka.source.restore.Landmarks;
 import takt.kafka.source.restore.MirrorSearch;
+import takt.kafka.source.restore.OwnershipLog;
 import takt.kafka.source.restore.TopicReading;
 import takt.kafka.source.retention.Groups;
 import takt.kafka.source.retention.InputHold;
@@ -44,7 +44,7 @@ import takt.kafka.source.schemas.DecodingSettings;
 import takt.kafka.source.schemas.RegistryMoves;
 
 /** Serves {@code kafka://HOST:PORT/TOPIC} as a source. See docs/kafka-options.md. */
-public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Provider {
+public final class KafkaSourceProvider implements MirroredLogs, RestorableCuts.Provider {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSourceProvider.class);
   private static final List<String> OPTIONS =
       List.of(
@@ -287,9 +287,9 @@ public final class KafkaSourceProvider implements MirroredLogs, HeritableCuts.Pr
   }
 
   @Override
-  public Optional<HeritableCuts> cutsOf(String pinned) throws IOException {
+  public Optional<RestorableCuts> cutsOf(String pinned) throws IOException {
     PinnedTopic input = PinnedTopic.read(pinned);
-    return Optional.ofNullable(input.sharedCuts()).map(pin -> new DeedLog(input, pin));
+    return Optional.ofNullable(input.sharedCuts()).map(pin -> new OwnershipLog(input, pin));
   }
 
   /** Whether {@link #pinCuts} has something to add. Connects to nothing. */

@@ -21,7 +21,7 @@ import takt.kafka.source.cuts.CutTopicSetup;
 import takt.kafka.source.cuts.LostCuts;
 import takt.kafka.source.cuts.TopicRange;
 import takt.kafka.source.fetch.OffsetGaps;
-import takt.kafka.source.restore.DeedLog;
+import takt.kafka.source.restore.OwnershipLog;
 import takt.kafka.source.schemas.Decoders;
 import takt.kafka.source.schemas.DecodingSettings;
 import takt.kafka.source.schemas.RegistryMoves;
@@ -113,7 +113,7 @@ final class Relogin {
         throw new IllegalArgumentException(topics.missing(cuts.topic()));
       }
     }
-    boolean acceptsOtherAnswers = address.accepted().contains(DeedLog.RISK);
+    boolean acceptsOtherAnswers = address.accepted().contains(OwnershipLog.RISK);
     if (acceptsOtherAnswers != cuts.acceptsOtherAnswers()) {
       next = Pins.with(next, "/cuts", "accepts_other_answers", acceptsOtherAnswers);
     }

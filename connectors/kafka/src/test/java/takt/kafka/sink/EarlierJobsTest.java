@@ -119,7 +119,7 @@ class EarlierJobsTest {
       facts = export(pinned, Long.MAX_VALUE - job, new Tip(0, 2, two.identity()), partitions);
     }
     sink.close();
-    sink = sink.heir(facts);
+    sink = sink.restoredJob(facts);
   }
 
   private String export(String pinned, long producer, Tip first, int partitions)

@@ -41,8 +41,8 @@ class KeyedPartitionsTest {
       }
       var content = new EarlierPage.Content(keyed.watchedJobs(), null);
       PinnedSink paged = keyed.after(List.of(), EarlierPage.write(topics, keyed.pages(), content));
-      for (PinnedSink heir : List.of(keyed, paged)) {
-        try (Logs logs = open(heir.write())) {
+      for (PinnedSink restoredJob : List.of(keyed, paged)) {
+        try (Logs logs = open(restoredJob.write())) {
           assertThat(logsOfKeys(logs)).isEqualTo(before);
         }
       }

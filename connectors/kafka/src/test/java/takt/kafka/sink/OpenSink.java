@@ -97,27 +97,27 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
   OpenSink succeed() throws IOException {
     list(start(listLog()), 0);
     close();
-    return heir();
+    return restoredJob();
   }
 
   /** Begins the publishing of a job from an export that does not say what was written. */
-  OpenSink heir() throws IOException {
-    return heir(new KafkaSinkProvider().facts(pinned, JOB), "?accept=unchecked_export");
+  OpenSink restoredJob() throws IOException {
+    return restoredJob(new KafkaSinkProvider().facts(pinned, JOB), "?accept=unchecked_export");
   }
 
   /** Begins the publishing of a job from an export, for which the first log had this tip. */
-  OpenSink heir(Tip last) throws IOException {
+  OpenSink restoredJob(Tip last) throws IOException {
     List<Tip> tips = new ArrayList<>(opening.tips());
     tips.set(0, last);
     var reached = new LogSink.Opening(opening.plan(), 1, tips);
-    return heir(new KafkaSinkProvider().facts(pinned, JOB, reached));
+    return restoredJob(new KafkaSinkProvider().facts(pinned, JOB, reached));
   }
 
-  OpenSink heir(String facts) throws IOException {
-    return heir(facts, "");
+  OpenSink restoredJob(String facts) throws IOException {
+    return restoredJob(facts, "");
   }
 
-  private OpenSink heir(String facts, String options) throws IOException {
+  private OpenSink restoredJob(String facts, String options) throws IOException {
     KafkaSinkProvider provider = new KafkaSinkProvider();
     String next = provider.pinFrom(address + options, facts, JOB);
     return open(address, next, patiently(provider.open(next, JOB)::begin));

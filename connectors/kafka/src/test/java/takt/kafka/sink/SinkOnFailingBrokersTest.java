@@ -291,9 +291,9 @@ class SinkOnFailingBrokersTest {
 
       for (String topic : LOSSES.keySet()) {
         // The job in between writes nothing, and must pass on what it was told.
-        try (OpenSink between = exported.get(topic).heir(tips.get(topic));
-            OpenSink heir = between.heir(between.opening().tips().get(0))) {
-          for (OpenSink each : List.of(between, heir)) {
+        try (OpenSink between = exported.get(topic).restoredJob(tips.get(topic));
+            OpenSink restoredJob = between.restoredJob(between.opening().tips().get(0))) {
+          for (OpenSink each : List.of(between, restoredJob)) {
             Throwable loss =
                 catchThrowable(each.findAfterReading(each.opening().tips().get(0))::join);
             if (topic.equals("none")) {

@@ -34,30 +34,32 @@ class SinkReviewTest {
   private final String topic = newName();
 
   @Test
-  void eachBatchKeepsTheLimitThatItHadAlsoInAnHeir() throws Exception {
+  void eachBatchKeepsTheLimitThatItHadAlsoInARestoredJob() throws Exception {
     createTopic(topic, 1, Map.of("max.message.bytes", "2000"));
     try (OpenSink first = OpenSink.begin(topic, "");
         OpenSink raised = withLimit(first, 20_000, 5);
         OpenSink lowered = withLimit(raised, 1_000, 9)) {
       assertThat(lowered.review()).isEmpty();
       String facts = provider.facts(lowered.pinned(), OpenSink.JOB, first.opening());
-      String heirs =
+      String restoredJobs =
           provider
               .pinToTakeOver(first.address(), facts, first.opening(), OpenSink.JOB)
               .orElseThrow();
-      try (OpenSink heir = lowered.with(heirs)) {
+      try (OpenSink restoredJob = lowered.with(restoredJobs)) {
         Word large = new Word("x".repeat(3_000));
         assertThat(List.of(4, 5, 8, 9))
-            .map(batch -> heir.logs().logOf(batch, 0, large, NARROW, 0))
+            .map(batch -> restoredJob.logs().logOf(batch, 0, large, NARROW, 0))
             .containsExactly(1, 0, 0, 1);
-        assertThat(heir.logs().encode(4, 0, large).value()).asString().contains("bytes=2000;");
-        assertThat(heir.logs().encode(5, 0, large).value()).hasSize(3_000);
+        assertThat(restoredJob.logs().encode(4, 0, large).value())
+            .asString()
+            .contains("bytes=2000;");
+        assertThat(restoredJob.logs().encode(5, 0, large).value()).hasSize(3_000);
       }
     }
   }
 
   @Test
-  void anHeirExtendsAnEarlierPlanAsItsForebearHas() throws Exception {
+  void aRestoredJobExtendsAnEarlierPlanAsItsOriginalJobHas() throws Exception {
     createTopic(topic, 1, Map.of("max.message.bytes", "2000"));
     createTopic(topic + ".more", 2, Map.of("max.message.bytes", "2500"));
     var more = new SinkContext.Output("more", Word.OUTPUTS.get(0).columns());
@@ -67,10 +69,10 @@ class SinkReviewTest {
       String pinned = provider.widen(raised.pinned(), OpenSink.JOB, job);
       assertThat(provider.review(pinned, job, first.opening())).isEmpty();
       String facts = provider.facts(pinned, job, first.opening());
-      String heirs =
+      String restoredJobs =
           provider.pinToTakeOver(first.address(), facts, first.opening(), job).orElseThrow();
 
-      try (Logs logs = provider.open(heirs, job).open(first.opening().plan())) {
+      try (Logs logs = provider.open(restoredJobs, job).open(first.opening().plan())) {
         Word large = new Word("x".repeat(3_000));
         assertThat(logs.logOf(5, 0, large, NARROW, 0)).isZero();
         assertThat(logs.logOf(5, 1, new Word("small"), NARROW, 0)).isOne();

@@ -106,12 +106,15 @@ class SinkTipsTest {
     Tip four = sink.append(sink.append(start, "a", "b"), "c", "d");
     for (int deleted : List.of(1, 2, 4)) {
       deleteBefore(deleted);
-      try (OpenSink heir = sink.heir(four)) {
-        assertThat(heir.findAfterReading(heir.opening().tips().get(0)).get().entries()).isZero();
+      try (OpenSink restoredJob = sink.restoredJob(four)) {
+        assertThat(
+                restoredJob.findAfterReading(restoredJob.opening().tips().get(0)).get().entries())
+            .isZero();
       }
     }
-    try (OpenSink heir = sink.heir(new Tip(9, 9, start.identity() + 1, 0, 9, 0))) {
-      assertThat(heir.findAfterReading(heir.opening().tips().get(0)).get().entries()).isZero();
+    try (OpenSink restoredJob = sink.restoredJob(new Tip(9, 9, start.identity() + 1, 0, 9, 0))) {
+      assertThat(restoredJob.findAfterReading(restoredJob.opening().tips().get(0)).get().entries())
+          .isZero();
     }
   }
 
@@ -313,8 +316,9 @@ class SinkTipsTest {
     for (int partition : List.of(3, 69)) {
       send(wide, partition, System.currentTimeMillis(), "row");
     }
-    try (OpenSink heir = OpenSink.begin(wide, "").succeed()) {
-      Inheritance inherited = SinkPlan.read(heir.opening().plan()).topics().get(0).inherited();
+    try (OpenSink restoredJob = OpenSink.begin(wide, "").succeed()) {
+      Inheritance inherited =
+          SinkPlan.read(restoredJob.opening().plan()).topics().get(0).inherited();
       assertThat(IntStream.range(0, 70).filter(each -> inherited.endOf(each) > 0))
           .containsExactly(3, 69);
     }
@@ -355,12 +359,12 @@ class SinkTipsTest {
   @Test
   void aJobThatEf2796fdTookFromAnExportIsNotRefusedAtTheExportedJobsMarkers() throws Exception {
     sink.list(sink.start(sink.listLog()), 0);
-    var heir = new KafkaSinkProvider().open(sink.pinned(), OpenSink.JOB);
-    var opening = OpenSink.patiently(() -> heir.beginAt(1));
+    var restoredJob = new KafkaSinkProvider().open(sink.pinned(), OpenSink.JOB);
+    var opening = OpenSink.patiently(() -> restoredJob.beginAt(1));
     Tip known = opening.tips().get(sink.listLog());
 
     assertThat(known.offset()).as("where its first look begins").isOne();
-    try (Logs logs = heir.open(opening.plan())) {
+    try (Logs logs = restoredJob.open(opening.plan())) {
       assertThat(OpenSink.patiently(() -> logs.listedAfter(known).get()).entries()).isEmpty();
     }
   }

@@ -27,25 +27,27 @@ class WitnessedEndTest {
   }
 
   @Test
-  void aForebearListsNoBatchWhileADeposedLeaderHidesTheHeirsClaim() throws Exception {
+  void anOriginalJobListsNoBatchWhileADeposedLeaderHidesTheRestoredJobsClaim() throws Exception {
     String pin =
         """
         {"version":5,"connection":{"bootstrap":"%s","settings":{}},"topics":["out"],\
         "markers":"out._batches","format":"csv"}\
         """;
     try (DeposedLeader brokers = new DeposedLeader();
-        HeirWatch forebear =
-            new HeirWatch(PinnedSink.read(pin.formatted(brokers.connection.bootstrap())), 9, 0)) {
-      assertThat(patiently(() -> forebear.unlessTakenOver("listed").get())).isEqualTo("listed");
+        SuccessorWatch originalJob =
+            new SuccessorWatch(
+                PinnedSink.read(pin.formatted(brokers.connection.bootstrap())), 9, 0)) {
+      assertThat(patiently(() -> originalJob.unlessTakenOver("listed").get())).isEqualTo("listed");
       brokers.depose();
 
-      assertThat(catchThrowable(forebear.unlessTakenOver("listed")::join))
+      assertThat(catchThrowable(originalJob.unlessTakenOver("listed")::join))
           .hasMessageContaining("too few of its other copies confirm");
     }
   }
 
   @Test
-  void aJobListsBatchesAndSeesItsHeirWhileOneBrokerIsDown(@TempDir Path dir) throws Exception {
+  void aJobListsBatchesAndSeesItsRestoredJobWhileOneBrokerIsDown(@TempDir Path dir)
+      throws Exception {
     try (OwnBrokers brokers = new OwnBrokers(dir, 3, -1)) {
       brokers.start();
       try (OpenSink sink = patiently(() -> OpenSink.begin(brokers.inside() + "/out"));

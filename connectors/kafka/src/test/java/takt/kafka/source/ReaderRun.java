@@ -94,7 +94,7 @@ public final class ReaderRun implements AutoCloseable {
    *
    * @param withFacts false for an export of a release that stored none
    */
-  public ReaderRun heir(String options, boolean withFacts) throws IOException {
+  public ReaderRun restoredJob(String options, boolean withFacts) throws IOException {
     String address = SharedBroker.address(PinnedTopic.read(pinned).topic(), options);
     String facts = withFacts ? new KafkaSourceProvider().facts(pinned) : "";
     return new ReaderRun(address, UnaryOperator.identity(), this, facts);

@@ -37,7 +37,7 @@ public record EarlierCheckpoints(
   /** S3 replicates nearly all objects within a quarter of this. */
   private static final long LISTED_MS = 3_600_000;
 
-  /** An heir's record must hold all values since its checkpoint. */
+  /** A restored job's record must hold all values since its checkpoint. */
   private static final int MOST_PARAMETER_CHARS = JobRecord.MAX_BYTES / 2;
 
   /** One checkpoint, which was the described one until that time. */
@@ -164,7 +164,9 @@ public record EarlierCheckpoints(
             requireNonNull(described.growth()).with(null)));
   }
 
-  /** An heir makes its forebear's batches, unless it has moved to a mirror or to other sinks. */
+  /**
+   * A restored job makes its original's batches, unless it has moved to a mirror or to other sinks.
+   */
   private static boolean hasSameBatches(Export before, Export next) {
     return before.jobId() == next.jobId()
         ? requireNonNull(before.growth()).revision() == requireNonNull(next.growth()).revision()

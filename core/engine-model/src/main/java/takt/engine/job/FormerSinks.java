@@ -8,8 +8,8 @@ import takt.engine.job.Export.ConnectorNote;
 import takt.runtime.OutputSchema;
 
 /**
- * The sinks of a job whose heir has other ones. The archive keeps them until that heir is proved
- * right, so that the next can still take them over.
+ * The sinks of a job whose restored job has other ones. The archive keeps them until that restored
+ * job is proved right, so that the next can still take them over.
  *
  * @param label see {@link Export#sink}
  * @param progress see {@link Growth#sinks}

@@ -11,8 +11,8 @@ import takt.runtime.OutputSchema;
 /**
  * What an archive's description has beyond that of any export.
  *
- * @param owner the only job that may write the archive. It is the described one, unless an heir has
- *     just taken over.
+ * @param owner the only job that may write the archive. It is the described one, unless a restored
+ *     job has just taken over.
  * @param generation the owner's; see {@link Archiving}
  * @param serial how many descriptions the owner has written. Before its first, it is minus the
  *     described job's, or 0 from an earlier release.
@@ -81,7 +81,9 @@ public record Growth(
         List.of());
   }
 
-  /** Changes with all that an heir must know. A later checkpoint alone does not change it. */
+  /**
+   * Changes with all that a restored job must know. A later checkpoint alone does not change it.
+   */
   public long terms() {
     return 31 * decisions + sinks.size();
   }
@@ -90,22 +92,22 @@ public record Growth(
     return sinks.stream().filter(one -> one.sink.equals(sink)).map(Progress::stored).findAny();
   }
 
-  public Growth takenOverBy(long heir, String elsewhere) {
+  public Growth takenOverBy(long restoredJob, String elsewhere) {
     long[] former =
         LongStream.concat(LongStream.of(owner), LongStream.of(formerOwners))
             .limit(MOST_FORMER_OWNERS)
             .toArray();
-    return ownedBy(heir, generation + 1, former, elsewhere);
+    return ownedBy(restoredJob, generation + 1, former, elsewhere);
   }
 
-  /** As if the heirs that have taken another description over had taken this one. */
+  /** As if the restored jobs that have taken another description over had taken this one. */
   public Growth takenOverLike(Growth other) {
     return ownedBy(other.owner, other.generation, other.formerOwners, other.movedTo);
   }
 
-  private Growth ownedBy(long heir, int itsGeneration, long[] former, String elsewhere) {
+  private Growth ownedBy(long restoredJob, int itsGeneration, long[] former, String elsewhere) {
     return new Growth(
-        heir,
+        restoredJob,
         itsGeneration,
         -Math.abs(serial),
         former,
@@ -140,7 +142,7 @@ public record Growth(
         formerSinks);
   }
 
-  /** As the deed of a withdrawal has it, which no description matches in its serial. */
+  /** As the ownership record of a withdrawal has it, which no description matches in its serial. */
   public Growth withDecisions(long nextSerial, long standing) {
     return new Growth(
         owner,

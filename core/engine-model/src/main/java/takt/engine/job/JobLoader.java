@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.HeritableCuts;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
+import takt.api.connector.RestorableCuts;
 import takt.api.connector.Semantics;
 import takt.api.connector.TendedSinks;
 import takt.api.connector.TendedSinks.Amendment;
@@ -102,9 +102,9 @@ public interface JobLoader {
     throw new IllegalArgumentException("this job's sinks cannot be asked");
   }
 
-  /** What a sink that an heir has inherited lists from the heir's first batch on. */
-  default List<WholeBatch> listed(JobSpec heir, byte[] jar, SinkRoute sink, LogSink.Opening reached)
-      throws IOException {
+  /** What a sink that a restored job has inherited lists from the restored job's first batch on. */
+  default List<WholeBatch> listed(
+      JobSpec restoredJob, byte[] jar, SinkRoute sink, LogSink.Opening reached) throws IOException {
     throw new IllegalArgumentException("this job's sinks cannot be asked");
   }
 
@@ -130,7 +130,7 @@ public interface JobLoader {
   default void recallCuts(Submission submission, List<Endpoint> others) throws IOException {}
 
   /** The first heritable cuts of a job's sources, and the job's number for their partition. */
-  record InputCuts(HeritableCuts cuts, int partition) {}
+  record InputCuts(RestorableCuts cuts, int partition) {}
 
   /** See {@link Export#landmarks}. It reads the sources. */
   default List<String> landmarks(Endpoint source, List<Position> cuts) throws IOException {

@@ -12,8 +12,8 @@ import takt.base.Since;
  * @param checkpointMs the longest time from one checkpoint's start to the next; {@link #AUTOMATIC}
  *     sets it by the time that a replay would take
  * @param retainMs how long committed output is kept at least
- * @param partialRecovery whether workers keep the parcels they sent, so that a loss does not
- *     rebuild everything
+ * @param partialRecovery whether workers keep the shuffle buffers they sent, so that a loss does
+ *     not rebuild everything
  * @param spread how many workers compute it, {@link #AUTOMATIC} or {@link #ALL_WORKERS}
  * @param twin whether it runs twice, on two halves of the workers, so that a failure makes no batch
  *     late

@@ -16,9 +16,9 @@ import takt.engine.job.JobRecord;
  * @param asOfMs when the job last had no later checkpoint than the archive has now
  * @param committedThen the last batch that was committed at that time
  * @param trouble why the archive falls behind, if that is known; else empty
- * @param fencedAt for an heir, the last batch whose opening its source's cuts had reached when it
- *     filed its deed. It is {@link #UNFENCED} if it has no such source, and {@link #FENCE_UNKNOWN}
- *     before that and for any other job.
+ * @param fencedAt for a restored job, the last batch whose opening its source's cuts had reached
+ *     when it filed its ownership record. It is {@link #UNFENCED} if it has no such source, and
+ *     {@link #FENCE_UNKNOWN} before that and for any other job.
  * @param nextRevision one more than that of the archive's code; 0 if that is not known
  * @param loginHash that of the {@link takt.engine.job.JobSpec} whose connectors it has; 0 likewise
  */
@@ -47,8 +47,8 @@ public record Archived(
   }
 
   /**
-   * Whether no heir would run older code in the place of this revision. A job without an origin has
-   * no heir, and one that has ended runs no more code.
+   * Whether no restored job would run older code in the place of this revision. A job without an
+   * origin has no restored job, and one that has ended runs no more code.
    */
   public boolean hasCode(long revision, JobRecord job, Head head) {
     return revision < nextRevision

@@ -10,9 +10,10 @@ import takt.store.BlockRef;
 import takt.store.placement.Shelves;
 
 /**
- * The exact state after a batch, in layers that later checkpoints share. A layer has some cohorts
- * of key groups whole, and the changes of the others. Its first layers, which have each cohort
- * whole once, are its <em>base</em>. Its last may be the start of the next base, on the other side.
+ * The exact state after a batch, in layers that later checkpoints share. A layer has some
+ * checkpoint shards of key groups whole, and the changes of the others. Its first layers, which
+ * have each checkpoint shard whole once, are its <em>base</em>. Its last may be the start of the
+ * next base, on the other side.
  *
  * @param revision of the code that wrote the last layer
  * @param startedAtMs the cluster's time when it was ordered
@@ -31,17 +32,18 @@ public record Checkpoint(
    *
    * @param index a block that holds its {@link Index}
    * @param sizeBytes of all its chunks
-   * @param firstCohort with {@code endCohort}, those that it has whole. If it has none, both say
-   *     how far the next base has come. A checkpoint's first layer has all if both are 0.
-   * @param wholeBytes of those cohorts' chunks
+   * @param firstCheckpointShard with {@code endCheckpointShard}, those that it has whole. If it has
+   *     none, both say how far the next base has come. A checkpoint's first layer has all if both
+   *     are 0.
+   * @param wholeBytes of those checkpoint shards' chunks
    * @param replacedBytes of the deltas whose place it has taken
    * @param loose whether the next checkpoint may take its place
    */
   public record Layer(
       BlockRef index,
       long sizeBytes,
-      @Since(4) int firstCohort,
-      @Since(4) int endCohort,
+      @Since(4) int firstCheckpointShard,
+      @Since(4) int endCheckpointShard,
       @Since(4) long wholeBytes,
       @Since(4) long replacedBytes,
       @Since(4) boolean loose) {
@@ -54,8 +56,8 @@ public record Checkpoint(
       return index.id().batch();
     }
 
-    public Cohorts rewritten() {
-      return new Cohorts(firstCohort, endCohort);
+    public CheckpointShards rewritten() {
+      return new CheckpointShards(firstCheckpointShard, endCheckpointShard);
     }
   }
 
@@ -71,16 +73,17 @@ public record Checkpoint(
     /** The chunks of the key groups that none of these later layers has whole. */
     public List<BlockRef> chunksUnder(List<Layer> later) {
       BitSet rewritten = new BitSet();
-      later.forEach(layer -> rewritten.set(layer.firstCohort(), layer.endCohort()));
+      later.forEach(
+          layer -> rewritten.set(layer.firstCheckpointShard(), layer.endCheckpointShard()));
       return chunks.stream()
-          .filter(chunk -> !rewritten.get(Cohorts.of(Shelves.groupOf(chunk.id().shelf()))))
+          .filter(chunk -> !rewritten.get(CheckpointShards.of(Shelves.groupOf(chunk.id().shelf()))))
           .toList();
     }
   }
 
   /**
    * The {@link takt.store.BlockId#index} of the block that holds a layer's {@link Index}. It is -1
-   * - side, and so records the side on which the chunks of the layer's first cohort lie.
+   * - side, and so records the side on which the chunks of the layer's first checkpoint shard lie.
    */
   public static int indexBlockOn(int side) {
     return -1 - side;
@@ -108,10 +111,14 @@ public record Checkpoint(
 
   /** The number of layers in its base. */
   public int baseLayers() {
-    if (layers.isEmpty() || layers.get(0).endCohort() == 0) {
+    if (layers.isEmpty() || layers.get(0).endCheckpointShard() == 0) {
       return Math.min(1, layers.size());
     }
-    return 1 + (int) layers.stream().takeWhile(layer -> layer.endCohort() < Cohorts.COUNT).count();
+    return 1
+        + (int)
+            layers.stream()
+                .takeWhile(layer -> layer.endCheckpointShard() < CheckpointShards.COUNT)
+                .count();
   }
 
   /** The earliest state that its layers make up. */
@@ -122,7 +129,10 @@ public record Checkpoint(
   /** The latest state that its layers make up on its own side alone. */
   Checkpoint onOwnSide() {
     long deltas =
-        layers.stream().skip(baseLayers()).takeWhile(layer -> layer.endCohort() == 0).count();
+        layers.stream()
+            .skip(baseLayers())
+            .takeWhile(layer -> layer.endCheckpointShard() == 0)
+            .count();
     int count = baseLayers() + (int) deltas;
     return count == layers.size() ? this : firstLayers(count);
   }
@@ -131,7 +141,8 @@ public record Checkpoint(
   public long wholeBytes() {
     return layers.stream()
         .limit(baseLayers())
-        .mapToLong(layer -> layer.endCohort() == 0 ? layer.sizeBytes() : layer.wholeBytes())
+        .mapToLong(
+            layer -> layer.endCheckpointShard() == 0 ? layer.sizeBytes() : layer.wholeBytes())
         .sum();
   }
 
@@ -144,8 +155,8 @@ public record Checkpoint(
     List<Layer> all = new ArrayList<>(layers);
     all.removeIf(layer -> layer.batch() > sinceBatch);
     all.add(next);
-    int first = next.endCohort() == Cohorts.COUNT ? all.size() - 1 : 0;
-    while (all.get(first).firstCohort() > 0) {
+    int first = next.endCheckpointShard() == CheckpointShards.COUNT ? all.size() - 1 : 0;
+    while (all.get(first).firstCheckpointShard() > 0) {
       first--;
     }
     return List.copyOf(all.subList(first, all.size()));

@@ -11,13 +11,14 @@ import takt.base.StoredFormat;
 import takt.engine.meta.MetastorePaths;
 
 /**
- * How an heir's forebears are known to have made the batches after its checkpoint. The heir commits
- * none that differs. Batches are as the log counts them. It is stored at {@link
- * MetastorePaths#precedents} from before the heir's first attempt until it has passed them all.
+ * How a restored job's originals are known to have made the batches after its checkpoint. The
+ * restored job commits none that differs. Batches are as the log counts them. It is stored at
+ * {@link MetastorePaths#precedents} from before the restored job's first attempt until it has
+ * passed them all.
  *
  * @param outputs from the sinks' listings and the archived lineage; in order, and with gaps
  * @param replays from that lineage alone, whose digests cover input and state too
- * @param fingerprint the forebear's, which the archive keeps meanwhile
+ * @param fingerprint the original job's, which the archive keeps meanwhile
  */
 public record Precedents(List<Run> outputs, List<Run> replays, String fingerprint) {
   public static final StoredFormat<Precedents> FORMAT =

@@ -10,8 +10,9 @@ import takt.base.Since;
  * @param lateForWindows the rows of the outputs for records that missed a window
  * @param frames shuffle frames between workers, not counting detours
  * @param errorDebt see {@link takt.runtime.ErrorBudget}; for a batch, by how much it changed
- * @param madeBytes the parcels and rows of all workers
- * @param busiestBytes the most parcels and rows that one worker made and received in one batch
+ * @param madeBytes the shuffle buffers and rows of all workers
+ * @param busiestBytes the most shuffle buffers and rows that one worker made and received in one
+ *     batch
  */
 public record Totals(
     long records,

@@ -70,7 +70,7 @@ public final class MetastorePaths {
     return head(job) + "/archive";
   }
 
-  /** Where an heir has its {@code Precedents}, until it has passed them. */
+  /** Where a restored job has its {@code Precedents}, until it has passed them. */
   public static String precedents(long job) {
     return head(job) + "/precedents";
   }

@@ -152,9 +152,9 @@ public final class FileLoader implements JobLoader {
   }
 
   @Override
-  public List<WholeBatch> listed(JobSpec heir, byte[] jar, SinkRoute sink, LogSink.Opening reached)
-      throws IOException {
-    return loader.listed(heir, jar, sink, reached);
+  public List<WholeBatch> listed(
+      JobSpec restoredJob, byte[] jar, SinkRoute sink, LogSink.Opening reached) throws IOException {
+    return loader.listed(restoredJob, jar, sink, reached);
   }
 
   @Override

@@ -100,13 +100,13 @@ final class CheckpointPolicy {
     wantedBatch = batch;
   }
 
-  void ran(StretchReceipt stretch) {
-    for (Receipt receipt : stretch.batches()) {
+  void ran(RangeReceipt batchRange) {
+    for (Receipt receipt : batchRange.batches()) {
       measured = Math.min(measured + 1, CheckpointTuning.SMOOTHED_BATCHES);
       batchMicros += (receipt.busyMicros() - batchMicros) / measured;
     }
-    ranThrough = stretch.progress().through();
-    keptHalfFull = stretch.progress().keptHalfFull();
+    ranThrough = batchRange.progress().through();
+    keptHalfFull = batchRange.progress().keptHalfFull();
   }
 
   /**
@@ -267,8 +267,8 @@ final class CheckpointPolicy {
     long intervalMs = job.spec().settings().intervalMs();
     long byWorkMs =
         Math.max(CheckpointTuning.MIN_LIFE_MS, workMicros / Math.max(1, batchMicros) * intervalMs);
-    // The other half of the room for parcels lasts as long as the first did. Once it is full, any
-    // loss rebuilds all state.
+    // The other half of the room for shuffle buffers lasts as long as the first did. Once it is
+    // full, any loss rebuilds all state.
     long byRoomMs =
         Math.max(
             CheckpointTuning.MIN_LIFE_WITHOUT_ROOM_MS, (ranThrough - last.batch()) * intervalMs);

@@ -70,8 +70,8 @@ final class CommitWindow {
    *
    * @param lineageBytes about what each of them will {@linkplain LineageMeter weigh}
    */
-  void finished(long firstBatch, StretchReceipt stretch, long lineageBytes) {
-    Progress progress = stretch.progress();
+  void finished(long firstBatch, RangeReceipt batchRange, long lineageBytes) {
+    Progress progress = batchRange.progress();
     reached = progress.reached();
     while (told.getFirst().sequence() < progress.newsHeard()) {
       told.removeFirst();
@@ -80,7 +80,7 @@ final class CommitWindow {
         Math.max(
             CommitTuning.LEAST_BATCH_MICROS, lineageBytes / CommitTuning.LINEAGE_BYTES_A_MICRO);
     long workMicros = 0;
-    for (Receipt batch : stretch.batches()) {
+    for (Receipt batch : batchRange.batches()) {
       workMicros += Math.max(batch.busyMicros(), leastMicros);
     }
     double fitting =
@@ -89,7 +89,8 @@ final class CommitWindow {
             / Math.max(1, workMicros);
     lead =
         fitting * Math.max(1, (double) CheckpointPolicy.leadMs(job) / CommitTuning.WINDOW_WORK_MS);
-    // A short stretch says little, so it moves the window by no more than a few times its length.
+    // A short batch range says little, so it moves the window by no more than a few times its
+    // length.
     double most =
         light + CommitTuning.WINDOW_GROWTH * Math.min(light, progress.through() + 1.0 - firstBatch);
     light =

@@ -100,7 +100,7 @@ public final class Committer {
   private final CheckpointPolicy policy;
   private final OwnerNotes owners;
   private final Punctuality punctuality;
-  private final Deque<StretchReceipt> finished = new ArrayDeque<>();
+  private final Deque<RangeReceipt> finished = new ArrayDeque<>();
   private final CommitWindow window;
   private final LineageMeter lineage;
 
@@ -246,9 +246,9 @@ public final class Committer {
     maker.advanced(batch, advance);
   }
 
-  /** Takes the whole cluster's digests of a stretch of the replay. */
-  public void replayed(ReplayDigests stretch) {
-    check.replayed(stretch);
+  /** Takes the whole cluster's digests of a batch range of the replay. */
+  public void replayed(ReplayDigests batchRange) {
+    check.replayed(batchRange);
     announce();
     if (check.isComplete()) {
       host.report();
@@ -257,8 +257,8 @@ public final class Committer {
   }
 
   /** Takes the whole cluster's receipt for the next batches. */
-  public void finished(StretchReceipt stretch) {
-    finished.add(stretch);
+  public void finished(RangeReceipt batchRange) {
+    finished.add(batchRange);
     commitWhatIsReady();
   }
 
@@ -292,10 +292,10 @@ public final class Committer {
 
   private void commitWhatIsReady() {
     while (check.isComplete() && precedents.isReady() && !finished.isEmpty()) {
-      StretchReceipt stretch = finished.remove();
-      window.finished(maker.next(), stretch, lineage.latestBytes());
-      policy.ran(stretch);
-      maker.take(stretch);
+      RangeReceipt batchRange = finished.remove();
+      window.finished(maker.next(), batchRange, lineage.latestBytes());
+      policy.ran(batchRange);
+      maker.take(batchRange);
     }
     log.flush();
   }

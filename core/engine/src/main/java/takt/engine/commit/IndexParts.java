@@ -4,7 +4,7 @@ import java.util.List;
 import takt.base.Message;
 import takt.base.MessageCodec;
 import takt.engine.log.Checkpoint;
-import takt.engine.log.Cohorts;
+import takt.engine.log.CheckpointShards;
 import takt.store.BlockRef;
 import takt.store.placement.Shelves;
 
@@ -13,11 +13,11 @@ import takt.store.placement.Shelves;
  * decoding tens of thousands of entries at each level would hold up the batches.
  *
  * @param sizeBytes of all the chunks that they name
- * @param wholeBytes of those in the cohorts that are rewritten
+ * @param wholeBytes of those in the checkpoint shards that are rewritten
  */
 @Message(tag = 18)
 public record IndexParts(List<byte[]> encoded, long sizeBytes, long wholeBytes) {
-  public static IndexParts of(List<BlockRef> chunks, Cohorts rewritten) {
+  public static IndexParts of(List<BlockRef> chunks, CheckpointShards rewritten) {
     return new IndexParts(
         List.of(MessageCodec.encode(new Checkpoint.Index(chunks))),
         chunks.stream().mapToLong(BlockRef::sizeBytes).sum(),

@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Checkpoint.Layer;
-import takt.engine.log.Cohorts;
+import takt.engine.log.CheckpointShards;
 import takt.engine.policy.CheckpointTuning;
 import takt.store.BlockRef;
 
@@ -23,8 +23,8 @@ import takt.store.BlockRef;
  */
 record LayerPlanner(long pieceBytes, LongSupplier leastStateBytes) {
   /** See {@link takt.engine.protocol.CheckpointOrder}. */
-  record Plan(long sinceBatch, Cohorts rewritten) {
-    static final Plan FULL = new Plan(-1, Cohorts.ALL);
+  record Plan(long sinceBatch, CheckpointShards rewritten) {
+    static final Plan FULL = new Plan(-1, CheckpointShards.ALL);
   }
 
   /**
@@ -34,23 +34,24 @@ record LayerPlanner(long pieceBytes, LongSupplier leastStateBytes) {
    */
   Plan next(Checkpoint last, long baseAgeMs, boolean isUrgent) {
     List<Layer> layers = last.layers();
-    int done = layers.get(layers.size() - 1).endCohort() % Cohorts.COUNT;
-    int step = cohortsAPiece(last);
-    int least = Math.min(step, Cohorts.COUNT - done);
-    int earned = earnedCohorts(last) - done;
+    int done = layers.get(layers.size() - 1).endCheckpointShard() % CheckpointShards.COUNT;
+    int step = checkpointShardsAPiece(last);
+    int least = Math.min(step, CheckpointShards.COUNT - done);
+    int earned = earnedCheckpointShards(last) - done;
     int loose = countLast(layers, Layer::loose);
     int deltas = countLast(last.layersAfter(0), layer -> layer.rewritten().isEmpty());
     boolean isCrowded = deltas >= CheckpointTuning.MAX_DELTAS;
     boolean isOld = baseAgeMs >= CheckpointTuning.OLDER_KEPT_MS * (done / step + 1);
     boolean rewrites = earned >= least || isUrgent || isOld || (isCrowded && loose == 0);
     int count = rewrites ? Math.max(earned, least) : 0;
-    if (count == Cohorts.COUNT) {
+    if (count == CheckpointShards.COUNT) {
       return Plan.FULL;
     }
-    // A piece makes the layers before it stay, so this keeps a base to two for each cohort.
+    // A piece makes the layers before it stay, so this keeps a base to two for each checkpoint
+    // shard.
     int replaced = rewrites ? (loose > count ? loose : 0) : isCrowded ? tier(layers, loose) : 0;
     return new Plan(
-        layers.get(layers.size() - 1 - replaced).batch(), new Cohorts(done, done + count));
+        layers.get(layers.size() - 1 - replaced).batch(), new CheckpointShards(done, done + count));
   }
 
   /** The layers of the checkpoint that was written by a plan. */
@@ -69,9 +70,9 @@ record LayerPlanner(long pieceBytes, LongSupplier leastStateBytes) {
     boolean loose =
         plan.rewritten().isEmpty()
             && keptLooseBytes + chunks.sizeBytes()
-                < Math.max(pieceBytes, stateBytes(last) / Cohorts.COUNT)
+                < Math.max(pieceBytes, stateBytes(last) / CheckpointShards.COUNT)
             && last.wholeBytes() >= pieceBytes / CheckpointTuning.SMALL_STATES_A_PIECE
-            && (cohortsAPiece(last) < Cohorts.COUNT
+            && (checkpointShardsAPiece(last) < CheckpointShards.COUNT
                 || chunks.sizeBytes() * CheckpointTuning.MAX_DELTAS < last.wholeBytes());
     Layer layer =
         new Layer(
@@ -85,16 +86,16 @@ record LayerPlanner(long pieceBytes, LongSupplier leastStateBytes) {
     return last.layersWith(layer, plan.sinceBatch());
   }
 
-  private int cohortsAPiece(Checkpoint last) {
+  private int checkpointShardsAPiece(Checkpoint last) {
     double share = Math.min(1, (pieceBytes + 1.0) / (stateBytes(last) + 1));
-    return (int) Math.ceil(Cohorts.COUNT * share);
+    return (int) Math.ceil(CheckpointShards.COUNT * share);
   }
 
   private long stateBytes(Checkpoint last) {
     return Math.max(last.wholeBytes(), leastStateBytes.getAsLong());
   }
 
-  private int earnedCohorts(Checkpoint last) {
+  private int earnedCheckpointShards(Checkpoint last) {
     double changedBytes =
         last.layers().stream()
             .skip(last.baseLayers())
@@ -104,7 +105,7 @@ record LayerPlanner(long pieceBytes, LongSupplier leastStateBytes) {
     long baseBytes =
         last.layers().stream().limit(last.baseLayers()).mapToLong(Layer::sizeBytes).sum();
     double deadBytes = Math.max(0, changedBytes - Math.max(0, stateBytes - baseBytes));
-    return (int) (Cohorts.COUNT * Math.min(1, deadBytes / (stateBytes + 1)));
+    return (int) (CheckpointShards.COUNT * Math.min(1, deadBytes / (stateBytes + 1)));
   }
 
   private static long changedBytes(Layer layer) {

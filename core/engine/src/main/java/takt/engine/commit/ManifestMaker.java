@@ -75,9 +75,9 @@ final class ManifestMaker {
     advances.put(batch, advance);
   }
 
-  void take(StretchReceipt stretch) {
-    Progress progress = stretch.progress();
-    for (Receipt receipt : stretch.batches()) {
+  void take(RangeReceipt batchRange) {
+    Progress progress = batchRange.progress();
+    for (Receipt receipt : batchRange.batches()) {
       passOver(receipt.batch() - 1);
       if (!sawLast) {
         add(receipt, receipt.batch() >= progress.inputEndsAt());

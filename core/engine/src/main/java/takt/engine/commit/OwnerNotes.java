@@ -14,7 +14,7 @@ import takt.runtime.Splitting;
 
 /**
  * Decides which manifests name the {@link Owners}: an attempt's first after another's commit, and
- * the first after each checkpoint. So a remake knows the owners of every batch, whichever
+ * the first after each checkpoint. So a recomputation knows the owners of every batch, whichever
  * checkpoint it starts from.
  *
  * <p>A second twin does not hear of the first one's checkpoints before they count. So with twins,

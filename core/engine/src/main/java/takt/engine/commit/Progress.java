@@ -10,7 +10,7 @@ import java.util.Collection;
  *     read that far; else {@link Long#MAX_VALUE}
  * @param newsHeard all of them go by the {@link CommitNews} of this sequence, or by later news
  * @param reached none has begun a batch beyond this by earlier news
- * @param keptHalfFull whether one of them has used half of its room for kept parcels
+ * @param keptHalfFull whether one of them has used half of its room for kept shuffle buffers
  */
 public record Progress(
     long through, long inputEndsAt, long newsHeard, long reached, boolean keptHalfFull) {

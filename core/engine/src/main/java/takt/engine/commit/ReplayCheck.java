@@ -22,13 +22,14 @@ import takt.runtime.Routing;
 /** Compares each replayed batch with what was committed. */
 final class ReplayCheck {
   private static final String WAY_FORWARD =
-      ". `takt resume --accept-replay` keeps all committed output, and goes on with the state that the replay gives";
+      ". `takt resume --accept-replay` keeps all committed output, and goes on with the state that"
+          + " the replay gives";
 
   private final AttemptLayout layout;
   private final JobRecord job;
   private final Program program;
-  private final Deque<AttemptStart.Stretch> stretches = new ArrayDeque<>();
-  private final int allStretches;
+  private final Deque<AttemptStart.BatchRange> batchRanges = new ArrayDeque<>();
+  private final int allBatchRanges;
   private final Deque<Digests> committed;
   private final Map<Long, ReplayDigests> arrived = new HashMap<>();
 
@@ -46,18 +47,20 @@ final class ReplayCheck {
     committed = new ArrayDeque<>(requireNonNull(start.root()).expected());
     point = start.committed();
     if (start.rebuild() != null) {
-      stretches.addAll(start.rebuild().stretches());
+      batchRanges.addAll(start.rebuild().batchRanges());
       point = start.rebuild().checkpoint();
     }
-    allStretches = stretches.size();
+    allBatchRanges = batchRanges.size();
   }
 
   int donePermille() {
-    return isComplete() ? 1000 : (int) (1000L * (allStretches - stretches.size()) / allStretches);
+    return isComplete()
+        ? 1000
+        : (int) (1000L * (allBatchRanges - batchRanges.size()) / allBatchRanges);
   }
 
   boolean isComplete() {
-    return stretches.isEmpty();
+    return batchRanges.isEmpty();
   }
 
   long confirmed() {
@@ -65,13 +68,13 @@ final class ReplayCheck {
   }
 
   /**
-   * Takes a stretch's digests, in any order. Throws {@link JobFailedException}, naming the cause,
-   * unless its batches came out as they did before.
+   * Takes a batch range's digests, in any order. Throws {@link JobFailedException}, naming the
+   * cause, unless its batches came out as they did before.
    */
-  void replayed(ReplayDigests stretch) {
-    arrived.put(stretch.lastBatch(), stretch);
-    while (!isComplete() && arrived.containsKey(stretches.element().lastBatch())) {
-      AttemptStart.Stretch next = stretches.element();
+  void replayed(ReplayDigests batchRange) {
+    arrived.put(batchRange.lastBatch(), batchRange);
+    while (!isComplete() && arrived.containsKey(batchRanges.element().lastBatch())) {
+      AttemptStart.BatchRange next = batchRanges.element();
       List<ReplayDigests> whole = List.of(requireNonNull(arrived.remove(next.lastBatch())));
       ReplayDigests.thrownIn(whole).forEach(this::requireFewThrows);
       Map<Long, Digests> sums = ReplayDigests.sums(whole);
@@ -81,7 +84,7 @@ final class ReplayCheck {
         compare(batch, carry, committed.remove(), sums.getOrDefault(batch, Digests.NONE));
         point = after;
       }
-      stretches.remove();
+      batchRanges.remove();
     }
   }
 
@@ -105,7 +108,8 @@ final class ReplayCheck {
     return new JobFailedException(
         "the accepted replay would lose state, since "
             + complaint
-            + ". Mend the cause, or `takt upgrade` to code with as many stages as the old, and `takt resume --accept-replay` again");
+            + ". Mend the cause, or `takt upgrade` to code with as many stages as the old, and"
+            + " `takt resume --accept-replay` again");
   }
 
   private void compare(long batch, byte[] carry, Digests expected, Digests replayed) {

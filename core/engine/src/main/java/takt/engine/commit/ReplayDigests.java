@@ -8,7 +8,7 @@ import takt.engine.log.Digests;
 import takt.runtime.Errors;
 
 /**
- * Some workers' share in the digests of a stretch of a replay.
+ * Some workers' share in the digests of a batch range of a replay.
  *
  * @param thrown none unless the replay is an accepted one
  */

@@ -113,7 +113,7 @@ public interface Admin {
 
   /**
    * Those of these ids whose input is free: deleted jobs that have left no archive, and jobs of any
-   * cluster whose heirs here have archived a later checkpoint.
+   * cluster whose restored jobs here have archived a later checkpoint.
    */
   CompletableFuture<Set<Long>> deletedAmong(Set<Long> jobs);
 

@@ -36,7 +36,7 @@ import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.WaitReasons;
 import takt.engine.publish.LogAudit;
-import takt.engine.remake.RemakeMessages;
+import takt.engine.recompute.RecomputeMessages;
 import takt.store.Blocks;
 import takt.store.client.BlockClient;
 
@@ -136,7 +136,7 @@ public final class Coordinator {
           clockPoll.answered(from, m);
           inTerm(now -> now.term().membership().level().heard(from.address(), m.protocol()));
         });
-    messenger.on(RemakeMessages.StateIs.class, (from, m) -> inTerm(now -> now.heard(m)));
+    messenger.on(RecomputeMessages.StateIs.class, (from, m) -> inTerm(now -> now.heard(m)));
     messenger.on(Control.Busy.class, (from, m) -> inTerm(now -> now.term().membership().heard(m)));
     messenger.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));
     messenger.on(
@@ -156,7 +156,7 @@ public final class Coordinator {
     MessageCodec.prepare(
         AttemptStart.class,
         AttemptLayout.class,
-        AttemptStart.Stretches.class,
+        AttemptStart.BatchRanges.class,
         Control.Stop.class,
         Control.Plan.class,
         Control.RosterIs.class);

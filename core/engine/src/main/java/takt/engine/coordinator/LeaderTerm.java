@@ -15,7 +15,7 @@ import takt.engine.coordinator.membership.DiskRoomWatch;
 import takt.engine.coordinator.membership.Membership;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
-import takt.engine.remake.RemakeMessages.StateIs;
+import takt.engine.recompute.RecomputeMessages.StateIs;
 
 /** What a leader's jobs share during one epoch: the right to write, the workers and their disks. */
 public final class LeaderTerm {

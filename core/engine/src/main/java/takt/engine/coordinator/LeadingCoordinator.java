@@ -22,7 +22,7 @@ import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.StandstillMessages;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
-import takt.engine.remake.RemakeMessages.StateIs;
+import takt.engine.recompute.RecomputeMessages.StateIs;
 import takt.store.TrimMarks;
 
 /**
@@ -114,8 +114,9 @@ final class LeadingCoordinator {
             .add(
                 ClusterView.Kind.WORKER,
                 "",
-                ("%s holds blocks of job %d, which the metastore neither has nor remembers deleting; they are kept."
-                        + " To free their room, stop the workers and remove the files data/blocks-%d-*")
+                ("%s holds blocks of job %d, which the metastore neither has nor remembers"
+                        + " deleting; they are kept. To free their room, stop the workers and remove"
+                        + " the files data/blocks-%d-*")
                     .formatted(heartbeat.self().id(), stored, stored));
       }
     }

@@ -14,7 +14,9 @@ public final class ArchiveTuning {
   /** The time between listings. A pack outlasts its last description by as long, for readers. */
   public static final long SWEEP_MS = 60_000;
 
-  /** How long a job leaves its description to an heir that knocks: two of the longest calls. */
+  /**
+   * How long a job leaves its description to a restored job that knocks: two of the longest calls.
+   */
   public static final long KNOCK_MS = 120_000;
 
   /** A job has one pack under way for each worker, up to this many. At 50 MB/s each, 3 GB/s. */
@@ -32,25 +34,25 @@ public final class ArchiveTuning {
   /** The least time between searches for lost blocks, each of which asks every worker. */
   public static final long SEARCH_MS = 5_000;
 
-  /** How often a running job repeats its deed. Cuts outlast their records by a day. */
-  public static final long DEED_MS = 60_000;
+  /** How often a running job repeats its ownership record. Cuts outlast their records by a day. */
+  public static final long OWNERSHIP_RECORD_MS = 60_000;
 
-  /** The pause after a deed that could not be filed. */
-  public static final long DEED_RETRY_MS = 10_000;
+  /** The pause after an ownership record that could not be filed. */
+  public static final long OWNERSHIP_RECORD_RETRY_MS = 10_000;
 
   /** A submit reads only so much of the cuts, to answer in time. The takeover reads all. */
-  public static final long RECENT_DEEDS_MS = 5 * DEED_MS;
+  public static final long RECENT_OWNERSHIP_RECORDS_MS = 5 * OWNERSHIP_RECORD_MS;
 
   /**
-   * How far a sink's rows may run ahead of its listing, in batches' time. An heir that cannot fence
-   * its forebear waits as long before it takes a change. A listing takes a few milliseconds, so a
-   * backlog can still be published hundreds of times faster than it came.
+   * How far a sink's rows may run ahead of its listing, in batches' time. A restored job that
+   * cannot fence its original waits as long before it takes a change. A listing takes a few
+   * milliseconds, so a backlog can still be published hundreds of times faster than it came.
    */
   private static final long UNLISTED_MS = 5_000;
 
   private ArchiveTuning() {}
 
-  /** An heir relies on its forebear's number, so no later release may lower it. */
+  /** A restored job relies on its original's number, so no later release may lower it. */
   public static long unlistedBatches(long intervalMs) {
     return Math.max(1, UNLISTED_MS / intervalMs);
   }

@@ -11,7 +11,7 @@ public final class CheckpointTuning {
    */
   public static final long MIN_LIFE_MS = 8750;
 
-  /** The shortest life where kept parcels would not last that long. */
+  /** The shortest life where kept shuffle buffers would not last that long. */
   public static final long MIN_LIFE_WITHOUT_ROOM_MS = 3000;
 
   /**

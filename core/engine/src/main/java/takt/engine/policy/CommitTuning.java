@@ -31,7 +31,7 @@ public final class CommitTuning {
    */
   public static final long LEAST_BATCH_MICROS = 50;
 
-  /** A finished stretch widens the window by at most this many times its own length. */
+  /** A finished batch range widens the window by at most this many times its own length. */
   public static final int WINDOW_GROWTH = 3;
 
   /** The most batches that one commit passes over, which keeps frames' keys from overflowing. */
@@ -47,12 +47,12 @@ public final class CommitTuning {
   public static final int HEAP_TO_OPEN_BYTES = 8;
 
   /**
-   * Reading also stops once the owner of a hot key would hold this part of a heap in parcels from
-   * all workers. Later stages stop at twice as much.
+   * Reading also stops once the owner of a hot key would hold this part of a heap in shuffle
+   * buffers from all workers. Later stages stop at twice as much.
    */
   public static final int HEAP_TO_HOT_BYTES = 4;
 
-  /** What a batch counts as beside its parcels and rows. */
+  /** What a batch counts as beside its shuffle buffers and rows. */
   public static final long BARE_BATCH_BYTES = 4 << 10;
 
   /**

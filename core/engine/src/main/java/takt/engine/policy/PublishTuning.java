@@ -188,7 +188,7 @@ public final class PublishTuning {
   public static final long STALLED_MS = 1_000;
 
   /** So many sets of logs can be ahead, each with a publisher's memory. Further ones wait. */
-  public static final int MOST_VANGUARDS = 3;
+  public static final int MOST_BYPASSES = 3;
 
   private PublishTuning() {}
 }

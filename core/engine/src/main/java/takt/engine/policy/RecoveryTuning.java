@@ -37,13 +37,13 @@ public final class RecoveryTuning {
   public static final long RETRY_SOURCE_MS = 1000;
 
   /**
-   * A stretch ends at this many records for each lane. That is tens of milliseconds of work, beside
-   * which its shuffles cost little.
+   * A batch range ends at this many records for each lane. That is tens of milliseconds of work,
+   * beside which its shuffles cost little.
    */
-  public static final long STRETCH_RECORDS_A_LANE = 16_000;
+  public static final long BATCH_RANGE_RECORDS_A_LANE = 16_000;
 
-  /** Stretches that may be under way, unless they take too much memory. */
-  public static final int STRETCHES_OPEN = 8;
+  /** Batch ranges that may be under way, unless they take too much memory. */
+  public static final int BATCH_RANGES_OPEN = 8;
 
   /**
    * The chunks that are fetched at once for each lane: enough to keep it busy while the next are on
@@ -52,8 +52,8 @@ public final class RecoveryTuning {
   public static final int FETCHES_A_LANE = 6;
 
   /**
-   * Kept parcels that are smaller than this on average are copied into one buffer, since each
-   * buffer costs memory of its own.
+   * Kept shuffle buffers that are smaller than this on average are copied into one buffer, since
+   * each buffer costs memory of its own.
    */
   public static final int JOIN_BELOW_MEAN_BYTES = 2048;
 

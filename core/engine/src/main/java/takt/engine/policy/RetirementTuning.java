@@ -13,7 +13,7 @@ public final class RetirementTuning {
 
   /**
    * The pause after a census that missed a block. A change of the roster ends it, and otherwise
-   * only retention or a remake can change the answer.
+   * only retention or a recomputation can change the answer.
    */
   public static final long AGAIN_MS = 30_000;
 

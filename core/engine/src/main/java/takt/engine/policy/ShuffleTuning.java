@@ -15,8 +15,9 @@ public final class ShuffleTuning {
   public static final long JOINED_BYTES_A_WORKER = 64 << 20;
 
   /**
-   * A frame with more bytes in its parcels goes in pieces, of which this much is under way at once.
-   * That keeps a fast link busy, and holds up other messages on a slow one for under a second.
+   * A frame with more bytes in its shuffle buffers goes in pieces, of which this much is under way
+   * at once. That keeps a fast link busy, and holds up other messages on a slow one for under a
+   * second.
    */
   public static final int WHOLE_FRAME_BYTES = 16 << 20;
 

@@ -48,7 +48,8 @@ public record AttemptLayout(
 
   /**
    * The routing of a replay. A rebuilt key group goes to (its lane + the number of lanes), so that
-   * its records never share a parcel with other key groups' records, which are kept and not sent.
+   * its records never share a shuffle buffer with other key groups' records, which are kept and not
+   * sent.
    *
    * @param withOthers whether to route the other groups' records, or to drop them
    */

@@ -72,20 +72,21 @@ public record AttemptStart(
    * What a worker needs to bring the rebuilt key groups from the checkpoint to the committed batch.
    *
    * @param chunks of the groups that this worker rebuilds, oldest first
-   * @param encodedStretches its {@link Stretches}, which are encoded once for all who get the same
+   * @param encodedBatchRanges its {@link BatchRanges}, which are encoded once for all who get the
+   *     same
    * @param keptRuns the ids of the runs that it sends again; it drops its others
    */
   public record Rebuild(
-      Point checkpoint, List<BlockRef> chunks, byte[] encodedStretches, long[] keptRuns) {
+      Point checkpoint, List<BlockRef> chunks, byte[] encodedBatchRanges, long[] keptRuns) {
     /** Decodes them anew. */
-    public List<Stretch> stretches() {
-      return MessageCodec.decode(Stretches.class, encodedStretches).all();
+    public List<BatchRange> batchRanges() {
+      return MessageCodec.decode(BatchRanges.class, encodedBatchRanges).all();
     }
   }
 
   /** A whole replay, in order. */
   @Message(tag = 128)
-  public record Stretches(List<Stretch> all) {}
+  public record BatchRanges(List<BatchRange> all) {}
 
   /**
    * Batches that are run again together, with one shuffle for each stage.
@@ -93,7 +94,7 @@ public record AttemptStart(
    * @param batches the lineage after each that is not empty; none for a worker that neither
    *     rebuilds nor commits
    */
-  public record Stretch(long firstBatch, long lastBatch, int stages, List<Point> batches) {}
+  public record BatchRange(long firstBatch, long lastBatch, int stages, List<Point> batches) {}
 
   /**
    * The state of the commit log, from which the committer goes on.

@@ -1,6 +1,6 @@
 package takt.engine.protocol;
 
-import takt.engine.log.Cohorts;
+import takt.engine.log.CheckpointShards;
 
 /**
  * Orders the checkpoint after a batch. That batch is at the far end of the window, or the window is
@@ -8,16 +8,17 @@ import takt.engine.log.Cohorts;
  * committed, the order may outlast its attempt.
  *
  * @param sinceBatch the layer to build on, or -1
- * @param rewritten the cohorts that are saved whole
+ * @param rewritten the checkpoint shards that are saved whole
  * @param atMs when it was given, by the cluster's clock
  * @param rosterVersion of the roster under which it was given
  * @param spreadMs the time to spread its writes over; 0 for no pauses
- * @param side that of the cohorts up to the end of {@code rewritten}. The rest stay on the other.
+ * @param side that of the checkpoint shards up to the end of {@code rewritten}. The rest stay on
+ *     the other.
  */
 public record CheckpointOrder(
     long batch,
     long sinceBatch,
-    Cohorts rewritten,
+    CheckpointShards rewritten,
     long atMs,
     long rosterVersion,
     long spreadMs,
@@ -27,6 +28,6 @@ public record CheckpointOrder(
   }
 
   public int sideOf(int group) {
-    return Cohorts.of(group) < rewritten.end() ? side : 1 - side;
+    return CheckpointShards.of(group) < rewritten.end() ? side : 1 - side;
   }
 }

@@ -83,7 +83,7 @@ public final class Control {
    * The answer to {@link Halt}.
    *
    * @param confirmed the attempt's last batch that the worker knows to be committed
-   * @param keptAfter its kept parcels begin after this batch
+   * @param keptAfter its kept shuffle buffers begin after this batch
    */
   @Message(tag = 141)
   public record Halted(long job, Fence fence, int seat, long confirmed, long keptAfter) {}
@@ -117,8 +117,8 @@ public final class Control {
   public record Saving(CheckpointOrder order, int[] groups) {}
 
   /**
-   * Describes a worker's kept parcels: all that some key groups shuffled in a range of batches.
-   * They can be reused only together, and not for single key groups.
+   * Describes a worker's kept shuffle buffers: all that some key groups shuffled in a range of
+   * batches. They can be reused only together, and not for single key groups.
    *
    * @param id unique on its worker
    */

@@ -3,7 +3,7 @@ package takt.engine.protocol;
 import java.util.List;
 import takt.base.Fence;
 import takt.base.Message;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
  * The messages that copy key groups to their next lanes while batches run, so that the move itself
@@ -32,7 +32,8 @@ public final class CopyAhead {
    * @param reached what the copy then is
    */
   @Message(tag = 117)
-  public record Piece(long job, Fence fence, long sinceBatch, Copy reached, List<Parcel> chunks) {}
+  public record Piece(
+      long job, Fence fence, long sinceBatch, Copy reached, List<ShuffleBuffer> chunks) {}
 
   /** A piece has been loaded. */
   @Message(tag = 118)

@@ -215,7 +215,7 @@ public record Heartbeat(
    * The recent cost of a worker's key groups, in arrays of equal length.
    *
    * @param microsPerSecond a lane's time spent on each
-   * @param keptBytes the parcels kept for a recovery
+   * @param keptBytes the shuffle buffers kept for a recovery
    * @param tableBytes the lanes' copies of broadcast tables
    */
   public record Load(

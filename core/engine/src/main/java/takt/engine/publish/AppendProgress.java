@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.HeritableLogs.Extension;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs.Tip;
+import takt.api.connector.RestorableLogs.Extension;
 import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.Since;
@@ -56,10 +56,10 @@ public record AppendProgress(
   public record Start(long attempt, long inheritedThrough) {}
 
   /**
-   * What an heir has found at its {@link Takeover}.
+   * What a restored job has found at its {@link Takeover}.
    *
    * @param listed how many entries the last log had, or -1 until that is known
-   * @param aloneFrom the first batch of which the forebear can write no row
+   * @param aloneFrom the first batch of which the original job can write no row
    */
   public record Seam(long listed, long aloneFrom) {}
 
@@ -127,7 +127,7 @@ public record AppendProgress(
     return opening;
   }
 
-  /** An archived job's progress, as its heir starts with it. */
+  /** An archived job's progress, as its restored job starts with it. */
   public AppendProgress bequeathed() {
     return new AppendProgress(
         plan,
@@ -142,7 +142,7 @@ public record AppendProgress(
         new Seam(-1, Long.MAX_VALUE));
   }
 
-  /** An heir's progress, which begins where the sink's listing was found to end. */
+  /** A restored job's progress, which begins where the sink's listing was found to end. */
   AppendProgress takenOverAt(Mark end, long unlistedBatches) {
     Seam next = awaitsSeam() ? new Seam(end.listed(), end.nextBatch() + unlistedBatches) : seam;
     return new AppendProgress(
@@ -153,7 +153,7 @@ public record AppendProgress(
     return seam != null && seam.listed() < 0;
   }
 
-  /** Whether the forebear may yet add to the listing. */
+  /** Whether the original job may yet add to the listing. */
   boolean isBeingTakenOver() {
     return awaitsSeam() || (seam != null && seam.listed() == mark.listed());
   }
@@ -163,7 +163,7 @@ public record AppendProgress(
     return Objects.equals(seam, other.seam) && firstBatch == other.firstBatch;
   }
 
-  /** The first batch of which no forebear can have written a row. */
+  /** The first batch of which no original job can have written a row. */
   public long aloneFrom() {
     return seam == null ? 0 : seam.aloneFrom();
   }

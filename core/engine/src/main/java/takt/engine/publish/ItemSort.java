@@ -27,7 +27,7 @@ final class ItemSort {
     }
   }
 
-  /** Sorts a stretch of the keys, and moves the items with them. */
+  /** Sorts a range of the keys, and moves the items with them. */
   void sort(int from, int to) {
     if (to - from <= FEW) {
       insert(from, to);

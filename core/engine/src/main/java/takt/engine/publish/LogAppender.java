@@ -172,7 +172,7 @@ final class LogAppender {
   }
 
   /**
-   * Lets a log's entries be written, and returns the index after them. {@link Vanguards} may have
+   * Lets a log's entries be written, and returns the index after them. {@link Bypasses} may have
    * released them before.
    */
   long release(int log, long first, List<SizedChunk> chunks, CommittedBatch of) {

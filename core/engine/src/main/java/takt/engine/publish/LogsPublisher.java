@@ -80,7 +80,7 @@ final class LogsPublisher {
   private final WriterNotice notice;
   private final LogAppender appender;
   private final ReleasePoint point;
-  private final Vanguards vanguards;
+  private final Bypasses bypasses;
   private final PublisherPeers peers;
   private final AppendProgress from;
   private final FirstWriteClaim firstWrite;
@@ -145,7 +145,7 @@ final class LogsPublisher {
             this::advance,
             this::shrank);
     point = new ReleasePoint(appender, mark);
-    vanguards = new Vanguards(host, context, job, owner::stage, appender);
+    bypasses = new Bypasses(host, context, job, owner::stage, appender);
     finishedAtMs = scope.millis();
     peers =
         new PublisherPeers(
@@ -189,7 +189,7 @@ final class LogsPublisher {
 
   void heard(Route route, GatherPlan.Sections sections) {
     steps.heard(route, sections);
-    vanguards.heard(route, sections);
+    bypasses.heard(route, sections);
   }
 
   LogAppender appender() {
@@ -217,15 +217,15 @@ final class LogsPublisher {
 
   /** Frees what outlasts its scope. */
   void close() {
-    vanguards.close();
+    bypasses.close();
   }
 
   private long latestAttempt(CommittedBatches log) {
-    return Math.max(log.latestAttempt(), vanguards.latestAttempt());
+    return Math.max(log.latestAttempt(), bypasses.latestAttempt());
   }
 
   private void advance() {
-    vanguards.advance();
+    bypasses.advance();
     do {
       noteListed(); // First, since rows may wait for the listing, and nothing else would wake them.
       release();
@@ -349,9 +349,9 @@ final class LogsPublisher {
   }
 
   private void lookForHoldups() {
-    // An heir relies on it that no row is far ahead of the listing.
+    // A restored job relies on it that no row is far ahead of the listing.
     if (!openLogs.ordersAcrossLogs && mostUnlisted == Long.MAX_VALUE) {
-      vanguards.review(
+      bypasses.review(
           point,
           steps.lacksRoomFor(released.size())
               && scope.millis() - finishedAtMs >= PublishTuning.STALLED_MS);

@@ -17,9 +17,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
+import takt.api.connector.RestorableLogs;
 import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.Archiving;
@@ -63,7 +63,7 @@ final class OpenLogs {
   record Opened(Logs logs, int width, boolean ordersAcrossLogs, String plan) {
     static Opened of(LogSink sink, String plan, @Nullable Archiving archiving) throws IOException {
       Logs logs = sink.open(plan);
-      if (archiving != null && logs instanceof HeritableLogs heritable) {
+      if (archiving != null && logs instanceof RestorableLogs heritable) {
         heritable.writeAs(archiving.generation());
       }
       return new Opened(logs, logs.width(), logs.ordersAcrossLogs(), plan);

@@ -67,8 +67,8 @@ final class ProgressStore {
     askArchive(archived -> archived.openedSinks().get(route.index()), answer);
   }
 
-  /** Says whether an heir would know all that an operator has accepted of the sink. */
-  void askIfHeirsKnow(Consumer<Boolean> answer) {
+  /** Says whether a restored job would know all that an operator has accepted of the sink. */
+  void askIfRestoredJobsKnow(Consumer<Boolean> answer) {
     if (job.spec().archiving() == null) {
       answer.accept(true);
     } else {

@@ -13,10 +13,10 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.api.connector.HeritableLogs;
-import takt.api.connector.HeritableLogs.Extension;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
+import takt.api.connector.RestorableLogs;
+import takt.api.connector.RestorableLogs.Extension;
 import takt.base.Messenger.Route;
 import takt.base.Strand;
 import takt.base.World;
@@ -89,7 +89,9 @@ public final class Publisher {
 
   private boolean isOpening;
 
-  /** Whether the job has an archive that may lack the sink's opening, which an heir needs. */
+  /**
+   * Whether the job has an archive that may lack the sink's opening, which a restored job needs.
+   */
   private boolean awaitsArchive;
 
   private boolean isClosed;
@@ -127,7 +129,7 @@ public final class Publisher {
     relays = new Relays(scope, host.messenger());
     audit = new LogAudit(scope, host, job, publisherContext.route(), this::refused);
     // Kafka's calls have limits of their own, which allow for quotas and slow links.
-    if (!(publisherContext.sink() instanceof HeritableLogs.Origin)) {
+    if (!(publisherContext.sink() instanceof RestorableLogs.Origin)) {
       scope.every(PublishTuning.CALL_LOOK_MS, this::watchCalls);
     }
     place(place);
@@ -416,7 +418,7 @@ public final class Publisher {
 
   private @Nullable Extension extensionOf(AppendProgress stored) {
     try {
-      return publisherContext.sink() instanceof HeritableLogs.Origin own
+      return publisherContext.sink() instanceof RestorableLogs.Origin own
           ? own.extensionOf(stored.plan()).orElse(null)
           : null;
     } catch (IOException e) {
@@ -509,7 +511,7 @@ public final class Publisher {
     if (opening.tips().isEmpty()) {
       throw new IOException("the sink's opening has no logs");
     }
-    if (job.spec().code().semantics().atLeastV5() && sink instanceof HeritableLogs.Origin own) {
+    if (job.spec().code().semantics().atLeastV5() && sink instanceof RestorableLogs.Origin own) {
       opening = own.tiedToItsSystem(opening);
     }
     long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
@@ -715,20 +717,21 @@ public final class Publisher {
 
     @Override
     public void lacks(BlockRef block) {
-      String remaking = host.blocks().remaking(block.id());
+      String recomputing = host.blocks().recomputing(block.id());
       host.reasons()
           .waitsFor(
               job.id(),
               topic,
               "block " + block.id() + " to publish it, of which no worker in reach has a copy",
-              remaking.isEmpty() ? "Start the workers that are down." : remaking);
+              recomputing.isEmpty() ? "Start the workers that are down." : recomputing);
       startAfter(0);
     }
 
     @Override
     public void shrank(AppendProgress now, int shrunk) {
       LOG.warn(
-          "Log {} of the sink of job '{}' seems to have lost its end, and is filled again from entry {}",
+          "Log {} of the sink of job '{}' seems to have lost its end, and is filled again from"
+              + " entry {}",
           shrunk,
           job.spec().name(),
           now.tip(shrunk).entries());

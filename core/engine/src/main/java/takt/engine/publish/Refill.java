@@ -76,9 +76,9 @@ final class Refill {
         });
   }
 
-  /** An heir that knew of no accepted loss would write the rows after it again. */
+  /** A restored job that knew of no accepted loss would write the rows after it again. */
   private void askToSkip(AppendProgress from) {
-    store.askIfHeirsKnow(
+    store.askIfRestoredJobsKnow(
         known -> {
           if (known) {
             askSinkToSkip(from);

@@ -9,28 +9,28 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs;
+import takt.api.connector.RestorableLogs;
 import takt.api.connector.WholeBatch;
 
 /**
- * Finds where an heir goes on in its forebear's sink. It claims the sink, reads the listing, waits
- * until the heir has made each listed batch with the same digest, and counts those batches' rows.
- * Used on the loop.
+ * Finds where a restored job goes on in its original's sink. It claims the sink, reads the listing,
+ * waits until the restored job has made each listed batch with the same digest, and counts those
+ * batches' rows. Used on the loop.
  *
- * <p>The forebear may still run. It hears of no listed entry after the claim, which bounds what it
- * can do. It can write rows of the next {@linkplain ArchiveTuning#unlistedBatches few batches},
- * which are the heir's rows too. And it can make one more write at the listing's end. So the heir
- * then publishes one batch, and takes over once more: whichever of the two has got that entry, the
- * listing is now the heir's alone.
+ * <p>The original job may still run. It hears of no listed entry after the claim, which bounds what
+ * it can do. It can write rows of the next {@linkplain ArchiveTuning#unlistedBatches few batches},
+ * which are the restored job's rows too. And it can make one more write at the listing's end. So
+ * the restored job then publishes one batch, and takes over once more: whichever of the two has got
+ * that entry, the listing is now the restored job's alone.
  */
 final class Takeover {
   /** A read of the listing, with its entries decoded. */
   private record RowPage(Logs.Listed found, List<WholeBatch> batches) {}
 
   private final BatchPass.Context context;
-  private final HeritableLogs logs;
+  private final RestorableLogs logs;
   private final CommittedBatches outputs;
   private final AppendProgress from;
   private final Consumer<AppendProgress.Mark> done;
@@ -58,7 +58,7 @@ final class Takeover {
     this.outputs = outputs;
     this.from = from;
     this.done = done;
-    logs = (HeritableLogs) context.openLogs().logs;
+    logs = (RestorableLogs) context.openLogs().logs;
     entries = from.mark().entries().clone();
     listLog = entries.length - 1;
     batch = from.mark().nextBatch();
@@ -170,6 +170,7 @@ final class Takeover {
         LogException.Kind.LOST,
         "batch %d has come out otherwise than %s has it from the archived job, so this job cannot go on there."
             .formatted(batch, context.openLogs().route.about("the sink")),
-        "Delete it with --drop-unpublished, and submit it from the archive again, with the options and the source's address as they were.");
+        "Delete it with --drop-unpublished, and submit it from the archive again, with the options"
+            + " and the source's address as they were.");
   }
 }

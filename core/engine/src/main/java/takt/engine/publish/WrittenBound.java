@@ -34,7 +34,7 @@ record WrittenBound(
         });
   }
 
-  /** Sees every commit that was made before the call, and allows for a forebear's. */
+  /** Sees every commit that was made before the call, and allows for an original job's. */
   void findLastCommitted(LongConsumer answer) {
     new MetastoreCalls(scope)
         .latest(

@@ -6,7 +6,7 @@ import takt.api.connector.Position;
 import takt.api.connector.RecordSink;
 import takt.api.connector.SourceReader;
 import takt.engine.meta.Scope;
-import takt.engine.policy.RemakeTuning;
+import takt.engine.policy.RecomputeTuning;
 
 /**
  * The reads of one replay on one thread. After a timeout a new reader begins at the cut's start, so
@@ -50,7 +50,7 @@ public final class Rereads {
         boolean isTimeout =
             !(e instanceof InputLostException)
                 && !sink.wasRefused()
-                && scope.millis() - triedAtMs >= RemakeTuning.LEAST_TIMEOUT_MS;
+                && scope.millis() - triedAtMs >= RecomputeTuning.LEAST_TIMEOUT_MS;
         if (!isTimeout || !scope.isOpen()) {
           throw e;
         }

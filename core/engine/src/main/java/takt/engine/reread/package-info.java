@@ -1,4 +1,6 @@
-/** Reads past cuts of a source again, for a rebuild or a remake, in spite of its timeouts. */
+/**
+ * Reads past cuts of a source again, for a rebuild or a recomputation, in spite of its timeouts.
+ */
 @NullMarked
 package takt.engine.reread;
 

@@ -78,7 +78,7 @@ final class AwaitedFrames {
   }
 
   void release() {
-    frames.values().forEach(frame -> Parcels.release(frame.parcels()));
+    frames.values().forEach(frame -> ShuffleBuffers.release(frame.shuffleBuffers()));
     assemblies.values().forEach(FrameAssembly::release);
   }
 

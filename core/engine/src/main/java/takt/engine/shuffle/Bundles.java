@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import takt.engine.policy.ShuffleTuning;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
- * Packs the parcels of many batches into a bundle for each lane, so that a single shuffle carries
- * them. A bundle is a {@link BufferSeries} whose keys are batches. A lane with very many bytes gets
- * several, since even one batch may have more for it than a buffer holds.
+ * Packs the shuffle buffers of many batches into a bundle for each lane, so that a single shuffle
+ * carries them. A bundle is a {@link BufferSeries} whose keys are batches. A lane with very many
+ * bytes gets several, since even one batch may have more for it than a buffer holds.
  */
 public final class Bundles {
   private record Entry(long batch, ByteBuf bytes) {
@@ -30,8 +30,8 @@ public final class Bundles {
   }
 
   /** The caller owns the results. */
-  public List<Parcel> pack(ByteBufAllocator allocator) {
-    List<Parcel> bundles = new ArrayList<>();
+  public List<ShuffleBuffer> pack(ByteBufAllocator allocator) {
+    List<ShuffleBuffer> bundles = new ArrayList<>();
     byLane.forEach(
         (lane, entries) -> {
           int from = 0;
@@ -46,24 +46,24 @@ public final class Bundles {
             for (Entry entry : entries.subList(from, to)) {
               BufferSeries.append(out, entry.batch(), entry.bytes());
             }
-            bundles.add(new Parcel(lane, out));
+            bundles.add(new ShuffleBuffer(lane, out));
             from = to;
           }
         });
     return bundles;
   }
 
-  /** The parcels by their batch, valid as long as the bundles are. */
-  public static Map<Long, List<Parcel>> open(List<Parcel> bundles) {
-    Map<Long, List<Parcel>> byBatch = new HashMap<>();
-    for (Parcel bundle : bundles) {
+  /** The shuffle buffers by their batch, valid as long as the bundles are. */
+  public static Map<Long, List<ShuffleBuffer>> open(List<ShuffleBuffer> bundles) {
+    Map<Long, List<ShuffleBuffer>> byBatch = new HashMap<>();
+    for (ShuffleBuffer bundle : bundles) {
       BufferSeries.forEach(
           bundle.bytes(),
           batch -> true,
           (bytes, batch) ->
               byBatch
                   .computeIfAbsent(batch, unused -> new ArrayList<>())
-                  .add(new Parcel(bundle.lane(), bytes)));
+                  .add(new ShuffleBuffer(bundle.lane(), bytes)));
     }
     return byBatch;
   }

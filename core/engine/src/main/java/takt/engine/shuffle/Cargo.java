@@ -12,22 +12,22 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntBinaryOperator;
 import java.util.function.ObjLongConsumer;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
- * Sorts a worker's parcels into a <em>load</em> for each of a hop's frames, and one that stays. A
- * load is {@link Crate}s, each followed by its loose parcels. So a relay makes no object for a
- * small parcel, and never looks into one. One hop's loads are all taken before the next one's are
- * begun.
+ * Sorts a worker's shuffle buffers into a <em>load</em> for each of a hop's frames, and one that
+ * stays. A load is {@link Envelope}s, each followed by its loose shuffle buffers. So a relay makes
+ * no object for a small shuffle buffer, and never looks into one. One hop's loads are all taken
+ * before the next one's are begun.
  */
 final class Cargo {
   /** In place of a lane. */
-  private static final int CRATE = -1;
+  private static final int ENVELOPE = -1;
 
   private static final class Load {
-    final Crate.Writer crate = new Crate.Writer();
-    final List<Parcel> loose = new ArrayList<>();
-    final List<Parcel> sealed = new ArrayList<>();
+    final Envelope.Writer envelope = new Envelope.Writer();
+    final List<ShuffleBuffer> loose = new ArrayList<>();
+    final List<ShuffleBuffer> sealed = new ArrayList<>();
   }
 
   private final ByteBufAllocator allocator;
@@ -38,8 +38,8 @@ final class Cargo {
   /** By hop, as far as they have been needed. */
   private final Load[][] loadOfLane = new Load[ShuffleGrid.MAX_HOPS][0];
 
-  private final Crate.Reader reader = new Crate.Reader();
-  private final byte[] copy = new byte[Crate.LARGEST_PARCEL_BYTES];
+  private final Envelope.Reader reader = new Envelope.Reader();
+  private final byte[] copy = new byte[Envelope.LARGEST_SHUFFLE_BUFFER_BYTES];
 
   /** The buffers that were made here, by their frames' key. */
   private final NavigableMap<Long, List<ByteBuf>> owned = new TreeMap<>();
@@ -64,74 +64,74 @@ final class Cargo {
   }
 
   /**
-   * @param ahead the parcel's batch less the shuffle's
+   * @param ahead the shuffle buffer's batch less the shuffle's
    */
-  void add(Parcel parcel, long ahead) {
-    Load load = loadFor(parcel.lane());
-    ByteBuf bytes = parcel.bytes();
+  void add(ShuffleBuffer shuffleBuffer, long ahead) {
+    Load load = loadFor(shuffleBuffer.lane());
+    ByteBuf bytes = shuffleBuffer.bytes();
     int size = bytes.readableBytes();
-    if (size > Crate.LARGEST_PARCEL_BYTES || load.equals(staying)) {
-      load.crate.addLoose(parcel.lane(), ahead);
-      load.loose.add(parcel);
+    if (size > Envelope.LARGEST_SHUFFLE_BUFFER_BYTES || load.equals(staying)) {
+      load.envelope.addLoose(shuffleBuffer.lane(), ahead);
+      load.loose.add(shuffleBuffer);
     } else {
       bytes.getBytes(bytes.readerIndex(), copy, 0, size);
-      load.crate.add(parcel.lane(), ahead, copy, size);
+      load.envelope.add(shuffleBuffer.lane(), ahead, copy, size);
     }
     sealIfFull(load);
   }
 
   /** Adds the loads of the hop before. */
-  void forward(List<Parcel> arrived) {
-    for (Iterator<Parcel> rest = arrived.iterator(); rest.hasNext(); ) {
-      reader.open(next(rest, CRATE).bytes());
+  void forward(List<ShuffleBuffer> arrived) {
+    for (Iterator<ShuffleBuffer> rest = arrived.iterator(); rest.hasNext(); ) {
+      reader.open(next(rest, ENVELOPE).bytes());
       while (reader.next()) {
         if (reader.size < 0) {
           add(next(rest, reader.lane), reader.ahead);
         } else {
           Load load = loadFor(reader.lane);
-          load.crate.add(reader.lane, reader.ahead, reader.parcel, reader.size);
+          load.envelope.add(reader.lane, reader.ahead, reader.shuffleBuffer, reader.size);
           sealIfFull(load);
         }
       }
     }
   }
 
-  /** Gives each parcel of the loads of the last hop, with its batch less the shuffle's. */
-  void unpack(long itsKey, List<Parcel> arrived, ObjLongConsumer<Parcel> into) {
+  /** Gives each shuffle buffer of the loads of the last hop, with its batch less the shuffle's. */
+  void unpack(long itsKey, List<ShuffleBuffer> arrived, ObjLongConsumer<ShuffleBuffer> into) {
     key = itsKey;
-    for (Iterator<Parcel> rest = arrived.iterator(); rest.hasNext(); ) {
-      int size = reader.open(next(rest, CRATE).bytes());
+    for (Iterator<ShuffleBuffer> rest = arrived.iterator(); rest.hasNext(); ) {
+      int size = reader.open(next(rest, ENVELOPE).bytes());
       ByteBuf all = own(allocator.buffer(size, size));
       while (reader.next()) {
         if (reader.size < 0) {
           into.accept(next(rest, reader.lane), reader.ahead);
         } else {
-          Crate.require(reader.size <= all.writableBytes());
+          Envelope.require(reader.size <= all.writableBytes());
           int start = all.writerIndex();
-          all.writeBytes(reader.parcel, 0, reader.size);
-          into.accept(new Parcel(reader.lane, all.slice(start, reader.size)), reader.ahead);
+          all.writeBytes(reader.shuffleBuffer, 0, reader.size);
+          into.accept(new ShuffleBuffer(reader.lane, all.slice(start, reader.size)), reader.ahead);
         }
       }
     }
   }
 
-  private static Parcel next(Iterator<Parcel> rest, int lane) {
-    Crate.require(rest.hasNext());
-    Parcel parcel = rest.next();
-    Crate.require(parcel.lane() == lane);
-    return parcel;
+  private static ShuffleBuffer next(Iterator<ShuffleBuffer> rest, int lane) {
+    Envelope.require(rest.hasNext());
+    ShuffleBuffer shuffleBuffer = rest.next();
+    Envelope.require(shuffleBuffer.lane() == lane);
+    return shuffleBuffer;
   }
 
   /** The hop's load for a worker, which may be this one. */
-  List<Parcel> take(int rank) {
+  List<ShuffleBuffer> take(int rank) {
     Load load = loadOfRank.get(rank);
     if (load == null) {
       return List.of();
     }
-    if (!load.crate.isEmpty()) {
+    if (!load.envelope.isEmpty()) {
       seal(load);
     }
-    List<Parcel> all = List.copyOf(load.sealed);
+    List<ShuffleBuffer> all = List.copyOf(load.sealed);
     load.sealed.clear();
     return all;
   }
@@ -157,13 +157,13 @@ final class Cargo {
   }
 
   private void sealIfFull(Load load) {
-    if (load.crate.isFull()) {
+    if (load.envelope.isFull()) {
       seal(load);
     }
   }
 
   private void seal(Load load) {
-    load.sealed.add(new Parcel(CRATE, own(load.crate.seal(allocator))));
+    load.sealed.add(new ShuffleBuffer(ENVELOPE, own(load.envelope.seal(allocator))));
     load.sealed.addAll(load.loose);
     load.loose.clear();
   }

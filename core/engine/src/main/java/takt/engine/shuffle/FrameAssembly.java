@@ -12,12 +12,12 @@ import takt.engine.policy.ShuffleTuning;
 import takt.engine.shuffle.LargeFrame.Offer;
 import takt.engine.shuffle.LargeFrame.Piece;
 import takt.engine.shuffle.LargeFrame.Pull;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
- * Pulls the pieces of one {@link LargeFrame}, a few at a time, and puts its parcels together. It
- * has no timer: once it stalls the frame is asked for like any other, and the offer that comes back
- * shows a way that works.
+ * Pulls the pieces of one {@link LargeFrame}, a few at a time, and puts its shuffle buffers
+ * together. It has no timer: once it stalls the frame is asked for like any other, and the offer
+ * that comes back shows a way that works.
  */
 final class FrameAssembly {
   private final Scope scope;
@@ -25,7 +25,7 @@ final class FrameAssembly {
   private final int self;
   private final Offer offer;
   private final int pieces;
-  private final List<Parcel> parcels = new ArrayList<>();
+  private final List<ShuffleBuffer> shuffleBuffers = new ArrayList<>();
   private final Set<Integer> underWay = new TreeSet<>();
   private final long longestPatienceMs;
   private long patienceMs;
@@ -46,7 +46,7 @@ final class FrameAssembly {
       for (int i = 0; i < offer.lanes().length; i++) {
         int size = offer.sizesBytes()[i];
         ByteBuf bytes = scope.world().allocator().buffer(size, size).writerIndex(size);
-        parcels.add(new Parcel(offer.lanes()[i], bytes));
+        shuffleBuffers.add(new ShuffleBuffer(offer.lanes()[i], bytes));
       }
     } catch (OutOfMemoryError e) {
       release();
@@ -73,22 +73,25 @@ final class FrameAssembly {
       Iterator<ByteBuf> slices = piece.slices().iterator();
       offer.forEachSlice(
           piece.index(),
-          (parcel, offset, length) -> {
+          (shuffleBuffer, offset, length) -> {
             ByteBuf slice = slices.next();
-            parcels.get(parcel).bytes().setBytes(offset, slice, slice.readerIndex(), length);
+            shuffleBuffers
+                .get(shuffleBuffer)
+                .bytes()
+                .setBytes(offset, slice, slice.readerIndex(), length);
           });
       pullMore(way);
     }
     return underWay.isEmpty();
   }
 
-  /** Its parcels are valid until {@link #release}. */
+  /** Its shuffle buffers are valid until {@link #release}. */
   ShuffleFrame frame(boolean detoured) {
-    return offer.head().with(detoured, parcels);
+    return offer.head().with(detoured, shuffleBuffers);
   }
 
   void release() {
-    Parcels.release(parcels);
+    ShuffleBuffers.release(shuffleBuffers);
   }
 
   private void pullMore(Messenger.Route way) {

@@ -30,7 +30,7 @@ public final class FrameKeys {
     return batch * POINTS + ShuffleGrid.MAX_HOPS * (2L * stage + (secondRound ? 1 : 0));
   }
 
-  /** A worker's receipt for a stretch that begins with this batch. */
+  /** A worker's receipt for a batch range that begins with this batch. */
   public static long receiptFrom(int rank, long batch) {
     return batch * POINTS + POINTS / 2 + rank;
   }

@@ -23,7 +23,7 @@ final class FrameOutbox {
 
     Sent(ShuffleFrame frame, long nowMs) {
       this.frame = frame;
-      boolean isLarge = Parcels.sizeBytes(frame.parcels()) > wholeBytes;
+      boolean isLarge = ShuffleBuffers.sizeBytes(frame.shuffleBuffers()) > wholeBytes;
       offer = isLarge ? LargeFrame.Offer.of(frame, wholeBytes) : null;
       patienceMs = ShuffleTuning.WAY_MS + sizeBytes() / ShuffleTuning.SLOW_LINK_BYTES_A_MS;
       atMs = nowMs;
@@ -116,7 +116,8 @@ final class FrameOutbox {
   }
 
   private long bytesOf(ShuffleFrame frame) {
-    return frame.body().length + Parcels.sizeBytes(frame.parcels()) * scope.world().recordScale();
+    return frame.body().length
+        + ShuffleBuffers.sizeBytes(frame.shuffleBuffers()) * scope.world().recordScale();
   }
 
   void send(int rank, ShuffleFrame frame) {

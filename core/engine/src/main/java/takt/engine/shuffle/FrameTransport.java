@@ -27,7 +27,7 @@ import takt.engine.policy.LagTuning;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.ClusterClock;
 import takt.runtime.JobFailedException;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
  * Delivers an attempt's frames, even if links stall, break or never open.
@@ -35,8 +35,8 @@ import takt.runtime.Parcel;
  * <p>Nothing is acknowledged. A sender keeps each frame until its batch is committed, and a
  * receiver that has waited too long asks for it through a third worker. It waits longer in a
  * backlog, where a late frame is seldom a lost one. A peer that answers on no path is reported to
- * the coordinator. A {@link LargeFrame} goes in pieces. Parcels that are sent are only lent, and
- * those that arrive stay valid, until their key is {@linkplain #forgetThrough forgotten}.
+ * the coordinator. A {@link LargeFrame} goes in pieces. Shuffle buffers that are sent are only
+ * lent, and those that arrive stay valid, until their key is {@linkplain #forgetThrough forgotten}.
  */
 public final class FrameTransport {
   /** The most that a frame's body may have. The rest of a message is for what frames it. */
@@ -118,7 +118,7 @@ public final class FrameTransport {
   }
 
   /** Sends a frame, to this worker itself if need be. */
-  public void send(int rank, long key, List<Parcel> parcels, byte[] body) {
+  public void send(int rank, long key, List<ShuffleBuffer> shuffleBuffers, byte[] body) {
     ShuffleFrame frame =
         new ShuffleFrame(
             job.id(),
@@ -127,7 +127,7 @@ public final class FrameTransport {
             routes.self(),
             clock.millis(),
             false,
-            parcels,
+            shuffleBuffers,
             body,
             rank + 1);
     if (rank == routes.self()) {
@@ -138,7 +138,8 @@ public final class FrameTransport {
       throw new JobFailedException(
           "one batch sends "
               + (body.length >> 20)
-              + " MiB besides its records from one worker to another, and the limit is 1023 MiB; use a shorter batch interval");
+              + " MiB besides its records from one worker to another, and the limit is 1023 MiB;"
+              + " use a shorter batch interval");
     }
     if (!isForgotten(key)) {
       outbox.send(rank, frame);
@@ -185,7 +186,7 @@ public final class FrameTransport {
     }
     AwaitedFrames wait = waits.computeIfAbsent(frame.key(), AwaitedFrames::new);
     if (wait.add(frame, scope.millis())) {
-      Parcels.retain(frame.parcels());
+      ShuffleBuffers.retain(frame.shuffleBuffers());
       long tookMs = clock.millis() - frame.sentAtMs();
       if (frame.key() < FrameKeys.FIRST_CHECKPOINT) {
         transits.took(routes.seat(frame.sender()), tookMs);

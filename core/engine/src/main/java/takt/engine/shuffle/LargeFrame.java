@@ -9,21 +9,24 @@ import takt.base.Message;
 import takt.engine.policy.ShuffleTuning;
 
 /**
- * The messages that carry a frame whose parcels are too large to be sent at once. An {@link Offer}
- * travels in its place, and the receiver pulls the pieces. Any of them may be lost or repeated.
+ * The messages that carry a frame whose shuffle buffers are too large to be sent at once. An {@link
+ * Offer} travels in its place, and the receiver pulls the pieces. Any of them may be lost or
+ * repeated.
  */
 public sealed interface LargeFrame {
   long job();
 
   Fence fence();
 
-  /** All of a frame but its parcels' bytes, which are cut into pieces as if laid end to end. */
+  /**
+   * All of a frame but its shuffle buffers' bytes, which are cut into pieces as if laid end to end.
+   */
   @Message(tag = 20)
   record Offer(ShuffleFrame head, int[] lanes, int[] sizesBytes, int pieceBytes)
       implements LargeFrame {
-    /** Hears of a stretch of one parcel. */
+    /** Hears of a batch range of one shuffle buffer. */
     interface Slices {
-      void accept(int parcel, int offset, int length);
+      void accept(int shuffleBuffer, int offset, int length);
     }
 
     /**
@@ -32,8 +35,10 @@ public sealed interface LargeFrame {
     static Offer of(ShuffleFrame frame, int windowBytes) {
       return new Offer(
           frame.with(false, List.of()),
-          frame.parcels().stream().mapToInt(parcel -> parcel.lane()).toArray(),
-          frame.parcels().stream().mapToInt(parcel -> parcel.bytes().readableBytes()).toArray(),
+          frame.shuffleBuffers().stream().mapToInt(shuffleBuffer -> shuffleBuffer.lane()).toArray(),
+          frame.shuffleBuffers().stream()
+              .mapToInt(shuffleBuffer -> shuffleBuffer.bytes().readableBytes())
+              .toArray(),
           windowBytes / ShuffleTuning.PIECES_UNDER_WAY);
     }
 
@@ -59,23 +64,25 @@ public sealed interface LargeFrame {
       long from = (long) piece * pieceBytes;
       long to = from + pieceBytes;
       long start = 0;
-      for (int parcel = 0; parcel < sizesBytes.length && start < to; parcel++) {
+      for (int shuffleBuffer = 0;
+          shuffleBuffer < sizesBytes.length && start < to;
+          shuffleBuffer++) {
         long first = Math.max(from, start);
-        long end = Math.min(to, start + sizesBytes[parcel]);
+        long end = Math.min(to, start + sizesBytes[shuffleBuffer]);
         if (first < end) {
-          slices.accept(parcel, (int) (first - start), (int) (end - first));
+          slices.accept(shuffleBuffer, (int) (first - start), (int) (end - first));
         }
-        start += sizesBytes[parcel];
+        start += sizesBytes[shuffleBuffer];
       }
     }
 
-    /** A piece of the frame that is offered. It shares the parcels' bytes. */
+    /** A piece of the frame that is offered. It shares the shuffle buffers' bytes. */
     Piece cut(ShuffleFrame frame, int index) {
       List<ByteBuf> slices = new ArrayList<>();
       forEachSlice(
           index,
-          (parcel, offset, length) -> {
-            ByteBuf bytes = frame.parcels().get(parcel).bytes();
+          (shuffleBuffer, offset, length) -> {
+            ByteBuf bytes = frame.shuffleBuffers().get(shuffleBuffer).bytes();
             slices.add(bytes.slice(bytes.readerIndex() + offset, length));
           });
       return new Piece(job(), fence(), head.key(), head.sender(), index, slices, head.receiver());
@@ -87,7 +94,7 @@ public sealed interface LargeFrame {
   record Pull(long job, Fence fence, long key, int asker, int index) implements LargeFrame {}
 
   /**
-   * Answers a {@link Pull}, with a slice of each parcel that has bytes in the piece.
+   * Answers a {@link Pull}, with a slice of each shuffle buffer that has bytes in the piece.
    *
    * @param receiver as in its {@link ShuffleFrame}
    */

@@ -8,16 +8,16 @@ import java.util.function.Consumer;
 import takt.base.Message;
 import takt.base.MessageCodec;
 import takt.engine.log.Holdup;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
- * One all-to-all exchange of parcels, with a frame to each neighbour in each hop. The parcels may
- * be of many batches. A note rides along, so that every worker gets the merge of all workers'
- * notes.
+ * One all-to-all exchange of shuffle buffers, with a frame to each neighbour in each hop. The
+ * shuffle buffers may be of many batches. A note rides along, so that every worker gets the merge
+ * of all workers' notes.
  */
 public final class Shuffle<N extends Record> {
-  /** A parcel and its batch, which is the shuffle's own or a later one. */
-  public record Dated(long batch, Parcel parcel) {}
+  /** A shuffle buffer and its batch, which is the shuffle's own or a later one. */
+  public record Dated(long batch, ShuffleBuffer shuffleBuffer) {}
 
   /**
    * A worker's note.
@@ -27,18 +27,18 @@ public final class Shuffle<N extends Record> {
   public record Rider<N extends Record>(Class<N> type, N own, BinaryOperator<N> merge) {}
 
   /**
-   * The parcels for this worker's lanes, valid until the shuffle's batch is forgotten.
+   * The shuffle buffers for this worker's lanes, valid until the shuffle's batch is forgotten.
    *
    * @param frames how many this worker sent
    * @param note the same on every worker
    */
   public record Delivery<N>(List<Dated> dated, int frames, Holdup slowest, N note) {
-    public List<Parcel> parcels() {
-      return dated.stream().map(Dated::parcel).toList();
+    public List<ShuffleBuffer> shuffleBuffers() {
+      return dated.stream().map(Dated::shuffleBuffer).toList();
     }
   }
 
-  /** Whether any worker has set parcels aside for the stage's second round. */
+  /** Whether any worker has set shuffle buffers aside for the stage's second round. */
   @Message(tag = 71)
   public record Splits(boolean any) {}
 
@@ -63,7 +63,7 @@ public final class Shuffle<N extends Record> {
   }
 
   /**
-   * Sends this worker's parcels, and calls back when all others' have come.
+   * Sends this worker's shuffle buffers, and calls back when all others' have come.
    *
    * @param key see {@link FrameKeys#shuffle}
    */
@@ -80,7 +80,7 @@ public final class Shuffle<N extends Record> {
   public static void exchangeBundles(
       FrameTransport transport,
       long key,
-      List<Parcel> bundles,
+      List<ShuffleBuffer> bundles,
       boolean splits,
       Consumer<Delivery<Splits>> done) {
     exchange(
@@ -94,7 +94,7 @@ public final class Shuffle<N extends Record> {
   private void start(List<Dated> made) {
     transport.cargo.begin(firstKey, 0);
     for (Dated each : made) {
-      transport.cargo.add(each.parcel(), each.batch() - batch);
+      transport.cargo.add(each.shuffleBuffer(), each.batch() - batch);
     }
     send(0);
   }
@@ -105,13 +105,13 @@ public final class Shuffle<N extends Record> {
     for (int target : routes.targets(hop)) {
       transport.send(target, key, transport.cargo.take(target), sent);
     }
-    List<Parcel> loads = new ArrayList<>(transport.cargo.take(routes.self()));
+    List<ShuffleBuffer> loads = new ArrayList<>(transport.cargo.take(routes.self()));
     transport.expect(
         key,
         routes.sources(hop),
         arrived -> {
           for (ShuffleFrame frame : arrived.frames()) {
-            loads.addAll(frame.parcels());
+            loads.addAll(frame.shuffleBuffers());
             if (!Arrays.equals(frame.body(), sent)) {
               note = rider.merge().apply(note, MessageCodec.decode(rider.type(), frame.body()));
             }
@@ -121,7 +121,7 @@ public final class Shuffle<N extends Record> {
         });
   }
 
-  private void passOn(int hop, List<Parcel> loads) {
+  private void passOn(int hop, List<ShuffleBuffer> loads) {
     if (hop + 1 < routes.hops()) {
       transport.cargo.begin(firstKey + hop + 1, hop + 1);
       transport.cargo.forward(loads);
@@ -130,7 +130,9 @@ public final class Shuffle<N extends Record> {
     }
     List<Dated> dated = new ArrayList<>();
     transport.cargo.unpack(
-        firstKey + hop, loads, (parcel, ahead) -> dated.add(new Dated(batch + ahead, parcel)));
+        firstKey + hop,
+        loads,
+        (shuffleBuffer, ahead) -> dated.add(new Dated(batch + ahead, shuffleBuffer)));
     done.accept(new Delivery<>(dated, routes.framesAShuffle(), slowest, note));
   }
 }

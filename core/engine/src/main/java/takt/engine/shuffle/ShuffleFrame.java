@@ -4,7 +4,7 @@ import java.util.List;
 import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Message;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
  * All that one worker has for another at one point of a batch. Its arrival is the only signal that
@@ -24,7 +24,7 @@ public record ShuffleFrame(
     int sender,
     long sentAtMs,
     boolean detoured,
-    List<Parcel> parcels,
+    List<ShuffleBuffer> shuffleBuffers,
     byte[] body,
     @Added(5) int receiver) {
   /**
@@ -48,10 +48,10 @@ public record ShuffleFrame(
   public record NotYet(long job, Fence fence, int seat) {}
 
   ShuffleFrame forDetour() {
-    return with(true, parcels);
+    return with(true, shuffleBuffers);
   }
 
-  ShuffleFrame with(boolean isDetoured, List<Parcel> others) {
+  ShuffleFrame with(boolean isDetoured, List<ShuffleBuffer> others) {
     return new ShuffleFrame(job, fence, key, sender, sentAtMs, isDetoured, others, body, receiver);
   }
 }

@@ -6,13 +6,13 @@ import takt.engine.policy.ShuffleTuning;
 
 /**
  * The routes of a shuffle. A worker's place is written as a number of up to four digits, and each
- * hop takes a parcel to a worker that has one more digit in common with its receiver.
+ * hop takes a shuffle buffer to a worker that has one more digit in common with its receiver.
  *
- * <p>A parcel goes along its row, then down its column. A long row or column is crossed in two
- * hops, first within a strip of about its square root and then between strips, so that a line of 25
- * workers takes 8 frames from each and not 24. Direct delivery is a grid of one row, crossed in one
- * hop. Where a place is empty, the nearest worker that agrees with it in the digits so far stands
- * in.
+ * <p>A shuffle buffer goes along its row, then down its column. A long row or column is crossed in
+ * two hops, first within a strip of about its square root and then between strips, so that a line
+ * of 25 workers takes 8 frames from each and not 24. Direct delivery is a grid of one row, crossed
+ * in one hop. Where a place is empty, the nearest worker that agrees with it in the digits so far
+ * stands in.
  */
 final class ShuffleGrid {
   static final int MAX_HOPS = 4;
@@ -23,7 +23,7 @@ final class ShuffleGrid {
   /** A row's length, with the empty places that fill up its last strip. */
   private final int width;
 
-  /** After a hop, a parcel's place equals its receiver's modulo this. */
+  /** After a hop, a shuffle buffer's place equals its receiver's modulo this. */
   private final int[] spans;
 
   /** Takes each rank's place in the grid. */
@@ -57,8 +57,8 @@ final class ShuffleGrid {
   }
 
   /**
-   * The rank to which a parcel for {@code to} goes from {@code from} in this hop. That may be
-   * {@code from} itself.
+   * The rank to which a shuffle buffer for {@code to} goes from {@code from} in this hop. That may
+   * be {@code from} itself.
    */
   int next(int hop, int from, int to) {
     int step = spans[hop];
@@ -75,7 +75,7 @@ final class ShuffleGrid {
     throw new IllegalStateException("rank " + to + " has no place");
   }
 
-  /** Whether two workers hold parcels for the same receivers before a hop. */
+  /** Whether two workers hold shuffle buffers for the same receivers before a hop. */
   boolean agreeBefore(int hop, int a, int b) {
     return hop == 0 || (places[a] - places[b]) % spans[hop - 1] == 0;
   }

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 import takt.engine.protocol.AttemptLayout;
 
 /**
- * Who sends to whom, by rank, as one worker sees it. Parcels cross the {@link ShuffleGrid}, and the
- * tree follows the same links toward the committer.
+ * Who sends to whom, by rank, as one worker sees it. Shuffle buffers cross the {@link ShuffleGrid},
+ * and the tree follows the same links toward the committer.
  */
 public final class ShuffleRoutes {
   private final AttemptLayout layout;
@@ -89,7 +89,7 @@ public final class ShuffleRoutes {
     return sources[hop];
   }
 
-  /** Where a parcel for a lane goes from here, which may be this worker. */
+  /** Where a shuffle buffer for a lane goes from here, which may be this worker. */
   int nextToLane(int hop, int lane) {
     return shuffleGrid.next(hop, self, rankOfSeat[layout.seatOfLane(lane)]);
   }
@@ -121,7 +121,7 @@ public final class ShuffleRoutes {
     return parent;
   }
 
-  /** The others that, before a hop, hold parcels for the same workers as this one. */
+  /** The others that, before a hop, hold shuffle buffers for the same workers as this one. */
   private IntStream inStep(int hop) {
     return others().filter(rank -> shuffleGrid.agreeBefore(hop, rank, self));
   }

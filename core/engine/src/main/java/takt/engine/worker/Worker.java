@@ -27,9 +27,9 @@ import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Hold;
 import takt.engine.protocol.Preload;
-import takt.engine.remake.RemakeContext;
-import takt.engine.remake.RemakeParts;
-import takt.engine.remake.Remakes;
+import takt.engine.recompute.Recomputations;
+import takt.engine.recompute.RecomputeContext;
+import takt.engine.recompute.RecomputeParts;
 import takt.engine.shuffle.LargeFrame;
 import takt.engine.shuffle.Neighbours;
 import takt.engine.shuffle.ShuffleFrame;
@@ -46,7 +46,7 @@ import takt.store.client.BlockClient;
  */
 public final class Worker {
   private final WorkerContext node;
-  private final Remakes remakes;
+  private final Recomputations recomputations;
   private final Defects defects;
 
   /** In the order in which they were loaded. */
@@ -87,9 +87,9 @@ public final class Worker {
     followers.join(new LogFollowers.Host(messenger, clock, blocks, node.reasons()));
 
     LongSupplier stateBytes = () -> jobs.values().stream().mapToLong(JobHost::stateBytes).sum();
-    remakes =
-        new Remakes(
-            new RemakeContext(
+    recomputations =
+        new Recomputations(
+            new RecomputeContext(
                 world,
                 config.id(),
                 messenger,
@@ -131,7 +131,7 @@ public final class Worker {
     messenger.on(CopyAhead.Piece.class, (from, m) -> withJob(m.job(), job -> job.receive(from, m)));
     messenger.on(CopyAhead.Loaded.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
     messenger.on(KeyRead.Ask.class, this::readKey);
-    RemakeParts parts = remakes.parts();
+    RecomputeParts parts = recomputations.parts();
     messenger.on(
         ShuffleFrame.class,
         (from, m) -> route(m.job(), m.fence(), () -> parts.receive(m), job -> job.receive(m)));
@@ -201,14 +201,15 @@ public final class Worker {
   }
 
   /**
-   * Frees memory when the heap is full, unless a job has just freed its own. It stops the remakes
-   * if there are any, and otherwise one job. The heap does not tell which job owns an object, so
-   * that is the first of these: a job whose lane ran out of memory; one whose broadcast tables take
-   * over a fifth of what is used, since state makes way for them; the job with most state, if state
-   * takes over a third of what is used or no job has a jar; the job whose jar was loaded last.
+   * Frees memory when the heap is full, unless a job has just freed its own. It stops the
+   * recomputations if there are any, and otherwise one job. The heap does not tell which job owns
+   * an object, so that is the first of these: a job whose lane ran out of memory; one whose
+   * broadcast tables take over a fifth of what is used, since state makes way for them; the job
+   * with most state, if state takes over a third of what is used or no job has a jar; the job whose
+   * jar was loaded last.
    */
   public void shedJob(long usedBytes) {
-    if (remakes.parts().shed()) {
+    if (recomputations.parts().shed()) {
       unloadedAtMs = node.world().loop().millis();
       return;
     }
@@ -286,9 +287,9 @@ public final class Worker {
     }
   }
 
-  private void route(long id, Fence fence, Runnable toRemake, Consumer<JobHost> toJob) {
-    if (RemakeParts.isRemake(fence)) {
-      toRemake.run();
+  private void route(long id, Fence fence, Runnable toRecompute, Consumer<JobHost> toJob) {
+    if (RecomputeParts.isRecomputation(fence)) {
+      toRecompute.run();
     } else {
       withJob(id, toJob);
     }

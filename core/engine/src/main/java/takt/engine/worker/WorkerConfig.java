@@ -10,7 +10,8 @@ import takt.runtime.Splitting;
  * @param id stays the same through restarts, even with an empty disk
  * @param host workers with the same host fail together
  * @param lanes threads that compute, for each job
- * @param keptBytes the most that a job keeps of sent parcels, off the heap, for a quick recovery
+ * @param keptBytes the most that a job keeps of sent shuffle buffers, off the heap, for a quick
+ *     recovery
  * @param hotRecordsPerMs see {@link Splitting}
  * @param wholeFrameBytes see {@link ShuffleTuning#WHOLE_FRAME_BYTES}
  * @param formerIncarnation of the last process that ran on its folder, or 0

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
 import takt.engine.log.Checkpoint;
-import takt.engine.log.Cohorts;
+import takt.engine.log.CheckpointShards;
 import takt.engine.log.Head;
 import takt.store.BlockId;
 import takt.store.BlockRef;
@@ -35,7 +35,7 @@ class LayerPlannerTest {
       long sizeBytes = take(stateBytes, deltaBytes);
       allBytes += sizeBytes;
       assertThat(sizeBytes).isLessThan(2 * deltaBytes + 3 * Math.max(PIECE_BYTES, stateBytes / 64));
-      assertThat(head.checkpoint().layers()).hasSizeLessThan(4 * Cohorts.COUNT + 8);
+      assertThat(head.checkpoint().layers()).hasSizeLessThan(4 * CheckpointShards.COUNT + 8);
     }
     assertThat((double) allBytes / CHECKPOINTS / deltaBytes).isLessThan(mostTimesTheChanges);
     assertThat(head.older().side()).isNotEqualTo(head.checkpoint().side());
@@ -74,8 +74,9 @@ class LayerPlannerTest {
             : planner.next(last, nowMs - head.older().startedAtMs(), false);
     int rewritten = plan.rewritten().end() - plan.rewritten().first();
     long changedBytes = Math.min(stateBytes, (batch - plan.sinceBatch()) * deltaBytes);
-    long wholeBytes = stateBytes * rewritten / Cohorts.COUNT;
-    long sizeBytes = wholeBytes + changedBytes * (Cohorts.COUNT - rewritten) / Cohorts.COUNT;
+    long wholeBytes = stateBytes * rewritten / CheckpointShards.COUNT;
+    long sizeBytes =
+        wholeBytes + changedBytes * (CheckpointShards.COUNT - rewritten) / CheckpointShards.COUNT;
     int place = Checkpoint.indexBlockOn(1 - last.side());
     BlockId id = new BlockId(1, Fence.NONE, BlockId.Kind.CHECKPOINT, batch, 0, place);
     IndexParts chunks = new IndexParts(List.of(), sizeBytes, wholeBytes);

@@ -11,7 +11,7 @@ import takt.engine.protocol.AttemptLayout;
 
 class RoutesTest {
   @Test
-  void withAnyHolesEachParcelArrivesByFramesThatAreAwaitedAndTheTreeReachesAll() {
+  void withAnyHolesEachShuffleBufferArrivesByFramesThatAreAwaitedAndTheTreeReachesAll() {
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 100; round++) {
       double filled = random.nextDouble(0.2, 1.2);

@@ -38,7 +38,7 @@ record Census(int self, int members, Map<Integer, Report> reports) {
    * The member that needs this one's {@link LogTail}: the furthest of those with whole folders,
    * once all have answered and they cannot go on by themselves.
    */
-  Optional<Integer> heir(Set<Integer> gone) {
+  Optional<Integer> restoredJob(Set<Integer> gone) {
     Map<Integer, Report> kin = kin();
     if (!IntStream.range(0, members).allMatch(i -> kin.containsKey(i) || gone.contains(i))
         || kin.values().stream().filter(r -> r.phase().hasCaughtUp()).count() > members / 2) {
@@ -56,8 +56,8 @@ record Census(int self, int members, Map<Integer, Report> reports) {
         reports.values().stream().filter(r -> r.origin().conflictsWith(own().origin())).toList();
     if (foreign.size() > members / 2) {
       throw new SetupException(
-          ("%s belongs to %s, and most members to %s. Start this member on its own folder, or on an empty one."
-                  + " No data was changed")
+          ("%s belongs to %s, and most members to %s. Start this member on its own folder, or on an"
+                  + " empty one. No data was changed")
               .formatted(own().dir(), own().origin(), foreign.get(0).origin()));
     }
   }
@@ -80,13 +80,14 @@ record Census(int self, int members, Map<Integer, Report> reports) {
     List<Integer> damaged =
         kin.keySet().stream().filter(i -> report(i).phase() == Phase.UNREADABLE).toList();
     if (silent.isEmpty() && !damaged.isEmpty()) {
-      return ("Waiting for members %s: they cannot read their folders, and may have confirmed what no other has."
-              + " Restore one of the folders. To accept that loss instead, start those members on empty ones")
+      return ("Waiting for members %s: they cannot read their folders, and may have confirmed what"
+              + " no other has. Restore one of the folders. To accept that loss instead, start"
+              + " those members on empty ones")
           .formatted(damaged);
     }
-    return ("Waiting for members %s: this one cannot tell whether its disk is current. Start them, or make room on their disks."
-            + " If one is lost for good, start an empty one at its address,"
-            + " or restart this member with --without INDEX")
+    return ("Waiting for members %s: this one cannot tell whether its disk is current. Start them,"
+            + " or make room on their disks. If one is lost for good, start an empty one at its"
+            + " address, or restart this member with --without INDEX")
         .formatted(silent);
   }
 

@@ -61,10 +61,10 @@ final class JoinPermission {
 
   /** Offers the last writes of this member's unreadable files, if the others wait for those. */
   void offerTail(Census census, Path files) throws IOException, InterruptedException {
-    Optional<Integer> heir = census.heir(gone);
-    if (heir.isPresent()) {
-      LogTail.after(census.report(heir.get()).progress(), files)
-          .ifPresent(tail -> inquiry.send(heir.get(), tail));
+    Optional<Integer> restoredJob = census.restoredJob(gone);
+    if (restoredJob.isPresent()) {
+      LogTail.after(census.report(restoredJob.get()).progress(), files)
+          .ifPresent(tail -> inquiry.send(restoredJob.get(), tail));
       Thread.sleep(OFFER_GAP_MS);
     }
   }

@@ -68,14 +68,14 @@ class FloorTest {
     hear(0, UNREADABLE, 1, 9);
     hear(1, ELECTING, 1, 7);
     Census census = new Census(0, 3, reports);
-    assertThat(census.heir(Set.of())).isEmpty();
-    assertThat(census.heir(Set.of(2))).hasValue(1);
+    assertThat(census.restoredJob(Set.of())).isEmpty();
+    assertThat(census.restoredJob(Set.of(2))).hasValue(1);
     hear(2, WAITING, 1, 8);
-    assertThat(census.heir(Set.of())).hasValue(2);
+    assertThat(census.restoredJob(Set.of())).hasValue(2);
     hear(2, ELECTING, 1, 8);
-    assertThat(census.heir(Set.of())).isEmpty();
+    assertThat(census.restoredJob(Set.of())).isEmpty();
     hear(2, WAITING, 1, 9);
-    assertThat(census.heir(Set.of())).isEmpty();
+    assertThat(census.restoredJob(Set.of())).isEmpty();
   }
 
   /** {@link OldDiskTest} shows a start that looks the same to both, and in which they must wait. */

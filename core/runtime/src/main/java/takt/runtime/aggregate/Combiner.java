@@ -14,7 +14,7 @@ import takt.runtime.shuffle.Edge;
 import takt.runtime.shuffle.Envelope;
 
 /**
- * Merges the parts that have the same key and <em>pane</em>, a stretch of time that no window's
+ * Merges the parts that have the same key and <em>pane</em>, a period of time that no window's
  * border cuts. The work digest covers the parts that come in, since those that go out may depend on
  * the placement. A {@link takt.runtime.exec.Template}.
  */

@@ -47,7 +47,7 @@ public final class LaterSessions {
     store.set(encoded);
   }
 
-  /** Moves the sessions that overlap a stretch of time to the end of a list, in their order. */
+  /** Moves the sessions that overlap a period of time to the end of a list, in their order. */
   void takeBetween(Words key, long fromMs, long toMs, List<Session> into) {
     int place = into.size();
     while (store.seekAtOrBefore(withTime(key, toMs - 1))

@@ -86,11 +86,12 @@ public final class StateRoom {
   /**
    * Whether only the oldest batch should go on.
    *
-   * @param parcelBytes what a job's uncommitted batches take beside their state
+   * @param shuffleBufferBytes what a job's uncommitted batches take beside their state
    */
-  public boolean isFullOfBatches(long parcelBytes) {
-    return memoryBytes() + parcelBytes > allowedBytes - allowedBytes / OPEN_ONE_IN
-        && pinnedBytes.get() + parcelBytes > Math.max(TRIFLING_BYTES, allowedBytes / OPEN_ONE_IN);
+  public boolean isFullOfBatches(long shuffleBufferBytes) {
+    return memoryBytes() + shuffleBufferBytes > allowedBytes - allowedBytes / OPEN_ONE_IN
+        && pinnedBytes.get() + shuffleBufferBytes
+            > Math.max(TRIFLING_BYTES, allowedBytes / OPEN_ONE_IN);
   }
 
   /** Rises whenever a lane hears that it should evict. */

@@ -20,8 +20,8 @@ import takt.api.connector.Source;
 import takt.runtime.Activity;
 import takt.runtime.KeyEntries;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
 import takt.runtime.Routing;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.Splitting;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
@@ -64,8 +64,8 @@ public final class JobLane implements Lane {
   /** By depth, the second rounds of the stages that can split hot keys. */
   private final Map<Integer, Stage> secondRounds = new HashMap<>();
 
-  /** Parcels that wait until the stage before their own has run here. */
-  private final Map<Address, List<Parcel>> held = new HashMap<>();
+  /** Shuffle buffers that wait until the stage before their own has run here. */
+  private final Map<Address, List<ShuffleBuffer>> held = new HashMap<>();
 
   @Nullable Tracker tracker;
 
@@ -170,7 +170,7 @@ public final class JobLane implements Lane {
       throw new IllegalArgumentException("The routing is not for this job's key groups");
     }
     this.routing = routing;
-    // An abandoned replay leaves parcels of batches that no undo reaches.
+    // An abandoned replay leaves shuffle buffers of batches that no undo reaches.
     releaseHeld(address -> true);
     resetHorizon();
     state.assign(groups, replaying);
@@ -237,33 +237,34 @@ public final class JobLane implements Lane {
   }
 
   @Override
-  public StageResult run(Step step, int stage, List<Parcel> parcels) {
+  public StageResult run(Step step, int stage, List<ShuffleBuffer> shuffleBuffers) {
     JobLane lane = of(step.batch());
     if (stage == 1 && lane.horizon != null) {
       lane.horizon.learn(state.drops().read(step));
     }
-    return lane.runLater(lane.stageOf(step, stage), step, parcels);
+    return lane.runLater(lane.stageOf(step, stage), step, shuffleBuffers);
   }
 
   @Override
-  public StageResult runSplit(Step step, int stage, List<Parcel> parcels) {
+  public StageResult runSplit(Step step, int stage, List<ShuffleBuffer> shuffleBuffers) {
     JobLane lane = of(step.batch());
-    return lane.runLater(requireNonNull(lane.secondRounds.get(stage)), step, parcels);
+    return lane.runLater(requireNonNull(lane.secondRounds.get(stage)), step, shuffleBuffers);
   }
 
   private Stage stageOf(Step step, int stage) {
     return phases.get(plan.feedback().phase(step.carry())).get(stage);
   }
 
-  private StageResult runLater(Stage stage, Step step, List<Parcel> parcels) {
+  private StageResult runLater(Stage stage, Step step, List<ShuffleBuffer> shuffleBuffers) {
     try {
-      return runStage(stage, step, () -> {}, parcels);
+      return runStage(stage, step, () -> {}, shuffleBuffers);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private StageResult runStage(Stage stage, Step step, Stage.Feed feed, List<Parcel> parcels)
+  private StageResult runStage(
+      Stage stage, Step step, Stage.Feed feed, List<ShuffleBuffer> shuffleBuffers)
       throws IOException {
     // What failed before may have left records there.
     router.clear();
@@ -272,7 +273,7 @@ public final class JobLane implements Lane {
       state.beforeStage();
       running = stage;
       state.begins(step.batch());
-      return stage.run(state.drops().read(step), feed, parcels);
+      return stage.run(state.drops().read(step), feed, shuffleBuffers);
     } catch (Throwable failure) {
       releaseHeld(address -> address.batch() == step.batch());
       state.requireWhole();
@@ -306,22 +307,22 @@ public final class JobLane implements Lane {
     }
   }
 
-  List<Parcel> takeParcels(long batch, int stage) {
-    List<Parcel> parcels = held.remove(new Address(batch, stage));
-    return parcels == null ? new ArrayList<>() : parcels;
+  List<ShuffleBuffer> takeShuffleBuffers(long batch, int stage) {
+    List<ShuffleBuffer> shuffleBuffers = held.remove(new Address(batch, stage));
+    return shuffleBuffers == null ? new ArrayList<>() : shuffleBuffers;
   }
 
-  /** Takes out the parcels of diverted records, and gives them their true lanes. */
-  List<Parcel> removeDiverted(List<Parcel> parcels) {
+  /** Takes out the shuffle buffers of diverted records, and gives them their true lanes. */
+  List<ShuffleBuffer> removeDiverted(List<ShuffleBuffer> shuffleBuffers) {
     int raised = routing.lanes();
-    List<Parcel> diverted = new ArrayList<>();
-    for (Parcel parcel : parcels) {
-      if (parcel.lane() >= raised) {
-        diverted.add(new Parcel(parcel.lane() - raised, parcel.bytes()));
+    List<ShuffleBuffer> diverted = new ArrayList<>();
+    for (ShuffleBuffer shuffleBuffer : shuffleBuffers) {
+      if (shuffleBuffer.lane() >= raised) {
+        diverted.add(new ShuffleBuffer(shuffleBuffer.lane() - raised, shuffleBuffer.bytes()));
       }
     }
     if (!diverted.isEmpty()) {
-      parcels.removeIf(parcel -> parcel.lane() >= raised);
+      shuffleBuffers.removeIf(shuffleBuffer -> shuffleBuffer.lane() >= raised);
     }
     return diverted;
   }
@@ -332,7 +333,8 @@ public final class JobLane implements Lane {
 
   private void releaseHeld(Predicate<Address> which) {
     for (Address address : held.keySet().stream().filter(which).toList()) {
-      takeParcels(address.batch(), address.stage()).forEach(parcel -> parcel.bytes().release());
+      takeShuffleBuffers(address.batch(), address.stage())
+          .forEach(shuffleBuffer -> shuffleBuffer.bytes().release());
     }
   }
 
@@ -345,12 +347,12 @@ public final class JobLane implements Lane {
   }
 
   @Override
-  public List<Parcel> reroute(long batch, List<Parcel> kept, Routing by) {
+  public List<ShuffleBuffer> reroute(long batch, List<ShuffleBuffer> kept, Routing by) {
     return of(batch).router.reroute(kept, by, Diversion.NONE);
   }
 
   @Override
-  public List<Parcel> rerouteAside(long batch, List<Parcel> kept) {
+  public List<ShuffleBuffer> rerouteAside(long batch, List<ShuffleBuffer> kept) {
     return removeDiverted(of(batch).router.reroute(kept, routing, toHelpers(0)));
   }
 
@@ -367,7 +369,7 @@ public final class JobLane implements Lane {
   @Override
   public void undoAfter(long batch) {
     alsoEarlier(lane -> lane.undoAfter(batch));
-    // A replay that was broken off leaves parcels of committed batches, too.
+    // A replay that was broken off leaves shuffle buffers of committed batches, too.
     releaseHeld(address -> true);
     resetHorizon();
     state.undoAfter(batch);

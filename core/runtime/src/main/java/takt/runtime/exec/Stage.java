@@ -17,8 +17,8 @@ import takt.runtime.ContextLoader;
 import takt.runtime.DamagedDataException;
 import takt.runtime.Errors;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
 import takt.runtime.Remainder;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 import takt.runtime.broadcast.LaneAddresses;
@@ -297,7 +297,7 @@ public final class Stage {
   void admit(int group, int count) {
     if (!lane.state.groups().get(group)) {
       throw new DamagedDataException(
-          "A parcel has a record of group " + group + ", which is not here");
+          "A shuffle buffer has a record of group " + group + ", which is not here");
     }
     charge(group, count);
   }
@@ -401,22 +401,22 @@ public final class Stage {
     running = operator;
   }
 
-  StageResult run(Step step, Feed feed, List<Parcel> parcels) throws IOException {
+  StageResult run(Step step, Feed feed, List<ShuffleBuffer> shuffleBuffers) throws IOException {
     long startNanos = lane.nanoTime();
     begin(step);
     startOn(SOURCE);
     try (var unusedFaults = new ResourceFaults()) {
       feed.run();
       try (var unused = new ContextLoader(classes)) {
-        return runTasks(step, parcels, startNanos);
+        return runTasks(step, shuffleBuffers, startNanos);
       }
     }
   }
 
-  private StageResult runTasks(Step step, List<Parcel> parcels, long startNanos) {
+  private StageResult runTasks(Step step, List<ShuffleBuffer> shuffleBuffers, long startNanos) {
     long nextBatch = Long.MAX_VALUE;
     Inbox inbox = lane.inbox;
-    inbox.load(parcels, depth, tasks.size());
+    inbox.load(shuffleBuffers, depth, tasks.size());
     for (int i = 0; i < tasks.size(); i++) {
       runTask(i, inbox.arrivals(i));
       nextBatch = Math.min(nextBatch, tasks.get(i).nextBatch());
@@ -431,12 +431,12 @@ public final class Stage {
     lane.state.requireWhole();
     lane.flushRouter();
     busyNanos += lane.nanoTime() - startNanos;
-    List<Parcel> made = lane.takeParcels(step.batch(), depth + 1);
-    List<Parcel> setAside = lane.removeDiverted(made);
+    List<ShuffleBuffer> made = lane.takeShuffleBuffers(step.batch(), depth + 1);
+    List<ShuffleBuffer> setAside = lane.removeDiverted(made);
     return new StageResult(
         made,
         setAside,
-        lane.removeDiverted(lane.takeParcels(step.batch(), depth)),
+        lane.removeDiverted(lane.takeShuffleBuffers(step.batch(), depth)),
         Arrays.copyOf(splitKeys.array, splitKeys.size),
         rows.take(lane.allocator),
         records,

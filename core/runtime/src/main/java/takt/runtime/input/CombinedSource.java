@@ -143,7 +143,9 @@ public final class CombinedSource implements Source {
         : OptionalLong.empty();
   }
 
-  /** The first member's names are as if it were alone, so an export's heir may add sources. */
+  /**
+   * The first member's names are as if it were alone, so an export's restored job may add sources.
+   */
   @Override
   public Map<String, String> identity() {
     Map<String, String> all = new TreeMap<>(members.get(0).source().identity());

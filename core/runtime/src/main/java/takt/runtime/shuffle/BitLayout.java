@@ -1,12 +1,13 @@
 package takt.runtime.shuffle;
 
-import static takt.runtime.shuffle.ParcelFormat.KEY;
-import static takt.runtime.shuffle.ParcelFormat.LONGS;
-import static takt.runtime.shuffle.ParcelFormat.MAX_COLUMNS;
+import static takt.runtime.shuffle.ShuffleBufferFormat.KEY;
+import static takt.runtime.shuffle.ShuffleBufferFormat.LONGS;
+import static takt.runtime.shuffle.ShuffleBufferFormat.MAX_COLUMNS;
 
 /**
- * Which bits vary among records of one length, and what the others are. A sheet {@linkplain
- * ParcelFormat in bits} has it once, and then only the <em>fields</em> that vary.
+ * Which bits vary among records of one length, and what the others are. A buffer segment
+ * {@linkplain ShuffleBufferFormat in bits} has it once, and then only the <em>fields</em> that
+ * vary.
  */
 final class BitLayout {
   /**
@@ -150,7 +151,7 @@ final class BitLayout {
         require(in[at + 1] == Long.SIZE || (in[at + 1] > 0 && in[at + 1] <= WIDEST));
         addField(in[at], in[at + 1]);
       }
-      bases[column] = (long) LONGS.get(in, at) & ParcelFormat.mask(baseBytes);
+      bases[column] = (long) LONGS.get(in, at) & ShuffleBufferFormat.mask(baseBytes);
       firstFields[column + 1] = fields;
       at += baseBytes;
     }
@@ -189,7 +190,7 @@ final class BitLayout {
   }
 
   /**
-   * Reads the first words of some of a sheet's records.
+   * Reads the first words of some of a buffer segment's records.
    *
    * @param start where the fields of all its {@code total} records start
    */

@@ -4,7 +4,8 @@ import java.util.Arrays;
 import takt.runtime.DamagedDataException;
 
 /**
- * The layout of a shuffled record. A parcel holds those for one lane, in the {@link ParcelFormat}.
+ * The layout of a shuffled record. A shuffle buffer holds those for one lane, in the {@link
+ * ShuffleBufferFormat}.
  *
  * <pre>
  * word 0   offset
@@ -95,6 +96,6 @@ public final class Envelope {
   }
 
   static DamagedDataException damaged(String problem) {
-    return new DamagedDataException("Damaged parcel: " + problem);
+    return new DamagedDataException("Damaged shuffle buffer: " + problem);
   }
 }

@@ -4,29 +4,29 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import takt.runtime.JobFailedException;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.codec.Words;
 
-/** Opens a stage's parcels, and deals their records to its operators. A lane has one. */
+/** Opens a stage's shuffle buffers, and deals their records to its operators. A lane has one. */
 public final class Inbox {
   private static final long MAX_BYTES = 8L << 30;
 
-  /** Smaller sheets cost more to put in order than {@link Stretches} save. */
-  private static final int LEAST_MEAN_SHEET_WORDS = 64;
+  /** Smaller buffer segments cost more to put in order than {@link OriginRanges} save. */
+  private static final int LEAST_MEAN_BUFFER_SEGMENT_WORDS = 64;
 
   /**
-   * One operator runs after another, so each of several unpacks every stretch. Only memory is worth
-   * that.
+   * One operator runs after another, so each of several unpacks every origin range. Only memory is
+   * worth that.
    */
   private static final int MOST_WORDS_AT_ONCE = 1 << 21;
 
   private final Edge[] edges;
   private final Words words = new Words();
   private final List<Arrivals> arrivals = new ArrayList<>();
-  private final SheetReader reader = new SheetReader();
-  private final Stretches stretches = new Stretches();
+  private final BufferSegmentReader reader = new BufferSegmentReader();
+  private final OriginRanges originRanges = new OriginRanges();
   private final OriginSorter sorter = new OriginSorter();
-  private List<ByteBuf> inStretches = List.of();
+  private List<ByteBuf> inOriginRanges = List.of();
   private int reading;
   private int stage;
   private int operators;
@@ -36,41 +36,46 @@ public final class Inbox {
     this.edges = edges;
   }
 
-  /** Replaces the inbox's content. The parcels must stay valid until their records are taken. */
-  public void load(List<Parcel> parcels, int stage, int operators) {
+  /**
+   * Replaces the inbox's content. The shuffle buffers must stay valid until their records are
+   * taken.
+   */
+  public void load(List<ShuffleBuffer> shuffleBuffers, int stage, int operators) {
     this.stage = stage;
     this.operators = operators;
     while (arrivals.size() < operators) {
       arrivals.add(new Arrivals(this, words));
     }
     clear();
-    List<ByteBuf> sheets = new ArrayList<>(parcels.size());
-    for (Parcel parcel : parcels) {
-      ParcelFormat.addSheets(parcel.bytes(), sheets);
+    List<ByteBuf> bufferSegments = new ArrayList<>(shuffleBuffers.size());
+    for (ShuffleBuffer shuffleBuffer : shuffleBuffers) {
+      ShuffleBufferFormat.addBufferSegments(shuffleBuffer.bytes(), bufferSegments);
     }
     long total = 0;
     boolean inOrder = true;
-    for (ByteBuf sheet : sheets) {
-      total += SheetReader.words(sheet);
-      inOrder &= SheetReader.isInOrder(sheet);
+    for (ByteBuf bufferSegment : bufferSegments) {
+      total += BufferSegmentReader.words(bufferSegment);
+      inOrder &= BufferSegmentReader.isInOrder(bufferSegment);
     }
     if (Long.BYTES * total > MAX_BYTES) {
       throw new JobFailedException(
           "One batch sends %d bytes to one thread, and the limit is 8 GB. Use smaller batches."
               .formatted(Long.BYTES * total));
     }
-    boolean large = total > Math.max(Stretches.WORDS, LEAST_MEAN_SHEET_WORDS * sheets.size());
+    boolean large =
+        total
+            > Math.max(OriginRanges.WORDS, LEAST_MEAN_BUFFER_SEGMENT_WORDS * bufferSegments.size());
     if (large && inOrder && (operators == 1 || total > MOST_WORDS_AT_ONCE)) {
-      inStretches = sheets;
+      inOriginRanges = bufferSegments;
       reading = -1;
       return;
     }
-    inStretches = List.of();
-    stretches.reset(List.of());
+    inOriginRanges = List.of();
+    originRanges.reset(List.of());
     words.extend((int) total);
     words.clear();
-    for (ByteBuf sheet : sheets) {
-      reader.open(sheet);
+    for (ByteBuf bufferSegment : bufferSegments) {
+      reader.open(bufferSegment);
       reader.read(words);
       deal();
     }
@@ -78,19 +83,19 @@ public final class Inbox {
 
   /** The operator before must be done with its own. */
   public Arrivals arrivals(int operator) {
-    if (!inStretches.isEmpty() && operator != reading) {
+    if (!inOriginRanges.isEmpty() && operator != reading) {
       reading = operator;
       clear();
-      stretches.reset(inStretches);
+      originRanges.reset(inOriginRanges);
     }
     return arrivals.get(operator);
   }
 
   /** Does {@link Arrivals#next}. */
   boolean advance(Arrivals records) {
-    if (stretches.hasMore()) {
+    if (originRanges.hasMore()) {
       clear();
-      stretches.read(words, this::deal);
+      originRanges.read(words, this::deal);
     } else if (records.taken || records.count == 0) {
       return false;
     }

@@ -5,7 +5,7 @@ import takt.runtime.codec.Words;
 
 /**
  * Records of one length, of which each lane gets only a few. They wait here, so that a lane's share
- * of a batch is one sheet, and all lanes' sheets have one {@link BitLayout}.
+ * of a batch is one buffer segment, and all lanes' buffer segments have one {@link BitLayout}.
  */
 final class Pile {
   /** 1 MB. */

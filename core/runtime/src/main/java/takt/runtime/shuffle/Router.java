@@ -5,8 +5,8 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import takt.runtime.Parcel;
 import takt.runtime.Routing;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.codec.Buckets;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Type;
@@ -20,10 +20,13 @@ import takt.runtime.codec.Words;
 public final class Router {
   private static final int JOINED_WORDS = 1 << 15;
 
-  /** With fewer, a sheet's own header costs over a byte a record. */
+  /** With fewer, a buffer segment's own header costs over a byte a record. */
   private static final int FEW_A_LANE = 64;
 
-  /** For so few, sheets are small only if batches are, and then bytes matter less than time. */
+  /**
+   * For so few, buffer segments are small only if batches are, and then bytes matter less than
+   * time.
+   */
   private static final int FEW_LANES = 32;
 
   /** Sends some records to other lanes than their keys'. */
@@ -36,13 +39,16 @@ public final class Router {
 
   /** Takes the records that are diverted. */
   public interface Aside {
-    /** Their parcels name the lane raised by {@link Routing#lanes}, and hold no other records. */
+    /**
+     * Their shuffle buffers name the lane raised by {@link Routing#lanes}, and hold no other
+     * records.
+     */
     void put(int record, int lane);
   }
 
   private final Edge[] edges;
-  private final SheetOutbox outbox;
-  private final SheetReader reader = new SheetReader();
+  private final BufferSegmentOutbox outbox;
+  private final BufferSegmentReader reader = new BufferSegmentReader();
   private final Words rerouted = new Words();
   private final Buckets byLane = new Buckets();
 
@@ -56,23 +62,26 @@ public final class Router {
 
   public Router(Edge[] edges, ByteBufAllocator allocator) {
     this.edges = edges;
-    outbox = new SheetOutbox(allocator);
+    outbox = new BufferSegmentOutbox(allocator);
   }
 
   /**
-   * Does {@link takt.runtime.Lane#reroute}. Sheets that follow each other in order are joined,
-   * since splitting each alone would leave too few records to be worth a sheet.
+   * Does {@link takt.runtime.Lane#reroute}. Buffer segments that follow each other in order are
+   * joined, since splitting each alone would leave too few records to be worth a buffer segment.
    */
-  public List<Parcel> reroute(List<Parcel> kept, Routing routing, Diversion diversion) {
-    List<ByteBuf> sheets = new ArrayList<>();
+  public List<ShuffleBuffer> reroute(
+      List<ShuffleBuffer> kept, Routing routing, Diversion diversion) {
+    List<ByteBuf> bufferSegments = new ArrayList<>();
     kept.stream()
-        .sorted(Comparator.comparingInt(Parcel::lane))
-        .forEach(parcel -> ParcelFormat.addSheets(parcel.bytes(), sheets));
+        .sorted(Comparator.comparingInt(ShuffleBuffer::lane))
+        .forEach(
+            shuffleBuffer ->
+                ShuffleBufferFormat.addBufferSegments(shuffleBuffer.bytes(), bufferSegments));
     clear();
     rerouted.clearAndTrim();
     Origin last = Origin.END;
-    for (ByteBuf sheet : sheets) {
-      reader.open(sheet);
+    for (ByteBuf bufferSegment : bufferSegments) {
+      reader.open(bufferSegment);
       if (rerouted.size >= JOINED_WORDS || reader.nextOrigin().compareTo(last) < 0) {
         add(rerouted, routing, diversion);
         rerouted.clear();
@@ -83,9 +92,9 @@ public final class Router {
       last = Origin.of(rerouted.array[end], rerouted.array[end + 1]);
     }
     add(rerouted, routing, diversion);
-    List<Parcel> parcels = new ArrayList<>();
-    flush(parcels);
-    return parcels;
+    List<ShuffleBuffer> shuffleBuffers = new ArrayList<>();
+    flush(shuffleBuffers);
+    return shuffleBuffers;
   }
 
   /** Checks the records from a place on, and returns where the last one starts. */
@@ -98,13 +107,13 @@ public final class Router {
     return last;
   }
 
-  /** Whether it holds enough for parcels of a good size. */
+  /** Whether it holds enough for shuffle buffers of a good size. */
   public boolean isFull() {
     return outbox.isFull();
   }
 
-  /** Adds to the list one parcel for each lane that has got records since the last time. */
-  public void flush(List<Parcel> into) {
+  /** Adds to the list one shuffle buffer for each lane that has got records since the last time. */
+  public void flush(List<ShuffleBuffer> into) {
     outbox.flush(into);
   }
 
@@ -133,7 +142,7 @@ public final class Router {
     boolean diverted =
         diversion.divert(words, starts, hashes, count, (i, lane) -> lanes[i] = limit + lane);
     if (commonLength > 0
-        && commonLength <= ParcelFormat.MAX_COLUMNS
+        && commonLength <= ShuffleBufferFormat.MAX_COLUMNS
         && routing.lanes() > FEW_LANES
         && count < FEW_A_LANE * routing.lanes()
         && records.size <= Pile.FULL_WORDS) {

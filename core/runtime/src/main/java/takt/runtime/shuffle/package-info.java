@@ -1,4 +1,4 @@
-/** Packs records into parcels, and puts received ones in the order of their origins. */
+/** Packs records into shuffle buffers, and puts received ones in the order of their origins. */
 @NullMarked
 package takt.runtime.shuffle;
 

@@ -60,7 +60,7 @@ final class ColdState {
   private long wantedBytes;
 
   /** The most memory that a recall ahead of its use may take. */
-  long aheadBytes = Residency.LEAST_STRETCH_BYTES;
+  long aheadBytes = Residency.LEAST_RANGE_BYTES;
 
   ColdState(
       LaneFiles<Run> files, List<KeyedStore> stores, int keyGroups, ByteBufAllocator allocator) {

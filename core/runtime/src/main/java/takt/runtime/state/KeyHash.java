@@ -29,8 +29,8 @@ enum KeyHash {
     if (this != WITH_TIME) {
       return tagOf(Hashes.ofKey(words, start, count));
     }
-    long stretch = Hashes.step(0, words[start + count - 1] >>> NEIGHBOUR_BITS);
-    return tagOf(Hashes.ofKey(words, start, count - 1) + Hashes.finish(stretch));
+    long range = Hashes.step(0, words[start + count - 1] >>> NEIGHBOUR_BITS);
+    return tagOf(Hashes.ofKey(words, start, count - 1) + Hashes.finish(range));
   }
 
   /** The same from an entry's hash, unless its key is {@link #WITH_TIME}. */

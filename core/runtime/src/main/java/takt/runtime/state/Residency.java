@@ -34,7 +34,7 @@ final class Residency {
   private static final int FREE_PAGES_ONE_IN = 4;
 
   /** Work may always take so much before it must stop to make room. */
-  static final int LEAST_STRETCH_BYTES = 4 << 20;
+  static final int LEAST_RANGE_BYTES = 4 << 20;
 
   final ColdState cold;
   final Spill spill;
@@ -162,7 +162,7 @@ final class Residency {
       resting = excessBytes() > excessBytes - excessBytes / 16 ? RESTING_TURNS : 0;
     }
     lookAtWords = lane.arena().takenWords + share.slackBytes() / 2 / Long.BYTES;
-    cold.aheadBytes = Math.max(LEAST_STRETCH_BYTES, share.slackBytes() / 2);
+    cold.aheadBytes = Math.max(LEAST_RANGE_BYTES, share.slackBytes() / 2);
   }
 
   /** Nobody may hold an address in these stores. */

@@ -20,7 +20,7 @@ public final class MemoryDisk implements StateDisk {
     return files.values().stream().mapToLong(ByteBuf::writerIndex).sum();
   }
 
-  /** Flips one bit in each stretch of this many bytes. */
+  /** Flips one bit in each range of this many bytes. */
   public void damageEvery(int bytes) {
     for (ByteBuf file : files.values()) {
       for (int at = bytes / 2; at < file.writerIndex(); at += bytes) {

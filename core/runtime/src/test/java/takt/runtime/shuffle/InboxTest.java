@@ -13,8 +13,8 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.runtime.DamagedDataException;
-import takt.runtime.Parcel;
 import takt.runtime.Routing;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.codec.Words;
 
 class InboxTest {
@@ -25,12 +25,12 @@ class InboxTest {
   private final Inbox inbox = new Inbox(EDGES);
 
   @Test
-  void recordsComeInOrderOfOriginHoweverTheyWereCutIntoParcels() {
-    int inStretches = 0;
+  void recordsComeInOrderOfOriginHoweverTheyWereCutIntoShuffleBuffers() {
+    int inOriginRanges = 0;
     for (int seed = 0; seed < 60; seed++) {
       Random random = new Random(seed);
       List<long[]> records = records(random, random.nextInt(12_000));
-      inbox.load(parcels(random, records), 1, 1);
+      inbox.load(shuffleBuffers(random, records), 1, 1);
       Arrivals arrivals = inbox.arrivals(0);
       List<long[]> got = new ArrayList<>();
       int turns = 0;
@@ -42,9 +42,9 @@ class InboxTest {
         }
       }
       assertThat(Arrays.deepEquals(got.toArray(), records.toArray())).as("seed " + seed).isTrue();
-      inStretches += turns > 1 ? 1 : 0;
+      inOriginRanges += turns > 1 ? 1 : 0;
     }
-    assertThat(inStretches).isGreaterThan(20);
+    assertThat(inOriginRanges).isGreaterThan(20);
   }
 
   @Test
@@ -60,10 +60,10 @@ class InboxTest {
         tape.clear();
       }
     }
-    List<Parcel> parcels = new ArrayList<>();
-    router.flush(parcels);
+    List<ShuffleBuffer> shuffleBuffers = new ArrayList<>();
+    router.flush(shuffleBuffers);
 
-    inbox.load(parcels, 1, 2);
+    inbox.load(shuffleBuffers, 1, 2);
     for (int operator = 0; operator < 2; operator++) {
       Arrivals arrivals = inbox.arrivals(operator);
       LongStream.Builder offsets = LongStream.builder();
@@ -79,15 +79,15 @@ class InboxTest {
   }
 
   @Test
-  void aDamagedParcelIsReportedOrReadToItsEnd() {
+  void aDamagedShuffleBufferIsReportedOrReadToItsEnd() {
     int reported = 0;
     for (int seed = 0; seed < 200; seed++) {
       Random random = new Random(seed);
-      List<Parcel> parcels = parcels(random, records(random, 4000));
-      var bytes = parcels.get(random.nextInt(parcels.size())).bytes();
+      List<ShuffleBuffer> shuffleBuffers = shuffleBuffers(random, records(random, 4000));
+      var bytes = shuffleBuffers.get(random.nextInt(shuffleBuffers.size())).bytes();
       bytes.setByte(random.nextInt(Math.min(40, bytes.readableBytes())), random.nextInt());
       try {
-        inbox.load(parcels, 1, 1);
+        inbox.load(shuffleBuffers, 1, 1);
         for (int turns = 0; inbox.arrivals(0).next(); turns++) {
           assertThat(turns).isLessThan(4000);
         }
@@ -121,7 +121,7 @@ class InboxTest {
     return records;
   }
 
-  private List<Parcel> parcels(Random random, List<long[]> records) {
+  private List<ShuffleBuffer> shuffleBuffers(Random random, List<long[]> records) {
     int senders = 1 + random.nextInt(20);
     boolean byPartition = random.nextBoolean();
     List<List<long[]>> shares = new ArrayList<>();
@@ -135,22 +135,22 @@ class InboxTest {
     if (random.nextInt(6) == 0) {
       shares.get(0).sort(Comparator.comparingLong(record -> record[3]));
     }
-    List<Parcel> parcels = new ArrayList<>();
+    List<ShuffleBuffer> shuffleBuffers = new ArrayList<>();
     Words tape = new Words();
     for (List<long[]> share : shares) {
       for (int i = 0; i < share.size(); i++) {
         tape.add(share.get(i), 0, share.get(i).length);
         if (i == share.size() - 1 || random.nextInt(150) == 0) {
-          // Among many lanes, sheets are in bits.
+          // Among many lanes, buffer segments are in bits.
           router.add(tape, new Routing(new int[1], i % 3 == 0 ? 600 : 1), Router.Diversion.NONE);
           tape.clear();
           if (i == share.size() - 1 || random.nextInt(3) == 0) {
-            router.flush(parcels);
+            router.flush(shuffleBuffers);
           }
         }
       }
     }
-    Collections.shuffle(parcels, random);
-    return parcels;
+    Collections.shuffle(shuffleBuffers, random);
+    return shuffleBuffers;
   }
 }

@@ -149,8 +149,8 @@ public final class BlockClient implements Blocks {
   }
 
   @Override
-  public String remaking(BlockId block) {
-    return downloads.remaking(block);
+  public String recomputing(BlockId block) {
+    return downloads.recomputing(block);
   }
 
   @Override

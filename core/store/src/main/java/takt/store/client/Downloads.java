@@ -26,7 +26,7 @@ import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 import takt.store.Checksum;
-import takt.store.RemakeRequests;
+import takt.store.RecomputeRequests;
 import takt.store.StoreMessages.Fetch;
 import takt.store.StoreMessages.Fetched;
 import takt.store.StoreMessages.Here;
@@ -90,8 +90,8 @@ final class Downloads {
     nextTicket = world.random().nextLong();
     messenger.on(Fetched.class, (from, m) -> with(m.ticket(), d -> d.fetched(from, m)));
     messenger.on(
-        RemakeRequests.Progress.class,
-        (from, m) -> with(m.ticket(), d -> d.remaking = m.sentence()));
+        RecomputeRequests.Progress.class,
+        (from, m) -> with(m.ticket(), d -> d.recomputing = m.sentence()));
     messenger.on(NotHere.class, (from, m) -> with(m.ticket(), d -> d.notHere(from)));
     messenger.on(
         Queued.class,
@@ -151,10 +151,10 @@ final class Downloads {
         .toList();
   }
 
-  String remaking(BlockId block) {
+  String recomputing(BlockId block) {
     return byTicket.values().stream()
         .filter(download -> download.ref.id().equals(block))
-        .map(download -> download.remaking)
+        .map(download -> download.recomputing)
         .findFirst()
         .orElse("");
   }
@@ -224,7 +224,7 @@ final class Downloads {
     /** The workers that have said that they lack the block, and have not claimed it since. */
     private final Set<String> denials = new HashSet<>();
 
-    private String remaking = "";
+    private String recomputing = "";
 
     Download(BlockRef ref, int offset, int sliceBytes, BiConsumer<BlockRef, ByteBuf> found) {
       fetch = new Fetch(ticket, ref, offset, sliceBytes);
@@ -381,9 +381,9 @@ final class Downloads {
       isMissing = askedEveryone && claims.isEmpty();
       claims.clear();
       int[] holders = placement.holders(ref.id().shelf());
-      int remaker = isMissing && allDeny(holders) ? placement.remaker(ref.id().job()) : -1;
-      if (remaker >= 0 && ref.id().kind() == BlockId.Kind.OUTPUT) {
-        messenger.send(routes.to(remaker, rounds), new RemakeRequests.Lost(ticket, ref.id()));
+      int recomputer = isMissing && allDeny(holders) ? placement.recomputer(ref.id().job()) : -1;
+      if (recomputer >= 0 && ref.id().kind() == BlockId.Kind.OUTPUT) {
+        messenger.send(routes.to(recomputer, rounds), new RecomputeRequests.Lost(ticket, ref.id()));
       }
       rounds++;
       searching.add(this);
@@ -405,7 +405,8 @@ final class Downloads {
     }
 
     /**
-     * Silence is no denial. A holder that is up may only be busy, and a remake adds to its load.
+     * Silence is no denial. A holder that is up may only be busy, and a recomputation adds to its
+     * load.
      */
     private boolean allDeny(int[] holders) {
       return Arrays.stream(holders)

@@ -130,7 +130,7 @@ public final class BlockPlacement {
   }
 
   /** The seat that leads the making of a job's lost output, or -1. */
-  public int remaker(long job) {
+  public int recomputer(long job) {
     return best(Long.hashCode(job), up.length > 0 ? up : answering, any -> true);
   }
 
@@ -144,12 +144,12 @@ public final class BlockPlacement {
    */
   public boolean isDurable(BlockId block, int[] seats) {
     boolean isImported = block.fence().attempt() == 0;
-    boolean canBeRemade =
+    boolean canBeRecomputed =
         block.kind() == BlockId.Kind.OUTPUT
             || (block.kind() == BlockId.Kind.CHECKPOINT && !isImported);
     return seats.length >= quorum
         && hosts(seats) >= Math.min(quorum, hosts(holders(block.shelf())))
-        && (canBeRemade || !lacksSecondHost);
+        && (canBeRecomputed || !lacksSecondHost);
   }
 
   /** Where copies that have not reached the holders yet most likely are. */

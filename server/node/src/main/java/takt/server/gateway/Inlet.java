@@ -143,7 +143,7 @@ final class Inlet {
     if (job.state() == JobState.FAILED
         && job.spec().archiving() != null
         && appender.hasRead(request.key())) {
-      // Its heir answers, or it is an heir whose batches have come out otherwise.
+      // Its restored job answers, or it is a restored job whose batches have come out otherwise.
       return Optional.of(
           new HttpError(
               503,

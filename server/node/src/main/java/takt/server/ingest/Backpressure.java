@@ -39,7 +39,7 @@ import takt.server.http.Vital;
 final class Backpressure implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Backpressure.class);
   private static final long PERIOD_MS = 500;
-  private static final long HEIRS_SWEEP_MS = 60_000;
+  private static final long RESTORED_JOBS_SWEEP_MS = 60_000;
 
   /** Long enough for the metastore to elect a new leader. */
   private static final Duration METASTORE_PATIENCE = Duration.ofSeconds(5);
@@ -146,7 +146,8 @@ final class Backpressure implements AutoCloseable {
           leaving.forEach(this::forget);
           if (stranding.isDue(steadyMs()) && Answers.toQuestion(admin.handOver())) {
             LOG.warn(
-                "Giving up the lead, since input waits for brokers that another coordinator may reach");
+                "Giving up the lead, since input waits for brokers that another coordinator may"
+                    + " reach");
           }
         } catch (NotLeaderException e) {
           standBy();
@@ -284,14 +285,14 @@ final class Backpressure implements AutoCloseable {
     return byTopic;
   }
 
-  /** The groups of an heir's forebears go once its archive has passed them. */
+  /** The groups of a restored job's originals go once its archive has passed them. */
   private boolean isSweepDue(String cluster, List<SourceBacklog> jobs) {
     Long lastMs = sweptAtMs.get(cluster);
     return lastMs == null
-        || (steadyMs() - lastMs >= HEIRS_SWEEP_MS
+        || (steadyMs() - lastMs >= RESTORED_JOBS_SWEEP_MS
             && jobs.stream()
                 .map(each -> each.job().spec().archiving())
-                .anyMatch(its -> its != null && its.forebear() != null));
+                .anyMatch(its -> its != null && its.originalJob() != null));
   }
 
   /** A leader may have ended between a job's deletion and the removal of its hold. */

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import takt.api.connector.HeritableLogs;
+import takt.api.connector.RestorableLogs;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
 import takt.engine.job.Endpoint;
@@ -24,8 +24,8 @@ import takt.engine.publish.AppendProgress;
 import takt.runtime.OutputSchema;
 
 /**
- * The sinks of an archived job. Each numbers its logs by the outputs that it was opened with, so an
- * heir must give it just those, whatever its code defines by now.
+ * The sinks of an archived job. Each numbers its logs by the outputs that it was opened with, so a
+ * restored job must give it just those, whatever its code defines by now.
  */
 record ArchivedSinks(Export from, Growth growth) {
   /**
@@ -71,7 +71,7 @@ record ArchivedSinks(Export from, Growth growth) {
       try {
         SinkProvider provider = providers.apply(address);
         String facts = new SinkSeam(from, name, false).facts(provider.scheme());
-        if (provider instanceof HeritableLogs.Provider heritable && !facts.isEmpty()) {
+        if (provider instanceof RestorableLogs.Provider heritable && !facts.isEmpty()) {
           heritable
               .pinToTakeOver(
                   address,
@@ -100,7 +100,7 @@ record ArchivedSinks(Export from, Growth growth) {
               String address = requireNonNull(addresses.get(name));
               return isOutside(address)
                   && labels.contains(Addresses.member(name, address, "").toString())
-                  && providers.apply(address) instanceof HeritableLogs.Provider;
+                  && providers.apply(address) instanceof RestorableLogs.Provider;
             })
         .toList();
   }
@@ -113,7 +113,8 @@ record ArchivedSinks(Export from, Growth growth) {
   List<OutputSchema> outputsCovering(List<OutputSchema> defined) {
     if (!growth.outputs().containsAll(OutputSchema.afterUpgrade(growth.outputs(), defined))) {
       throw new IllegalArgumentException(
-          "the job has outputs or columns that the archived job had not, so it cannot take over its sink; give the options as they were");
+          "the job has outputs or columns that the archived job had not, so it cannot take over its"
+              + " sink; give the options as they were");
     }
     return growth.outputs();
   }

@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.HeritableLogs;
+import takt.api.connector.RestorableLogs;
 import takt.api.connector.Sink;
 import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
@@ -132,7 +132,7 @@ final class JobSinks {
     ExportedSinks exported = new ExportedSinks(from);
     SinkProvider provider = ExportedSinks.isOutside(address) ? provider(address) : null;
     if (provider == null
-        || provider instanceof HeritableLogs.Provider
+        || provider instanceof RestorableLogs.Provider
         || exported.notes().stream()
             .noneMatch(note -> note.name().isEmpty() && note.scheme().equals(provider.scheme()))) {
       return outputs;
@@ -216,7 +216,8 @@ final class JobSinks {
     }
     if (all.size() > 1 && all.containsValue(DISCARD)) {
       throw new IllegalArgumentException(
-          "discard keeps no rows, and all sinks are filled from the kept rows; use store in its place");
+          "discard keeps no rows, and all sinks are filled from the kept rows; use store in its"
+              + " place");
     }
   }
 
@@ -247,7 +248,7 @@ final class JobSinks {
         Addresses.member(name, own, provider.pinFrom(own, seam.facts(provider.scheme()), context));
     boolean isContinued =
         seam.check(part, taken, its -> provider.open(part.pinned(), asName.apply(its)));
-    if (isContinued && !(provider instanceof HeritableLogs.Provider)) {
+    if (isContinued && !(provider instanceof RestorableLogs.Provider)) {
       new ExportedSinks(from).requireKnownOrder(part);
       new ExportedSinks(from).requireSameIndexes(part, taken);
     }

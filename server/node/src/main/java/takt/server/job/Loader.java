@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.HeritableCuts;
-import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogSink;
 import takt.api.connector.Position;
+import takt.api.connector.RestorableCuts;
+import takt.api.connector.RestorableLogs;
 import takt.api.connector.Semantics;
 import takt.api.connector.SourceProvider;
 import takt.api.connector.TendedSinks.Amendment;
@@ -77,9 +77,9 @@ public final class Loader implements JobLoader {
     for (int index = 0; index < source.parts().size(); index++) {
       Endpoint.Member part = source.parts().get(index);
       for (SourceProvider provider : providers) {
-        if (provider instanceof HeritableCuts.Provider heritable
+        if (provider instanceof RestorableCuts.Provider heritable
             && provider.scheme().equals(part.scheme())) {
-          Optional<HeritableCuts> cuts = heritable.cutsOf(part.pinned());
+          Optional<RestorableCuts> cuts = heritable.cutsOf(part.pinned());
           if (cuts.isPresent()) {
             return new InputCuts(cuts.get(), PartitionSet.number(index, 0));
           }
@@ -215,12 +215,13 @@ public final class Loader implements JobLoader {
   }
 
   @Override
-  public List<WholeBatch> listed(JobSpec heir, byte[] jar, SinkRoute route, LogSink.Opening reached)
+  public List<WholeBatch> listed(
+      JobSpec restoredJob, byte[] jar, SinkRoute route, LogSink.Opening reached)
       throws IOException {
-    try (CompiledJob code = open(heir, jar);
-        LogSink sink = (LogSink) new JobSinks(code).open(heir, route);
-        HeritableLogs logs = (HeritableLogs) sink.open(reached.plan())) {
-      return new SinkListing(logs).from(heir.firstBatch(), reached);
+    try (CompiledJob code = open(restoredJob, jar);
+        LogSink sink = (LogSink) new JobSinks(code).open(restoredJob, route);
+        RestorableLogs logs = (RestorableLogs) sink.open(reached.plan())) {
+      return new SinkListing(logs).from(restoredJob.firstBatch(), reached);
     }
   }
 

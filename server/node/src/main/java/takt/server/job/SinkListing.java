@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
+import takt.api.connector.RestorableLogs;
 import takt.api.connector.WholeBatch;
 
 /** Reads which batches a sink lists, without claiming it. Calls block. */
-record SinkListing(HeritableLogs logs) {
+record SinkListing(RestorableLogs logs) {
   private static final long PATIENCE_S = 60;
 
   /**

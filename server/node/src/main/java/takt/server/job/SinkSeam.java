@@ -33,8 +33,9 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
    */
   private static final String ACCEPTANCE = "accept=unchecked_export";
 
-  private static final String HEIRS =
-      ". A job from an archive in a bucket takes over a Kafka sink only with the same code, names of options and input, and if that input is always cut alike";
+  private static final String RESTORED_JOBS =
+      ". A job from an archive in a bucket takes over a Kafka sink only with the same code, names"
+          + " of options and input, and if that input is always cut alike";
 
   /** How far a sink is filled, and whether it can tell the jobs from one export apart. */
   private record Filled(ShardProgress progress, boolean knowsWriter) {}
@@ -74,8 +75,9 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
     boolean hasItsTopics = hasExportedTopics(sink);
     if (hasItsTopics && own.equals(ShardProgress.START) && !isStill) {
       throw new IllegalArgumentException(
-          ("%s is the sink of job '%s', and lists none of its batches, so rows could be repeated or lost;"
-                  + " stop the job that fills it with 'takt stop' and export that, or give another sink")
+          ("%s is the sink of job '%s', and lists none of its batches, so rows could be repeated or"
+                  + " lost; stop the job that fills it with 'takt stop' and export that, or give"
+                  + " another sink")
               .formatted(sink.label(), from.job()));
     }
     if (!own.equals(ShardProgress.START)) {
@@ -85,8 +87,9 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
       ShardProgress found = filled(opener, other).progress();
       if (!found.equals(ShardProgress.START) && !found.equals(own)) {
         throw new IllegalArgumentException(
-            ("%s has the output of job '%s' through batch %d, which was given to it as --sink %sADDRESS, so rows could be repeated;"
-                    + " give it in the same way, or give another sink")
+            ("%s has the output of job '%s' through batch %d, which was given to it as --sink"
+                    + " %sADDRESS, so rows could be repeated; give it in the same way, or give another"
+                    + " sink")
                 .formatted(
                     sink.label(),
                     from.job(),
@@ -99,8 +102,10 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
     }
     if (!filled.knowsWriter() && !acceptsUnchecked) {
       throw new IllegalArgumentException(
-          ("%s has not stored which job writes to it, so Takt cannot keep a second job from this export, or job '%s' itself, from filling it too;"
-                  + " have the sink implement ShardWriter.lastWriter before the export, or if no such job will run, end its address with ?%s")
+          ("%s has not stored which job writes to it, so Takt cannot keep a second job from this"
+                  + " export, or job '%s' itself, from filling it too; have the sink implement"
+                  + " ShardWriter.lastWriter before the export, or if no such job will run, end its"
+                  + " address with ?%s")
               .formatted(sink.label(), from.job(), ACCEPTANCE));
     }
     return hasItsTopics || !own.equals(ShardProgress.START);
@@ -110,8 +115,9 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
     try (Sink sink = opener.as(name)) {
       if (sink instanceof LogSink logSink && !canClaim(logSink)) {
         throw new IllegalArgumentException(
-            ("%s cannot be claimed, so Takt cannot keep a second job from this export, or job '%s' itself, from filling it too;"
-                    + " have the sink implement Logs.claimFrom before the export, or if no such job will run, end its address with ?%s")
+            ("%s cannot be claimed, so Takt cannot keep a second job from this export, or job '%s'"
+                    + " itself, from filling it too; have the sink implement Logs.claimFrom before the"
+                    + " export, or if no such job will run, end its address with ?%s")
                 .formatted(part.label(), from.job(), ACCEPTANCE));
       }
     }
@@ -195,15 +201,16 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
     if (!found.equals(ShardProgress.START)
         && !(isStill && found.equals(new ShardProgress(first, first)))) {
       throw new IllegalArgumentException(
-          ("%s has the output of job '%s' through batch %d, and the export %s batch %d, so rows could be repeated or lost;"
-                  + " stop the job that fills it with 'takt stop' and export that, or give another sink%s")
+          ("%s has the output of job '%s' through batch %d, and the export %s batch %d, so rows"
+                  + " could be repeated or lost; stop the job that fills it with 'takt stop' and"
+                  + " export that, or give another sink%s")
               .formatted(
                   sink.label(),
                   from.job(),
                   found.nextBatch() - 1,
                   isStill ? "ends with" : "was taken as the job ran, after",
                   first - 1,
-                  from.growth() == null ? "" : HEIRS));
+                  from.growth() == null ? "" : RESTORED_JOBS));
     }
   }
 }

@@ -109,7 +109,10 @@ public final class JvmFlags {
     return flags;
   }
 
-  /** State is on the heap, in slabs that G1 never moves. Messages and kept parcels are off it. */
+  /**
+   * State is on the heap, in slabs that G1 never moves. Messages and kept shuffle buffers are off
+   * it.
+   */
   private static List<String> worker(int cores, double share) {
     long machineMb =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
@@ -133,7 +136,7 @@ public final class JvmFlags {
             "-XX:InlineSmallCode=5000",
             "-XX:MaxDirectMemorySize=" + ownMb * 3 / 4 + "m",
             // Netty searches all of its nearly full chunks before it takes a new one, and kept
-            // parcels fill thousands at its usual 4 MiB. These have 16.
+            // shuffle buffers fill thousands at its usual 4 MiB. These have 16.
             "-Dio.netty.allocator.maxOrder=11",
             "-Dio.netty.allocator.numDirectArenas=" + (cores + 1));
     if (cores == 1) {

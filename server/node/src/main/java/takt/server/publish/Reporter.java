@@ -49,8 +49,8 @@ final class Reporter {
   }
 
   /**
-   * A recovery may fall back on the older checkpoint, and an heir begins at that of the archive, so
-   * input is released up to both at most.
+   * A recovery may fall back on the older checkpoint, and a restored job begins at that of the
+   * archive, so input is released up to both at most.
    */
   void tellReleased() throws IOException {
     long checkpoint = Math.min(log.head().released().batch(), archivedCheckpoint());

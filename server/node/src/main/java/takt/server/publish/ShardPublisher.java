@@ -60,7 +60,7 @@ final class ShardPublisher implements RepeatingTask.Work {
         Thread.sleep(ASK_AGAIN_MS);
         return;
       }
-      SinkTitle title = new SinkTitle(log, route);
+      SinkOwnership title = new SinkOwnership(log, route);
       if (shard > 0 && !title.isWon()) {
         Thread.sleep(ASK_AGAIN_MS);
         return;
@@ -81,7 +81,7 @@ final class ShardPublisher implements RepeatingTask.Work {
         refuseRival(claim, isOthers, permit);
         // The job may have ended, and a successor's submit have fenced this shard, before the
         // claim.
-        if (!log.isCurrent() || (shard > 0 && !new SinkTitle(log, route).isWon())) {
+        if (!log.isCurrent() || (shard > 0 && !new SinkOwnership(log, route).isWon())) {
           return;
         }
         // Nodes of earlier releases keep no owner, and all write with the job's id.
@@ -107,7 +107,7 @@ final class ShardPublisher implements RepeatingTask.Work {
   }
 
   /** False if the shard must be claimed anew, since it has come to where the turns begin. */
-  private boolean fill(ShardWriter writer, SinkTitle title, ShardPermit permit)
+  private boolean fill(ShardWriter writer, SinkOwnership title, ShardPermit permit)
       throws IOException, InterruptedException {
     int shards = sink.shards();
     long turnsFrom = shards > 1 ? Turns.firstBatch(log, route) : 0;
@@ -150,7 +150,8 @@ final class ShardPublisher implements RepeatingTask.Work {
                   isOthers
                       ? "Its writer had the id %d: another job fills it, such as one from an export or on a copy of this cluster, or the cluster was restored"
                           .formatted(claim.writer())
-                      : "The cluster was restored, or another job fills it, such as one from an export of this one",
+                      : "The cluster was restored, or another job fills it, such as one from an"
+                          + " export of this one",
                   LogException.USE_NEW_SINK);
       log.failJob(why);
       throw new IOException(why);

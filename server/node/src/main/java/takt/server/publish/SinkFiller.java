@@ -68,7 +68,7 @@ final class SinkFiller {
 
   /** Stops what does not belong to this place, and all shards if the job has ended in between. */
   void leaveFor(JobRecord attempt, Place next) {
-    boolean hasEnded = SinkTitle.runOf(attempt) != SinkTitle.runOf(log.job());
+    boolean hasEnded = SinkOwnership.runOf(attempt) != SinkOwnership.runOf(log.job());
     stopping.removeIf(RepeatingTask::hasEnded);
     for (int shard : List.copyOf(shards.keySet())) {
       if (hasEnded || !next.first() || shard % next.workers().size() != next.rank()) {

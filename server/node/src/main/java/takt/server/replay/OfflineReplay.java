@@ -21,7 +21,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.log.Head;
 import takt.engine.log.Manifest;
-import takt.engine.remake.Rerun;
+import takt.engine.recompute.Rerun;
 import takt.server.job.Loader;
 
 /**
@@ -220,7 +220,8 @@ public final class OfflineReplay {
       why = "those before " + firstOwn + " belong to the job that was exported";
     } else if (fromBatch >= firstWithLineage) {
       why =
-          "no older checkpoint is kept, but the lineage is: with --from, an export of an earlier batch reaches back as far as batch "
+          "no older checkpoint is kept, but the lineage is: with --from, an export of an earlier"
+              + " batch reaches back as far as batch "
               + firstWithLineage;
     } else {
       why = "retention has removed the lineage that batches before " + firstWithLineage + " need";

@@ -94,7 +94,7 @@ class RivalsTest {
       // A job of an earlier release has noted no win, and its sink no writer.
       Place place = new Place(SEAM, seed % 4 < 2 ? EXPORTED : 0);
       Job resumed = new Job(EXPORTED, 0, 1, seed % 2 == 0 ? SinkWon.NEVER : new SinkWon(0), place);
-      race(seed, resumed, heir(2, place), heir(3, place));
+      race(seed, resumed, restoredJob(2, place), restoredJob(3, place));
     }
   }
 
@@ -102,7 +102,7 @@ class RivalsTest {
   void exactlyOneOfTwoSuccessorsFillsANewSink() {
     for (int seed = 0; seed < SEEDS; seed++) {
       Place place = new Place(0, 0);
-      race(seed, heir(2, place), heir(3, place));
+      race(seed, restoredJob(2, place), restoredJob(3, place));
     }
   }
 
@@ -110,7 +110,9 @@ class RivalsTest {
   void jobsThatASinkKeepsApartByTheirNamesAllGoOn() {
     List<Job> jobs =
         List.of(
-            resumed(new Place(SEAM, EXPORTED)), heir(2, new Place(0, 0)), heir(3, new Place(0, 0)));
+            resumed(new Place(SEAM, EXPORTED)),
+            restoredJob(2, new Place(0, 0)),
+            restoredJob(3, new Place(0, 0)));
     for (int round = 0; round < 3; round++) {
       jobs.forEach(Job::claimAndCommit);
     }
@@ -124,7 +126,7 @@ class RivalsTest {
     resumed.step(false, false);
     resumed.step(false, false);
     boolean couldWrite = resumed.letsOtherShardsWrite();
-    heir(2, place).claimAndCommit();
+    restoredJob(2, place).claimAndCommit();
     resumed.claimAndCommit();
 
     assertThat(resumed.hasFailed).isTrue();
@@ -161,7 +163,7 @@ class RivalsTest {
     return new Job(EXPORTED, 0, 1, new SinkWon(0), place);
   }
 
-  private static Job heir(long id, Place place) {
+  private static Job restoredJob(long id, Place place) {
     return new Job(id, SEAM, 0, SinkWon.NEVER, place);
   }
 }

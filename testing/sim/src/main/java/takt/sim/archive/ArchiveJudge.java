@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.HeritableCuts.Deed;
+import takt.api.connector.RestorableCuts.OwnershipRecord;
 import takt.engine.job.ArchiveStore;
 import takt.engine.job.Export;
 import takt.engine.job.Growth;
@@ -17,7 +17,7 @@ import takt.engine.job.Pack;
 import takt.engine.job.Parameter;
 import takt.engine.log.Manifest;
 import takt.sim.check.CommitJudge;
-import takt.sim.check.HeirJudge;
+import takt.sim.check.RestoredJobJudge;
 import takt.sim.check.Violation;
 import takt.sim.input.SimCuts;
 
@@ -35,7 +35,7 @@ public final class ArchiveJudge {
   private final SimBucket bucket;
   private final CommitJudge ledger;
   private final Map<Start, Snapshot> snapshots = new LinkedHashMap<>();
-  private final List<HeirJudge.Past> history = new ArrayList<>();
+  private final List<RestoredJobJudge.Past> history = new ArrayList<>();
 
   private @Nullable SimCuts cuts;
 
@@ -54,7 +54,8 @@ public final class ArchiveJudge {
     bucket.observe(this::requireWhole);
     ledger.onCommit(
         commit -> {
-          history.add(new HeirJudge.Past(commit.manifest(), requireNonNull(ledger.record())));
+          history.add(
+              new RestoredJobJudge.Past(commit.manifest(), requireNonNull(ledger.record())));
           requireDecisions(commit.manifest());
         });
   }
@@ -64,7 +65,7 @@ public final class ArchiveJudge {
     return List.copyOf(snapshots.values());
   }
 
-  public List<HeirJudge.Past> history() {
+  public List<RestoredJobJudge.Past> history() {
     return List.copyOf(history);
   }
 
@@ -94,11 +95,16 @@ public final class ArchiveJudge {
       return false;
     }
     Growth growth = requireNonNull(description.growth());
-    return cuts.readFrom(0).deeds().stream()
-        .filter(deed -> deed.job() == description.jobId() && deed.serial() > growth.serial())
-        .max(Comparator.comparingLong(Deed::serial))
+    return cuts.readFrom(0).ownershipRecords().stream()
         .filter(
-            deed -> growth.serial() > 0 && deed.terms() == requireNonNull(before.growth()).terms())
+            ownershipRecord ->
+                ownershipRecord.job() == description.jobId()
+                    && ownershipRecord.serial() > growth.serial())
+        .max(Comparator.comparingLong(OwnershipRecord::serial))
+        .filter(
+            ownershipRecord ->
+                growth.serial() > 0
+                    && ownershipRecord.terms() == requireNonNull(before.growth()).terms())
         .isPresent();
   }
 

@@ -78,7 +78,9 @@ public final class SimBucket implements ArchiveStore {
     dropsPacks = drops;
   }
 
-  /** An heir's takeover then wins only if the description has stayed as it is for so long. */
+  /**
+   * A restored job's takeover then wins only if the description has stayed as it is for so long.
+   */
   public void setTakeoverTime(long millis) {
     takeoverMs = millis;
   }

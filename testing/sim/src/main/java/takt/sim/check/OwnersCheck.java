@@ -3,7 +3,9 @@ package takt.sim.check;
 import java.util.Collection;
 import takt.engine.log.Manifest;
 
-/** Checks that a remake which starts from a checkpoint finds the owners in its first batch. */
+/**
+ * Checks that a recomputation which starts from a checkpoint finds the owners in its first batch.
+ */
 final class OwnersCheck {
   private OwnersCheck() {}
 

@@ -153,8 +153,8 @@ public final class SimLoader implements JobLoader {
 
   @Override
   public List<WholeBatch> listed(
-      JobSpec heir, byte[] jar, SinkRoute route, LogSink.Opening reached) {
-    return sinksOf(heir.name()).get(route.index()).listed();
+      JobSpec restoredJob, byte[] jar, SinkRoute route, LogSink.Opening reached) {
+    return sinksOf(restoredJob.name()).get(route.index()).listed();
   }
 
   @Override

@@ -8,8 +8,8 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
 import takt.runtime.Program;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.StageResult;
 import takt.simworld.Costs;
 import takt.simworld.Simulation;
@@ -69,8 +69,10 @@ public final class ChargedLane implements InvocationHandler {
     if (result instanceof StageResult) {
       Simulation.charge(kind, Costs::stageNanos);
     } else if (result instanceof List<?> rerouted) {
-      for (Object parcel : rerouted) {
-        chargeBytes(Work.REPLAY, (long) scale.factor() * ((Parcel) parcel).bytes().readableBytes());
+      for (Object shuffleBuffer : rerouted) {
+        chargeBytes(
+            Work.REPLAY,
+            (long) scale.factor() * ((ShuffleBuffer) shuffleBuffer).bytes().readableBytes());
       }
     }
     return result;

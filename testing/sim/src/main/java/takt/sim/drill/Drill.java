@@ -98,7 +98,7 @@ public final class Drill {
   private final List<SimNode> struck = new ArrayList<>();
   private final Set<String> paused = new HashSet<>();
   private final List<Runnable> stutters = new ArrayList<>();
-  private final List<Stretch> stretches = new ArrayList<>();
+  private final List<Period> periods = new ArrayList<>();
 
   /** Starts the cluster, and submits the job. */
   public Drill(Simulation sim, int workers, DrillOptions options, Consumer<String> out) {
@@ -154,13 +154,13 @@ public final class Drill {
   }
 
   /** Strikes each time that the job is on time again, or patience has run out. */
-  public List<Stretch> run() {
+  public List<Period> run() {
     report("start");
     for (Event event : options.events) {
       strike(event);
       report("after " + event);
     }
-    return List.copyOf(stretches);
+    return List.copyOf(periods);
   }
 
   /** The workers start in any order. Limits that count records or their bytes are scaled. */
@@ -204,9 +204,9 @@ public final class Drill {
   }
 
   private void note(String name, boolean caughtUp) {
-    Stretch stretch = meter.take(name.toLowerCase(Locale.ROOT), caughtUp);
-    stretches.add(stretch);
-    out.accept(stretch.toString());
+    Period period = meter.take(name.toLowerCase(Locale.ROOT), caughtUp);
+    periods.add(period);
+    out.accept(period.toString());
   }
 
   private void strike(Event event) {

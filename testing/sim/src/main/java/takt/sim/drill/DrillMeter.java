@@ -17,7 +17,7 @@ import takt.simworld.SimProcess;
 import takt.simworld.Simulation;
 import takt.simworld.Work;
 
-/** Measures a {@link Drill}, one {@link Stretch} after another. */
+/** Measures a {@link Drill}, one {@link Period} after another. */
 final class DrillMeter {
   private static final long LATE_MS = 400;
   private static final long LOOK_MS = 2;
@@ -54,7 +54,7 @@ final class DrillMeter {
     look();
   }
 
-  /** Begins a stretch. */
+  /** Begins a period. */
   void reset() {
     closeToCommitMs.clear();
     latenciesMs.clear();
@@ -79,35 +79,35 @@ final class DrillMeter {
     return lastOutputMs - lastLateMs;
   }
 
-  /** Ends a stretch, and begins the next. */
-  Stretch take(String name, boolean caughtUp) {
-    List<Stretch.Cpu> all = cpus();
-    List<Stretch.Cpu> computed =
+  /** Ends a period, and begins the next. */
+  Period take(String name, boolean caughtUp) {
+    List<Period.Cpu> all = cpus();
+    List<Period.Cpu> computed =
         all.stream().filter(cpu -> cpu.percents().getOrDefault(Work.STAGES, 0.0) > 0).toList();
-    List<Stretch.Cpu> typical = computed.isEmpty() ? all : computed;
-    Stretch stretch =
-        new Stretch(
+    List<Period.Cpu> typical = computed.isEmpty() ? all : computed;
+    Period period =
+        new Period(
             name,
             sinceMs,
             sim.millis(),
             caughtUp,
             lastLateMs - sinceMs,
             List.copyOf(lagsMs),
-            Stretch.Quantiles.of(latenciesMs),
-            Stretch.Quantiles.of(closeToCommitMs),
-            new Stretch.Volume(
+            Period.Quantiles.of(latenciesMs),
+            Period.Quantiles.of(closeToCommitMs),
+            new Period.Volume(
                 closeToCommitMs.size(),
                 records * sim.scale().factor(),
                 sim.network().messagesSent() - messagesBefore,
                 sim.network().bytesSent() - bytesBefore,
                 computed.size(),
-                all.stream().mapToDouble(Stretch.Cpu::percent).sum() / 100),
+                all.stream().mapToDouble(Period.Cpu::percent).sum() / 100),
             typical.get(typical.size() / 2),
             all.get(all.size() - 1),
             remedies.takeCount(),
             remedies.takeEvents());
     reset();
-    return stretch;
+    return period;
   }
 
   private void committed(CommitJudge.Commit commit) {
@@ -153,8 +153,8 @@ final class DrillMeter {
   }
 
   /** From the least busy worker on. */
-  private List<Stretch.Cpu> cpus() {
-    List<Stretch.Cpu> cpus = new ArrayList<>();
+  private List<Period.Cpu> cpus() {
+    List<Period.Cpu> cpus = new ArrayList<>();
     for (SimNode node : cluster.workers()) {
       SimProcess process = node.machine().process();
       if (process != null) {
@@ -164,10 +164,10 @@ final class DrillMeter {
           long nanos = process.busyNanos(kind) - before.getOrDefault(kind, 0L);
           percents.put(kind, nanos / 1e4 / (sim.millis() - sinceMs));
         }
-        cpus.add(new Stretch.Cpu(node.id(), percents));
+        cpus.add(new Period.Cpu(node.id(), percents));
       }
     }
-    cpus.sort(Comparator.comparingDouble(Stretch.Cpu::percent));
+    cpus.sort(Comparator.comparingDouble(Period.Cpu::percent));
     return cpus;
   }
 }

@@ -1,7 +1,7 @@
 package takt.sim.drill;
 
 /**
- * What the coordinator did in a stretch of a drill.
+ * What the coordinator did in a period of a drill.
  *
  * @param deaths how often a worker was marked down that had not been struck
  * @param evictions how often the job left workers out as slow or starved

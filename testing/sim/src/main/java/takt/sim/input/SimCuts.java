@@ -5,23 +5,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import takt.api.connector.HeritableCuts;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Position;
+import takt.api.connector.RestorableCuts;
 
 /** A log of cuts that the {@link SimLog}s of several clusters share. */
-public final class SimCuts implements HeritableCuts {
+public final class SimCuts implements RestorableCuts {
   /** The bits of a mark from here on have the batch after its cut. */
   static final int BATCH_SHIFT = 40;
 
-  private final List<Deed> deeds = new ArrayList<>();
+  private final List<OwnershipRecord> ownershipRecords = new ArrayList<>();
 
-  /** By job, how far the cuts were decided when a deed first named it as a forebear. */
+  /**
+   * By job, how far the cuts were decided when an ownership record first named it as an original
+   * job.
+   */
   private final Map<Long, Long> fencedAtMs = new HashMap<>();
 
-  private Consumer<Deed> beforeFiling = deed -> {};
+  private Consumer<OwnershipRecord> beforeFiling = ownershipRecord -> {};
   private long decidedMs;
-  private long latestDeedMs;
+  private long latestOwnershipRecordMs;
   private boolean isDeleted;
   private boolean acceptsOtherAnswers;
 
@@ -34,18 +37,19 @@ public final class SimCuts implements HeritableCuts {
   }
 
   @Override
-  public void file(Deed deed, long timeMs) {
+  public void file(OwnershipRecord ownershipRecord, long timeMs) {
     requireTopic();
-    beforeFiling.accept(deed);
-    deeds.add(deed);
-    latestDeedMs = Math.max(latestDeedMs, timeMs);
-    deed.forebears().forEach(job -> fencedAtMs.putIfAbsent(job, decidedMs));
+    beforeFiling.accept(ownershipRecord);
+    ownershipRecords.add(ownershipRecord);
+    latestOwnershipRecordMs = Math.max(latestOwnershipRecordMs, timeMs);
+    ownershipRecord.originalJobs().forEach(job -> fencedAtMs.putIfAbsent(job, decidedMs));
   }
 
   @Override
   public Tail readFrom(long timeMs) {
     requireTopic();
-    return new Tail(timeMs > latestDeedMs ? List.of() : List.copyOf(deeds), decidedMs);
+    return new Tail(
+        timeMs > latestOwnershipRecordMs ? List.of() : List.copyOf(ownershipRecords), decidedMs);
   }
 
   @Override
@@ -60,7 +64,7 @@ public final class SimCuts implements HeritableCuts {
 
   /** As when the topic is deleted. No job makes it again unasked. */
   public void delete() {
-    loseDeeds();
+    loseOwnershipRecords();
     isDeleted = true;
   }
 
@@ -71,8 +75,8 @@ public final class SimCuts implements HeritableCuts {
   }
 
   /** As when they have expired. */
-  public void loseDeeds() {
-    deeds.clear();
+  public void loseOwnershipRecords() {
+    ownershipRecords.clear();
     fencedAtMs.clear();
   }
 
@@ -80,8 +84,11 @@ public final class SimCuts implements HeritableCuts {
     acceptsOtherAnswers = true;
   }
 
-  /** Has a step run before each deed is stored. If it throws, the deed is not. */
-  public void beforeFiling(Consumer<Deed> step) {
+  /**
+   * Has a step run before each ownership record is stored. If it throws, the ownership record is
+   * not.
+   */
+  public void beforeFiling(Consumer<OwnershipRecord> step) {
     beforeFiling = step;
   }
 }

@@ -16,7 +16,7 @@ import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Pack;
 import takt.sim.archive.ArchiveJudge;
-import takt.sim.check.HeirJudge;
+import takt.sim.check.RestoredJobJudge;
 import takt.sim.check.Violation;
 import takt.sim.cluster.SimJob;
 import takt.simworld.Simulation;
@@ -48,7 +48,7 @@ final class Restores {
       Simulation lost,
       SimJob archived,
       ArchiveJudge.Snapshot snapshot,
-      List<HeirJudge.Past> history) {
+      List<RestoredJobJudge.Past> history) {
     Export from = snapshot.export();
     Simulation sim = new Simulation(lost.seed());
     sim.runFor(lost.millis());
@@ -62,7 +62,7 @@ final class Restores {
             archived.jarBytes());
     trial.cluster().loader().add(job);
     ask(trial, admin -> admin.submit(job.submission().startingFrom(from, "")));
-    HeirJudge judge = new HeirJudge(trial.cluster(), job, from, history);
+    RestoredJobJudge judge = new RestoredJobJudge(trial.cluster(), job, from, history);
     trial.await(
         importInto(trial, job.name(), from, snapshot.objects()),
         Trial.PATIENCE_MS,
@@ -94,16 +94,17 @@ final class Restores {
 
   /** Begins to store the state of a job that is importing. The result tells when that is done. */
   static BooleanSupplier importInto(
-      Trial heir, String name, Export from, Map<String, Versioned> objects) {
+      Trial restoredJob, String name, Export from, Map<String, Versioned> objects) {
     int[] lacking = {from.chunks().size()};
-    JobRecord job = requireNonNull(heir.cluster().job(name));
-    heir.cluster()
+    JobRecord job = requireNonNull(restoredJob.cluster().job(name));
+    restoredJob
+        .cluster()
         .add(
             "importer",
             "importer",
             world -> {
               Blocks blocks = new BlockClient(world, new Messenger(world));
-              blocks.use(heir.cluster().roster());
+              blocks.use(restoredJob.cluster().roster());
               store(blocks, job, from, objects, () -> lacking[0]--);
             });
     return () -> lacking[0] == 0;

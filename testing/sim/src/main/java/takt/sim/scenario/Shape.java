@@ -10,7 +10,7 @@ import takt.runtime.Splitting;
  * A cluster's hardware and settings.
  *
  * @param lanes the most that a worker has; workers take turns to have 1 to this many
- * @param keptBytes the most that a worker keeps of a job's sent parcels
+ * @param keptBytes the most that a worker keeps of a job's sent shuffle buffers
  * @param wholeFrameBytes a larger frame goes in pieces
  */
 public record Shape(

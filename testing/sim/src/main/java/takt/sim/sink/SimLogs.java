@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import takt.api.connector.AuditedLogs;
-import takt.api.connector.HeritableLogs;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
+import takt.api.connector.RestorableLogs;
 import takt.api.connector.Rows;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.WholeBatch;
@@ -21,7 +21,7 @@ import takt.simworld.Simulation;
 import takt.simworld.Work;
 
 /** One worker's connection to a {@link SimSink}. */
-final class SimLogs implements LogSink, HeritableLogs, AuditedLogs {
+final class SimLogs implements LogSink, RestorableLogs, AuditedLogs {
   private final SimSink sink;
   private final String address;
 
@@ -118,7 +118,7 @@ final class SimLogs implements LogSink, HeritableLogs, AuditedLogs {
   @Override
   public List<Chunk> pack(int log, List<Entry> entries) {
     sink.notePacked(entries.size());
-    return HeritableLogs.super.pack(log, entries);
+    return RestorableLogs.super.pack(log, entries);
   }
 
   @Override
@@ -144,7 +144,7 @@ final class SimLogs implements LogSink, HeritableLogs, AuditedLogs {
   public Tip skip(int log, Tip at, long entries, long batch) throws LogException {
     return sink.skip(log, entries, batch)
         ? new Tip(entries, entries, 0, entries, 0, at.era() + 1)
-        : HeritableLogs.super.skip(log, at, entries, batch);
+        : RestorableLogs.super.skip(log, at, entries, batch);
   }
 
   @Override

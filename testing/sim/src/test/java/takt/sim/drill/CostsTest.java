@@ -12,11 +12,11 @@ class CostsTest {
   private static final String CALM =
       "--rate 1000000 --stolen 0 --twin off --drill calm --seconds 2";
 
-  /** Parcels are too small to be packed at both scales. */
+  /** Shuffle buffers are too small to be packed at both scales. */
   @Test
   void bytesAndStagesDoNotDependOnTheScale() {
-    Stretch coarse = Drills.run(1, 8, CALM + " --scale 1250");
-    Stretch fine = Drills.run(1, 8, CALM + " --scale 625");
+    Period coarse = Drills.run(1, 8, CALM + " --scale 1250");
+    Period fine = Drills.run(1, 8, CALM + " --scale 625");
 
     assertThat((double) coarse.volume().bytes() / fine.volume().bytes()).isCloseTo(1, within(0.15));
     assertThat(percent(coarse.median(), Work.STAGES) / percent(fine.median(), Work.STAGES))
@@ -25,7 +25,7 @@ class CostsTest {
 
   @Test
   void aHotMerchantsOwnerPaysForItsRecordsAndTheirBytes() {
-    Stretch hot = Drills.run(1, 16, CALM + " --hot 0.3");
+    Period hot = Drills.run(1, 16, CALM + " --hot 0.3");
 
     // 300,000 records a second take 7.5% of a core in one stage.
     assertThat(percent(hot.busiest(), Work.STAGES) - percent(hot.median(), Work.STAGES))
@@ -37,7 +37,7 @@ class CostsTest {
 
   @Test
   void aKillCostsALoadAndAReplayAndNoSoundWorker() {
-    Stretch kill =
+    Period kill =
         Drills.run(1, 6, "--rate 1000000 --stolen 0 --twin off --drill calm,kill --seconds 12");
 
     assertThat(kill.caughtUp()).as("%s", kill).isTrue();
@@ -46,7 +46,7 @@ class CostsTest {
     assertThat(kill.remedies()).isEqualTo(new Remedies(0, 0, 1, 0));
   }
 
-  private static double percent(Stretch.Cpu cpu, Work kind) {
+  private static double percent(Period.Cpu cpu, Work kind) {
     return requireNonNull(cpu.percents().get(kind));
   }
 }

@@ -12,7 +12,7 @@ class CrowdedCoresTest {
   @ParameterizedTest
   @CsvSource({"1, ''", "2, --scale 400 --seconds 8"})
   void aRestartMakesNoBatchLate(long seed, String options) {
-    Stretch restart =
+    Period restart =
         Drills.run(
             seed,
             4,
@@ -25,7 +25,7 @@ class CrowdedCoresTest {
 
   @Test
   void aFreezeAfterAWideningCostsUnderTenSeconds() {
-    Stretch freeze =
+    Period freeze =
         Drills.run(
             1,
             16,

@@ -8,11 +8,11 @@ import takt.simworld.Simulation;
 final class Drills {
   private Drills() {}
 
-  /** Returns the last stretch. */
-  static Stretch run(long seed, int workers, String options) {
+  /** Returns the last period. */
+  static Period run(long seed, int workers, String options) {
     DrillOptions parsed = new DrillOptions();
     new CommandLine(parsed).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(options.split(" "));
-    List<Stretch> stretches = new Drill(new Simulation(seed), workers, parsed, line -> {}).run();
-    return stretches.get(stretches.size() - 1);
+    List<Period> periods = new Drill(new Simulation(seed), workers, parsed, line -> {}).run();
+    return periods.get(periods.size() - 1);
   }
 }

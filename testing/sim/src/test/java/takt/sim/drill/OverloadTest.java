@@ -31,7 +31,7 @@ class OverloadTest {
 
   @Test
   void aCrowdsJobTakesItsSparesBeforeItIsLate() {
-    Stretch calm =
+    Period calm =
         Drills.run(
             1, 16, "--one-machine 12 --rate 4500000 --cards 5000000 --drill calm --seconds 30");
     assertThat(calm.events()).anyMatch(event -> event.contains("on 12 workers, moving"));
@@ -51,14 +51,14 @@ class OverloadTest {
   }
 
   private static void requireSinkOnTime(String options) {
-    Stretch calm = Drills.run(1, 16, options);
+    Period calm = Drills.run(1, 16, options);
     assertThat(calm.caughtUp() && calm.latency().p99() < 400)
         .withFailMessage(() -> "the sink falls behind: " + calm)
         .isTrue();
   }
 
   private static void requireCatchUp(long seed, String options) {
-    Stretch after = Drills.run(seed, 16, options);
+    Period after = Drills.run(seed, 16, options);
     assertThat(after.caughtUp())
         .withFailMessage(() -> "the lag outlasts the surge in seed " + seed + ": " + after)
         .isTrue();

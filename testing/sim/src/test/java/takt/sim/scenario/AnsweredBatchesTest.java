@@ -14,7 +14,7 @@ import takt.sim.input.SimCuts;
 class AnsweredBatchesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anHeirTakesNoChangeInBatchesThatItsForebearHasOnlyCommitted(boolean storesCuts) {
+  void aRestoredJobTakesNoChangeInBatchesThatItsOriginalJobHasOnlyCommitted(boolean storesCuts) {
     ArchivedRun run = new ArchivedRun(1, storesCuts ? new SimCuts() : null);
     run.until(run.trial, 30);
     run.sink.holdBackListing(true);
@@ -22,39 +22,40 @@ class AnsweredBatchesTest {
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
     run.sink.holdBackListing(false);
 
-    Trial heir = run.heirFrom(run.bucket.description(), log -> log.setCost(3_000_000));
+    Trial restoredJob =
+        run.restoredJobFrom(run.bucket.description(), log -> log.setCost(3_000_000));
 
-    assertThat(run.setWeights(heir, 2)).isGreaterThan(committed(run.trial));
+    assertThat(run.setWeights(restoredJob, 2)).isGreaterThan(committed(run.trial));
   }
 
   @Test
-  void aForebearThatReachesOnlyItsInputCommitsNoBatchThatItsHeirMakesOtherwise() {
+  void anOriginalJobThatReachesOnlyItsInputCommitsNoBatchThatItsRestoredJobMakesOtherwise() {
     ArchivedRun run = new ArchivedRun(1, new SimCuts());
     run.saysOriginalStopped = false;
-    changeTheHeirBesideItsForebear(run);
+    changeTheRestoredJobBesideItsOriginalJob(run);
   }
 
   @Test
-  void oneWhoseInputStoresNoCutsHasNoHeirUntilItIsSaidToBeStopped() {
+  void oneWhoseInputStoresNoCutsHasNoRestoredJobUntilItIsSaidToBeStopped() {
     ArchivedRun run = new ArchivedRun(1);
     run.saysOriginalStopped = false;
-    assertThatThrownBy(() -> changeTheHeirBesideItsForebear(run))
+    assertThatThrownBy(() -> changeTheRestoredJobBesideItsOriginalJob(run))
         .hasStackTraceContaining("--original-stopped");
   }
 
-  private static void changeTheHeirBesideItsForebear(ArchivedRun run) {
+  private static void changeTheRestoredJobBesideItsOriginalJob(ArchivedRun run) {
     run.until(run.trial, 70);
     run.bucket.setAway(true);
     run.sink.holdBackListing(true);
     run.until(run.trial, 140);
 
-    long changedFrom = run.setWeights(run.heir(), 2);
+    long changedFrom = run.setWeights(run.restoredJob(), 2);
     run.runFor(3_000);
 
-    assertThat(committed(run.trial)).as("the forebear's last commit").isLessThan(changedFrom);
+    assertThat(committed(run.trial)).as("the original job's last commit").isLessThan(changedFrom);
   }
 
-  /** Another job has cut the input meanwhile, so the forebear needs no cut of its own. */
+  /** Another job has cut the input meanwhile, so the original job needs no cut of its own. */
   @Test
   void norDoesOneThatWakesFarBehindTheStoredCuts() throws IOException {
     SimCuts cuts = new SimCuts();
@@ -67,9 +68,10 @@ class AnsweredBatchesTest {
     run.runFor(15_000);
     cuts.cut(7, run.trial.cluster().job(NAME).closesAtMs(200));
 
-    Trial heir = run.heirFrom(run.bucket.description(), log -> log.setCost(3_000_000));
-    long changedFrom = run.setWeights(heir, 2);
-    heir.cluster().nodes().forEach(node -> node.machine().freeze());
+    Trial restoredJob =
+        run.restoredJobFrom(run.bucket.description(), log -> log.setCost(3_000_000));
+    long changedFrom = run.setWeights(restoredJob, 2);
+    restoredJob.cluster().nodes().forEach(node -> node.machine().freeze());
     run.trial.cluster().nodes().forEach(node -> node.machine().thaw());
 
     assertThat(run.awaitEnd(run.trial)).contains("another job has taken over the cuts");

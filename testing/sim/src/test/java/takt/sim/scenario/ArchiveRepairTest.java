@@ -14,7 +14,7 @@ import takt.engine.job.Pack;
 import takt.engine.policy.ArchiveTuning;
 import takt.sim.input.SimCuts;
 
-/** A job writes again what its archive has lost, and lets a slow heir have its turn. */
+/** A job writes again what its archive has lost, and lets a slow restored job have its turn. */
 class ArchiveRepairTest {
   private final ArchivedRun run = new ArchivedRun(1, new SimCuts());
 
@@ -33,36 +33,36 @@ class ArchiveRepairTest {
     run.bucket.cutShort(DESCRIPTION);
     run.runFor(hasStopped ? ArchiveTuning.SWEEP_MS : 3_000);
 
-    assertGivesAnHeirWithout(run.trial);
+    assertGivesARestoredJobWithout(run.trial);
   }
 
   @Test
-  void butNotByAForebear() {
+  void butNotByAnOriginalJob() {
     run.trial.cluster().nodes().forEach(node -> node.machine().freeze());
-    Trial heir = run.heir();
-    run.until(heir, 150);
-    heir.cluster().nodes().forEach(node -> node.machine().freeze());
+    Trial restoredJob = run.restoredJob();
+    run.until(restoredJob, 150);
+    restoredJob.cluster().nodes().forEach(node -> node.machine().freeze());
     run.bucket.cutShort(DESCRIPTION);
     run.trial.cluster().coordinators().forEach(node -> node.machine().thaw());
 
     assertThat(run.awaitEnd(run.trial)).contains("another job has taken over its archive");
-    heir.cluster().nodes().forEach(node -> node.machine().thaw());
-    assertThat(run.awaitEnd(heir)).isEmpty();
-    assertThat(run.bucket.description().jobId()).isEqualTo(heir.cluster().job(NAME).id());
+    restoredJob.cluster().nodes().forEach(node -> node.machine().thaw());
+    assertThat(run.awaitEnd(restoredJob)).isEmpty();
+    assertThat(run.bucket.description().jobId()).isEqualTo(restoredJob.cluster().job(NAME).id());
   }
 
   @Test
-  void anHeirReplacesAShortPackOfItsForebear() {
+  void aRestoredJobReplacesAShortPackOfItsOriginalJob() {
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
     Export inherited = run.bucket.description();
-    Trial heir = run.heir();
+    Trial restoredJob = run.restoredJob();
     run.await("its description", () -> run.bucket.description().jobId() != inherited.jobId());
-    run.ask(heir, admin -> admin.cancel(NAME));
+    run.ask(restoredJob, admin -> admin.cancel(NAME));
     inherited.packsOf(Pack.STATE).forEach(pack -> run.bucket.cutShort(pack.name()));
     run.runFor(ArchiveTuning.SWEEP_MS + 5_000);
 
     assertThat(run.bucket.description().chunks()).isEqualTo(inherited.chunks());
-    assertGivesAnHeirWithout(heir);
+    assertGivesARestoredJobWithout(restoredJob);
   }
 
   @Test
@@ -73,23 +73,23 @@ class ArchiveRepairTest {
     assertThat(run.archived().trouble()).contains("give all nodes the same store");
     assertThat(run.archived().checkpointBatch()).isLessThan(101);
     run.bucket.setDropsPacks(false);
-    assertGivesAnHeirWithout(run.trial);
+    assertGivesARestoredJobWithout(run.trial);
   }
 
-  /** Its forebear writes a description every few seconds. */
+  /** Its original writes a description every few seconds. */
   @Test
-  void anHeirWhoseWritesAreSlowTakesOverFromARunningJob() {
+  void aRestoredJobWhoseWritesAreSlowTakesOverFromARunningJob() {
     run.duringImports(() -> run.bucket.setTakeoverTime(6_000));
-    Trial heir = run.heir();
+    Trial restoredJob = run.restoredJob();
 
     assertThat(run.awaitEnd(run.trial)).containsIgnoringCase("another job has taken over");
-    assertThat(run.awaitEnd(heir)).isEmpty();
-    run.assertSinkIsExact(heir);
+    assertThat(run.awaitEnd(restoredJob)).isEmpty();
+    run.assertSinkIsExact(restoredJob);
     assertThat(run.bucket.objects()).doesNotContainKey("knock");
   }
 
   @Test
-  void theKnockOfAnHeirThatNeverComesHoldsTheArchiveUpOnlyForAWhile() {
+  void theKnockOfARestoredJobThatNeverComesHoldsTheArchiveUpOnlyForAWhile() {
     run.bucket.objects().put("knock", new Versioned(new byte[1], "1"));
     run.runFor(ArchiveTuning.KNOCK_MS + 10_000);
 
@@ -97,10 +97,10 @@ class ArchiveRepairTest {
     assertThat(run.archived().trouble()).isEmpty();
   }
 
-  private void assertGivesAnHeirWithout(Trial lost) {
+  private void assertGivesARestoredJobWithout(Trial lost) {
     lost.cluster().nodes().forEach(node -> node.machine().kill());
-    Trial heir = run.heir();
-    assertThat(run.awaitEnd(heir)).isEmpty();
-    run.assertSinkIsExact(heir);
+    Trial restoredJob = run.restoredJob();
+    assertThat(run.awaitEnd(restoredJob)).isEmpty();
+    run.assertSinkIsExact(restoredJob);
   }
 }

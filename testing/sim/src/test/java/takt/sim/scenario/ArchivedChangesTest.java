@@ -38,10 +38,10 @@ class ArchivedChangesTest {
     assertThat(run.bucket.description().growth().revision()).isOne();
     trial.cluster().nodes().forEach(node -> node.machine().kill());
 
-    Trial heir = run.heir();
-    assertThat(heir.cluster().job(NAME).parameters()).isEqualTo(job().parameters());
-    assertThat(run.awaitEnd(heir)).isEmpty();
-    run.assertSinkIsExact(heir);
+    Trial restoredJob = run.restoredJob();
+    assertThat(restoredJob.cluster().job(NAME).parameters()).isEqualTo(job().parameters());
+    assertThat(run.awaitEnd(restoredJob)).isEmpty();
+    run.assertSinkIsExact(restoredJob);
   }
 
   @Test
@@ -173,19 +173,20 @@ class ArchivedChangesTest {
   }
 
   @Test
-  void anHeirStopsBeforeItHasMadeAllThatItsSinkLists() {
+  void aRestoredJobStopsBeforeItHasMadeAllThatItsSinkLists() {
     run.bucket.setAway(true);
     run.until(trial, 300);
     trial.cluster().nodes().forEach(node -> node.machine().kill());
-    Trial heir = run.heirFrom(run.bucket.description(), log -> log.setCost(3_000_000));
-    run.until(heir, 110);
-    run.ask(heir, admin -> admin.stop(NAME));
+    Trial restoredJob =
+        run.restoredJobFrom(run.bucket.description(), log -> log.setCost(3_000_000));
+    run.until(restoredJob, 110);
+    run.ask(restoredJob, admin -> admin.stop(NAME));
 
-    assertThat(run.awaitEnd(heir)).isEmpty();
-    assertThat(heir.cluster().head(NAME).committed()).isLessThan(290);
-    run.ask(heir, admin -> admin.resume(NAME));
-    assertThat(run.awaitEnd(heir)).isEmpty();
-    run.assertSinkIsExact(heir);
+    assertThat(run.awaitEnd(restoredJob)).isEmpty();
+    assertThat(restoredJob.cluster().head(NAME).committed()).isLessThan(290);
+    run.ask(restoredJob, admin -> admin.resume(NAME));
+    assertThat(run.awaitEnd(restoredJob)).isEmpty();
+    run.assertSinkIsExact(restoredJob);
   }
 
   private void upgrade() {

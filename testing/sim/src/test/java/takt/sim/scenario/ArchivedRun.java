@@ -35,7 +35,7 @@ import takt.sim.workload.Row;
 import takt.sim.workload.Workload;
 import takt.simworld.Simulation;
 
-/** A job with a sink and an archive, and the heirs that other clusters make of it. */
+/** A job with a sink and an archive, and the restored jobs that other clusters make of it. */
 final class ArchivedRun {
   static final String NAME = "pay";
   static final int BATCHES = 500;
@@ -49,10 +49,10 @@ final class ArchivedRun {
   final SimSink sink;
   private final @Nullable SimCuts cuts;
   private final List<Trial> awake = new ArrayList<>();
-  private Consumer<Trial> heirsSetUp = cluster -> {};
+  private Consumer<Trial> restoredJobsSetUp = cluster -> {};
   private Runnable duringImports = () -> {};
 
-  /** Its input stores no cuts, so only the sink and the archive can stop a forebear. */
+  /** Its input stores no cuts, so only the sink and the archive can stop an original job. */
   ArchivedRun(long seed) {
     this(seed, null);
   }
@@ -86,12 +86,12 @@ final class ArchivedRun {
   }
 
   /** Starts a cluster, at the same time of day, and has it go on from a description. */
-  Trial heirFrom(Export from, Consumer<SimLog> input) {
-    return heirFrom(from, input, bucket);
+  Trial restoredJobFrom(Export from, Consumer<SimLog> input) {
+    return restoredJobFrom(from, input, bucket);
   }
 
-  Trial heirFrom(Export from, Consumer<SimLog> input, SimBucket kept) {
-    return heirFrom(from, input, bucket, kept);
+  Trial restoredJobFrom(Export from, Consumer<SimLog> input, SimBucket kept) {
+    return restoredJobFrom(from, input, bucket, kept);
   }
 
   /** The replica is {@link #otherBucket}. */
@@ -99,50 +99,52 @@ final class ArchivedRun {
     otherBucket.objects().putAll(bucket.objects());
   }
 
-  Trial heirOfTheReplica() {
-    return heirFrom(otherBucket.newestWhole(), log -> {}, otherBucket, otherBucket);
+  Trial restoredJobOfTheReplica() {
+    return restoredJobFrom(otherBucket.newestWhole(), log -> {}, otherBucket, otherBucket);
   }
 
-  private Trial heirFrom(Export from, Consumer<SimLog> input, SimBucket read, SimBucket kept) {
+  private Trial restoredJobFrom(
+      Export from, Consumer<SimLog> input, SimBucket read, SimBucket kept) {
     sink.share();
     Simulation sim = new Simulation(trial.sim().seed() + 1000L * awake.size());
     sim.runFor(trial.sim().millis());
-    Trial heir = new Trial(sim, Shape.of(3));
-    awake.add(heir);
-    heirsSetUp.accept(heir);
-    SimJob job = jobOn(heir);
+    Trial restoredJob = new Trial(sim, Shape.of(3));
+    awake.add(restoredJob);
+    restoredJobsSetUp.accept(restoredJob);
+    SimJob job = jobOn(restoredJob);
     input.accept(job.log());
-    heir.cluster().loader().add(NAME, sink);
-    heir.cluster()
+    restoredJob.cluster().loader().add(NAME, sink);
+    restoredJob
+        .cluster()
         .loader()
         .add(new SimJob("other", job.workload(), job.log(), job.settings(), 0, otherBucket));
     ask(
-        heir,
+        restoredJob,
         admin ->
             admin.submit(
                 job.with(kept)
                     .submission()
                     .startingFrom(from, read.toString())
                     .withOriginalStopped(saysOriginalStopped)));
-    await("the import", Restores.importInto(heir, NAME, from, read.objects()));
+    await("the import", Restores.importInto(restoredJob, NAME, from, read.objects()));
     duringImports.run();
-    ask(heir, admin -> admin.imported(NAME));
-    return heir;
+    ask(restoredJob, admin -> admin.imported(NAME));
+    return restoredJob;
   }
 
   /** Whether the submits of restored jobs say that the original is stopped, true or not. */
   boolean saysOriginalStopped = true;
 
-  void setUpHeirs(Consumer<Trial> setUp) {
-    heirsSetUp = setUp;
+  void setUpRestoredJobs(Consumer<Trial> setUp) {
+    restoredJobsSetUp = setUp;
   }
 
   void duringImports(Runnable step) {
     duringImports = step;
   }
 
-  Trial heir() {
-    return heirFrom(bucket.description(), log -> {});
+  Trial restoredJob() {
+    return restoredJobFrom(bucket.description(), log -> {});
   }
 
   /** Gives the first batch with the new weights. */

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
-import takt.engine.policy.RemakeTuning;
+import takt.engine.policy.RecomputeTuning;
 import takt.runtime.RowDifference;
 import takt.sim.check.RosterFollower;
 import takt.sim.cluster.SimNode;
@@ -49,7 +49,7 @@ class FirstReleaseOutputTest {
     assertServedAsBefore(trial, all, before);
 
     // A block that has been made again is no longer lost.
-    trial.sim().runFor(2 * RemakeTuning.IDLE_MS);
+    trial.sim().runFor(2 * RecomputeTuning.IDLE_MS);
     loseOutput(trial.cluster().workers().get(1));
 
     assertServedAsBefore(trial, all, before);
@@ -115,7 +115,8 @@ class FirstReleaseOutputTest {
                 found.put(block, ByteBufUtil.getBytes(bytes));
                 bytes.release();
               });
-      trial.await(() -> found.containsKey(block), 20_000, () -> client.get(0).remaking(block.id()));
+      trial.await(
+          () -> found.containsKey(block), 20_000, () -> client.get(0).recomputing(block.id()));
     }
     return found;
   }

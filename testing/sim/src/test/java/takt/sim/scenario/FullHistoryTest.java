@@ -87,7 +87,7 @@ class FullHistoryTest {
     }
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
 
-    Trial restored = run.heir();
+    Trial restored = run.restoredJob();
     assertThat(run.awaitEnd(restored)).isEmpty();
     run.assertSinkIsExact(restored, all);
   }

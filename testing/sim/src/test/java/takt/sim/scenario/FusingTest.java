@@ -51,7 +51,7 @@ class FusingTest {
   /** In groups of one, no batch is planned before the one before it is committed. */
   @ParameterizedTest
   @MethodSource("workloads")
-  void resultsAndDigestsDoNotDependOnWhereStretchesEnd(Workload workload) {
+  void resultsAndDigestsDoNotDependOnWhereBatchRangesEnd(Workload workload) {
     Run alone = history(1, workload, 1, 1L << 33);
     Map<Long, String> expected = resultsOf(alone);
     assertThat(expected).hasSizeGreaterThan(50);
@@ -63,7 +63,7 @@ class FusingTest {
       assertThat(resultsOf(fused)).as("with a heap of %d", heapBytes).isEqualTo(expected);
       frames.add(frames(fused));
     }
-    assertThat(frames).as("frames, which show that the stretches differ").hasSizeGreaterThan(1);
+    assertThat(frames).as("frames, which show that the batch ranges differ").hasSizeGreaterThan(1);
     assertThat(Collections.min(frames)).isLessThan(frames(alone) / 4);
   }
 

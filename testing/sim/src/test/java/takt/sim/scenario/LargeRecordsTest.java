@@ -106,7 +106,7 @@ class LargeRecordsTest {
     }
   }
 
-  private final Trial trial = new Trial(new Simulation(1), keepingAllParcels(Shape.of(3)));
+  private final Trial trial = new Trial(new Simulation(1), keepingAllShuffleBuffers(Shape.of(3)));
   private int largestMessageBytes;
   private long largestCutFrameBytes;
 
@@ -125,14 +125,14 @@ class LargeRecordsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void inARemake(boolean ofAnEarlierRelease) {
-    remake(submit(0), ofAnEarlierRelease);
+  void inARecomputation(boolean ofAnEarlierRelease) {
+    recompute(submit(0), ofAnEarlierRelease);
     requireSmallFrames();
   }
 
   @Test
-  void inARemakeOfAnEarlierReleasesRecordsThatSuddenlyGrow() {
-    remake(submit(8), true);
+  void inARecomputationOfAnEarlierReleasesRecordsThatSuddenlyGrow() {
+    recompute(submit(8), true);
     requireSmallFrames();
   }
 
@@ -155,25 +155,25 @@ class LargeRecordsTest {
           }
           return true;
         });
-    remake(submit(8), true);
+    recompute(submit(8), true);
     assertThat(failedAt).isEmpty();
     requireSmallFrames();
   }
 
   /** The rounds that only lead up to the wanted batch keep no rows. */
   @Test
-  void inARemakeOfAnEarlierReleasesLargeRowsFromALaterBatch() {
+  void inARecomputationOfAnEarlierReleasesLargeRowsFromALaterBatch() {
     Run run = Runs.paced(trial, new Pages(), Traffic.steady(1, 48, 4), SELDOM.withSpread(1));
-    remake(run, true, batch -> batch == 3);
+    recompute(run, true, batch -> batch == 3);
     requireSmallFrames();
   }
 
-  /** Live, it crossed no link. Its frames in a remake grow with it, and go in pieces. */
+  /** Live, it crossed no link. Its frames in a recomputation grow with it, and go in pieces. */
   @Test
-  void inARemakeOfOneLargeBatchThatRanOnOneWorker() {
+  void inARecomputationOfOneLargeBatchThatRanOnOneWorker() {
     int small = 5000; // With fewer, the rows would be in the manifest, and no block to lose.
     Traffic oneBatch = Traffic.steady(1, 1, small + 150);
-    remake(Runs.paced(trial, new Images(small), oneBatch, SELDOM.withSpread(1)), false);
+    recompute(Runs.paced(trial, new Images(small), oneBatch, SELDOM.withSpread(1)), false);
     assertThat(largestCutFrameBytes).isGreaterThan(ShuffleTuning.JOINED_BYTES_A_WORKER / 2);
   }
 
@@ -181,11 +181,11 @@ class LargeRecordsTest {
     return Runs.paced(trial, new Images(largeFrom), Traffic.steady(1, 56, 4), SELDOM);
   }
 
-  private void remake(Run run, boolean ofAnEarlierRelease) {
-    remake(run, ofAnEarlierRelease, batch -> true);
+  private void recompute(Run run, boolean ofAnEarlierRelease) {
+    recompute(run, ofAnEarlierRelease, batch -> true);
   }
 
-  private void remake(Run run, boolean ofAnEarlierRelease, LongPredicate isRead) {
+  private void recompute(Run run, boolean ofAnEarlierRelease, LongPredicate isRead) {
     run.finish();
     List<BlockRef> all =
         run.manifests().stream()
@@ -203,7 +203,7 @@ class LargeRecordsTest {
   }
 
   /** A worker that runs out of room for them asks for a checkpoint, which shortens the replay. */
-  private static Shape keepingAllParcels(Shape usual) {
+  private static Shape keepingAllShuffleBuffers(Shape usual) {
     return new Shape(3, 1, 1, 2, usual.copies(), 1 << 30, usual.machine(), usual.hotRecordsPerMs());
   }
 

@@ -157,7 +157,7 @@ class LostCopiesTest {
 
   /** Every worker meets several timeouts on the way from the job's start. */
   @Test
-  void aRemakeKeepsItsProgressWhenTheSourceTimesOut() {
+  void aRecomputationKeepsItsProgressWhenTheSourceTimesOut() {
     run.finish();
     restartLosing(name -> name.contains("OUTPUT") || name.contains("CHECKPOINT"));
     run.owner().job().log().setCost(3_000_000);
@@ -233,11 +233,11 @@ class LostCopiesTest {
   void outputIsNotMadeOfOtherInput() {
     BlockRef block = run.finish().manifests().get(5).blocks().get(0);
     run.owner().job().log().tamper();
-    assertThat(refusalToRemake(block)).contains("cannot be made again", "has changed");
+    assertThat(refusalToRecompute(block)).contains("cannot be made again", "has changed");
   }
 
   @Test
-  void anUnforeseenExceptionEndsTheRemakeAndNoWorker() {
+  void anUnforeseenExceptionEndsTheRecomputationAndNoWorker() {
     List<Manifest> manifests = run.finish().manifests();
     long[] tail = run.ledger().head().tail();
     String path = MetastorePaths.tail(run.ledger().record().id(), tail[tail.length - 1]);
@@ -245,7 +245,7 @@ class LostCopiesTest {
     trial.sim().allowDefects();
     trial.sim().metastore().plant(path, new Metastore.Found(new byte[40], 0));
     BlockRef block = manifests.get(manifests.size() - 1).blocks().get(0);
-    assertThat(refusalToRemake(block)).contains("cannot be made again", "its replay fails");
+    assertThat(refusalToRecompute(block)).contains("cannot be made again", "its replay fails");
   }
 
   @Test
@@ -262,18 +262,18 @@ class LostCopiesTest {
   }
 
   @Test
-  void aHeadThatCannotBeReadRefusesItsRemakeAndEndsNoWorker() {
+  void aHeadThatCannotBeReadRefusesItsRecomputationAndEndsNoWorker() {
     BlockRef block = run.finish().manifests().get(5).blocks().get(0);
     String path = MetastorePaths.head(run.ledger().record().id());
     trial.cluster().nodes().stream()
         .filter(node -> node.id().equals("r-job0"))
         .forEach(follower -> follower.machine().kill());
-    assertThat(refusalToRemake(block, () -> damage(path)))
+    assertThat(refusalToRecompute(block, () -> damage(path)))
         .contains("cannot be made again", "its replay fails");
   }
 
   @Test
-  void anotherJobsRecordThatCannotBeReadHoldsUpNoRemake() {
+  void anotherJobsRecordThatCannotBeReadHoldsUpNoRecomputation() {
     run.finish();
     restartLosing(name -> name.contains("OUTPUT"));
     damage(MetastorePaths.job("another"));
@@ -285,11 +285,11 @@ class LostCopiesTest {
     trial.sim().metastore().plant(path, new Metastore.Found(new byte[40], 0));
   }
 
-  private String refusalToRemake(BlockRef block) {
-    return refusalToRemake(block, () -> {});
+  private String refusalToRecompute(BlockRef block) {
+    return refusalToRecompute(block, () -> {});
   }
 
-  private String refusalToRemake(BlockRef block, Runnable beforeTheRead) {
+  private String refusalToRecompute(BlockRef block, Runnable beforeTheRead) {
     restartLosing(name -> name.contains("OUTPUT"));
     List<Blocks> client = new ArrayList<>();
     List<ByteBuf> found = new ArrayList<>();
@@ -299,7 +299,7 @@ class LostCopiesTest {
     client.get(0).get(block, found::add);
     trial.sim().runFor(10_000);
     assertThat(found).isEmpty();
-    return client.get(0).remaking(block.id());
+    return client.get(0).recomputing(block.id());
   }
 
   private void restartOn(List<SimDisk.Snapshot> disks) {

@@ -84,7 +84,7 @@ class LostForGoodTest {
     client.get(0).get(block, found::add);
     trial.sim().runFor(10_000);
     assertThat(found).isEmpty();
-    assertThat(client.get(0).remaking(block.id())).contains(why);
+    assertThat(client.get(0).recomputing(block.id())).contains(why);
   }
 
   private Run submit(Settings settings) {

@@ -99,7 +99,8 @@ class OneSideTest {
     stopAndKeep(run);
     trial.sim().runFor(2 * MINUTE_MS);
     Roster roster = trial.cluster().roster();
-    String id = roster.member(new BlockPlacement(roster).remaker(run.ledger().record().id())).id();
+    String id =
+        roster.member(new BlockPlacement(roster).recomputer(run.ledger().record().id())).id();
     SimNode checker =
         trial.cluster().workers().stream().filter(w -> w.id().equals(id)).findAny().orElseThrow();
     loseThreeDisks(firstSide);

@@ -20,7 +20,7 @@ class PartialReplicaTest {
   /** The first is before any checkpoint. */
   @ParameterizedTest
   @ValueSource(ints = {2, 100})
-  void givesAnHeirFromAnEarlierCheckpointWithEveryChangeSince(int replicatedAt) {
+  void givesARestoredJobFromAnEarlierCheckpointWithEveryChangeSince(int replicatedAt) {
     run.until(run.trial, replicatedAt);
     run.replicate();
     long whole = run.otherBucket.description().descent().checkpointBatch();
@@ -31,27 +31,27 @@ class PartialReplicaTest {
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
     replicateOnlyTheDescription();
 
-    Trial heir = run.heirOfTheReplica();
-    assertThat(heir.cluster().job(NAME).spec().descent().checkpointBatch()).isEqualTo(whole);
-    assertThat(heir.cluster().job(NAME).parameters())
+    Trial restoredJob = run.restoredJobOfTheReplica();
+    assertThat(restoredJob.cluster().job(NAME).spec().descent().checkpointBatch()).isEqualTo(whole);
+    assertThat(restoredJob.cluster().job(NAME).parameters())
         .isEqualTo(run.trial.cluster().job(NAME).parameters());
-    assertThat(run.awaitEnd(heir)).isEmpty();
-    run.assertSinkIsExact(heir);
+    assertThat(run.awaitEnd(restoredJob)).isEmpty();
+    run.assertSinkIsExact(restoredJob);
   }
 
   @Test
-  void alsoIfItHasNoPackOfTheLatestHeir() {
+  void alsoIfItHasNoPackOfTheLatestRestoredJob() {
     run.until(run.trial, 100);
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
     run.replicate();
-    Trial first = run.heir();
+    Trial first = run.restoredJob();
     run.until(first, 200);
     first.cluster().nodes().forEach(node -> node.machine().kill());
     replicateOnlyTheDescription();
 
-    Trial heir = run.heirOfTheReplica();
-    assertThat(run.awaitEnd(heir)).isEmpty();
-    run.assertSinkIsExact(heir);
+    Trial restoredJob = run.restoredJobOfTheReplica();
+    assertThat(run.awaitEnd(restoredJob)).isEmpty();
+    run.assertSinkIsExact(restoredJob);
   }
 
   @Test
@@ -62,7 +62,7 @@ class PartialReplicaTest {
     assertThat(chosen.descent()).isEqualTo(run.bucket.description().descent());
   }
 
-  /** An heir would have to replay with the old code, up to the upgrade. */
+  /** A restored job would have to replay with the old code, up to the upgrade. */
   @Test
   @KnownBug(id = "R4-D3", failsWith = "[a whole checkpoint]")
   void hasAWholeCheckpointThoughItLacksAllSinceAnUpgrade() {

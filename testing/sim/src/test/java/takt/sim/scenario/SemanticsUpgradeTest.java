@@ -66,18 +66,20 @@ class SemanticsUpgradeTest {
   void norInARestoredJob() {
     ArchivedRun run = archivedUnderTolerantRules();
     run.trial.cluster().nodes().forEach(node -> node.machine().freeze());
-    run.setUpHeirs(
-        heir -> heir.cluster().loader().setDecoding(SemanticsUpgradeTest::rejectAllIfStrict));
+    run.setUpRestoredJobs(
+        restoredJob ->
+            restoredJob.cluster().loader().setDecoding(SemanticsUpgradeTest::rejectAllIfStrict));
 
-    Trial heir = run.heir();
+    Trial restoredJob = run.restoredJob();
 
-    assertThat(run.awaitEnd(heir)).isEmpty();
-    assertThat(heir.cluster().job(NAME).spec().code().semantics()).isEqualTo(Semantics.V5_TOLERANT);
-    run.assertSinkIsExact(heir);
+    assertThat(run.awaitEnd(restoredJob)).isEmpty();
+    assertThat(restoredJob.cluster().job(NAME).spec().code().semantics())
+        .isEqualTo(Semantics.V5_TOLERANT);
+    run.assertSinkIsExact(restoredJob);
   }
 
   @Test
-  void norInAJobThatStartsFromItsStateAndIsNoHeir() {
+  void norInAJobThatStartsFromItsStateAndIsNoRestoredJob() {
     ArchivedRun run = archivedUnderTolerantRules();
     Trial other = Runs.cluster(2, 3);
     SimJob old = run.jobOn(other);

@@ -98,7 +98,7 @@ class SinkRulesTest {
     assertThat(run.awaitEnd(run.trial)).isEmpty();
   }
 
-  /** An heir that did not know of it would write the later rows again. */
+  /** A restored job that did not know of it would write the later rows again. */
   @Test
   void anAcceptedLossTakesEffectOnlyOnceTheArchiveHasIt() {
     ArchivedRun run = new ArchivedRun(1);

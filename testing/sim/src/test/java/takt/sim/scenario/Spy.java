@@ -86,7 +86,7 @@ final class Spy {
   private static Object changed(Object result, int factor, UnaryOperator<ByteBuf> rows) {
     return result instanceof StageResult r
         ? new StageResult(
-            r.parcels(),
+            r.shuffleBuffers(),
             r.setAside(),
             r.handedOut(),
             r.splitKeys(),

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import takt.api.connector.HeritableCuts.Deed;
+import takt.api.connector.RestorableCuts.OwnershipRecord;
 import takt.engine.job.Growth;
 import takt.engine.policy.ArchiveTuning;
 import takt.sim.input.SimCuts;
 
-/** A replica of an archive gives an heir only if it has all changes and heirs so far. */
+/**
+ * A replica of an archive gives a restored job only if it has all changes and restored jobs so far.
+ */
 class StaleReplicaTest {
   private static final String STALE = "s3://sim/other is stale";
 
@@ -31,17 +33,17 @@ class StaleReplicaTest {
     run.setWeights(run.trial, 1);
     run.until(run.trial, 100);
 
-    assertThatThrownBy(run::heirOfTheReplica).hasMessageContaining(STALE);
+    assertThatThrownBy(run::restoredJobOfTheReplica).hasMessageContaining(STALE);
     assertFillsTheSink(run.trial);
   }
 
   @Test
-  void soIsOneThatLacksAnHeir() {
-    Trial heir = run.heir();
-    run.until(heir, 100);
+  void soIsOneThatLacksARestoredJob() {
+    Trial restoredJob = run.restoredJob();
+    run.until(restoredJob, 100);
 
-    assertThatThrownBy(run::heirOfTheReplica).hasMessageContaining(STALE);
-    assertFillsTheSink(heir);
+    assertThatThrownBy(run::restoredJobOfTheReplica).hasMessageContaining(STALE);
+    assertFillsTheSink(restoredJob);
   }
 
   @Test
@@ -52,77 +54,83 @@ class StaleReplicaTest {
           run.runFor(100);
         });
 
-    assertThat(run.awaitEnd(run.heirOfTheReplica())).contains(STALE);
+    assertThat(run.awaitEnd(run.restoredJobOfTheReplica())).contains(STALE);
     assertFillsTheSink(run.trial);
   }
 
   @Test
-  void oneThatLacksOnlyCheckpointsGivesAnHeir() {
+  void oneThatLacksOnlyCheckpointsGivesARestoredJob() {
     run.until(run.trial, 200);
     assertThat(run.bucket.description().growth().serial())
         .isGreaterThan(run.otherBucket.description().growth().serial());
 
-    assertFillsTheSink(run.heirOfTheReplica());
+    assertFillsTheSink(run.restoredJobOfTheReplica());
     assertThat(run.awaitEnd(run.trial)).containsIgnoringCase("another job has taken over");
   }
 
-  /** The rival's deed comes after this heir has looked for one. */
+  /** The rival's ownership record comes after this restored job has looked for one. */
   @Test
-  void ofTwoHeirsTheOneWithTheLaterDeedFailsAndItsReplicaGivesNoOther() {
+  void ofTwoRestoredJobsTheOneWithTheLaterOwnershipRecordFailsAndItsReplicaGivesNoOther() {
     long rival = 7;
     cuts.beforeFiling(
-        deed -> {
-          if (deed.serial() == 0 && deed.job() != rival) {
-            cuts.file(new Deed(rival, 0, deed.terms(), deed.forebears()), 0);
+        ownershipRecord -> {
+          if (ownershipRecord.serial() == 0 && ownershipRecord.job() != rival) {
+            cuts.file(
+                new OwnershipRecord(
+                    rival, 0, ownershipRecord.terms(), ownershipRecord.originalJobs()),
+                0);
           }
         });
 
-    assertThat(run.awaitEnd(run.heirOfTheReplica())).contains("has taken over first");
+    assertThat(run.awaitEnd(run.restoredJobOfTheReplica())).contains("has taken over first");
 
-    cuts.file(new Deed(rival, 1, 0, List.of(run.trial.cluster().job(ArchivedRun.NAME).id())), 0);
-    assertThatThrownBy(run::heirOfTheReplica).hasMessageContaining(STALE);
+    cuts.file(
+        new OwnershipRecord(rival, 1, 0, List.of(run.trial.cluster().job(ArchivedRun.NAME).id())),
+        0);
+    assertThatThrownBy(run::restoredJobOfTheReplica).hasMessageContaining(STALE);
   }
 
   @Test
-  void thatDeedHarmsNeitherTheFirstHeirNorItsOwnHeir() {
-    long forebear = run.trial.cluster().job(ArchivedRun.NAME).id();
-    Trial first = run.heir();
+  void thatOwnershipRecordHarmsNeitherTheFirstRestoredJobNorItsOwnRestoredJob() {
+    long originalJob = run.trial.cluster().job(ArchivedRun.NAME).id();
+    Trial first = run.restoredJob();
     run.until(first, 100);
-    cuts.file(new Deed(7, 0, 0, List.of(forebear)), 0);
+    cuts.file(new OwnershipRecord(7, 0, 0, List.of(originalJob)), 0);
     run.until(first, 150);
 
-    assertFillsTheSink(run.heir());
+    assertFillsTheSink(run.restoredJob());
   }
 
   @Test
-  void aForebearTakesNoChangeOnceAReplicaHasGivenAnHeir() {
-    assertTheForebearRefusesAfter(heir -> {});
+  void anOriginalJobTakesNoChangeOnceAReplicaHasGivenARestoredJob() {
+    assertTheOriginalJobRefusesAfter(restoredJob -> {});
   }
 
   @Test
-  void norWhenTheFirstDeedsOfAnHeirAtRestHaveExpired() {
-    assertTheForebearRefusesAfter(
-        heir -> {
-          run.ask(heir, admin -> admin.cancel(ArchivedRun.NAME));
+  void norWhenTheFirstOwnershipRecordsOfARestoredJobAtRestHaveExpired() {
+    assertTheOriginalJobRefusesAfter(
+        restoredJob -> {
+          run.ask(restoredJob, admin -> admin.cancel(ArchivedRun.NAME));
           run.runFor(3_000);
-          cuts.loseDeeds();
-          run.runFor(ArchiveTuning.DEED_MS);
+          cuts.loseOwnershipRecords();
+          run.runFor(ArchiveTuning.OWNERSHIP_RECORD_MS);
         });
   }
 
   @Test
   void norJustAfterTheTopicOfCutsWasDeleted() {
-    assertTheForebearRefusesAfter(heir -> cuts.delete());
+    assertTheOriginalJobRefusesAfter(restoredJob -> cuts.delete());
   }
 
   /** The bid comes after the job has looked for one. */
   @Test
-  void aChangeWhoseDeedFollowsAnHeirsBidIsNotConfirmedAndRunsNoBatch() {
+  void aChangeWhoseOwnershipRecordFollowsARestoredJobsBidIsNotConfirmedAndRunsNoBatch() {
     Growth before = run.bucket.description().growth();
     cuts.beforeFiling(
-        deed -> {
-          if (deed.job() == before.owner() && deed.terms() != before.terms()) {
-            cuts.file(new Deed(~before.owner(), 0, before.decisions(), List.of()), 0);
+        ownershipRecord -> {
+          if (ownershipRecord.job() == before.owner()
+              && ownershipRecord.terms() != before.terms()) {
+            cuts.file(new OwnershipRecord(~before.owner(), 0, before.decisions(), List.of()), 0);
           }
         });
 
@@ -132,66 +140,67 @@ class StaleReplicaTest {
     assertThat(run.archived().decisions()).isEqualTo(before.decisions());
   }
 
-  /** The change's deed comes after the heir has taken the replica over. */
+  /** The change's ownership record comes after the restored job has taken the replica over. */
   @Test
-  void anHeirWhoseBidFollowsAChangeEndsOnlyItselfAndItsReplicaGivesNoOther() {
+  void aRestoredJobWhoseBidFollowsAChangeEndsOnlyItselfAndItsReplicaGivesNoOther() {
     Growth before = run.bucket.description().growth();
     cuts.beforeFiling(
-        deed -> {
-          if (deed.job() != before.owner()) {
-            cuts.file(new Deed(before.owner(), before.serial() + 1, 7, List.of()), 0);
+        ownershipRecord -> {
+          if (ownershipRecord.job() != before.owner()) {
+            cuts.file(new OwnershipRecord(before.owner(), before.serial() + 1, 7, List.of()), 0);
           }
         });
 
-    assertThat(run.awaitEnd(run.heirOfTheReplica())).contains("has just been changed");
+    assertThat(run.awaitEnd(run.restoredJobOfTheReplica())).contains("has just been changed");
 
-    assertThatThrownBy(run::heirOfTheReplica).hasMessageContaining(STALE);
+    assertThatThrownBy(run::restoredJobOfTheReplica).hasMessageContaining(STALE);
     assertFillsTheSink(run.trial);
   }
 
   /** The job no longer finds so old a bid, and confirms its change. */
   @Test
-  void anHeirThatFreezesAfterItsBidFailsIfTheJobWasChangedMeanwhile() {
-    changeBetweenBidAndDeed(Long.MAX_VALUE);
+  void aRestoredJobThatFreezesAfterItsBidFailsIfTheJobWasChangedMeanwhile() {
+    changeBetweenBidAndOwnershipRecord(Long.MAX_VALUE);
 
-    assertThat(run.awaitEnd(run.heirOfTheReplica())).contains("has just been changed");
+    assertThat(run.awaitEnd(run.restoredJobOfTheReplica())).contains("has just been changed");
   }
 
   /** The job finds the bid, and does not confirm its change. */
   @Test
   void oneThatIsPromptGoesOn() {
-    changeBetweenBidAndDeed(0);
+    changeBetweenBidAndOwnershipRecord(0);
 
-    assertFillsTheSink(run.heirOfTheReplica());
+    assertFillsTheSink(run.restoredJobOfTheReplica());
   }
 
-  private void changeBetweenBidAndDeed(long timeMs) {
+  private void changeBetweenBidAndOwnershipRecord(long timeMs) {
     Growth before = run.bucket.description().growth();
     cuts.beforeFiling(
-        deed -> {
-          if (deed.forebears().contains(before.owner())) {
+        ownershipRecord -> {
+          if (ownershipRecord.originalJobs().contains(before.owner())) {
             cuts.beforeFiling(later -> {});
-            cuts.file(new Deed(before.owner(), before.serial() + 1, 7, List.of()), timeMs);
+            cuts.file(
+                new OwnershipRecord(before.owner(), before.serial() + 1, 7, List.of()), timeMs);
           }
         });
   }
 
-  private void assertTheForebearRefusesAfter(Consumer<Trial> step) {
+  private void assertTheOriginalJobRefusesAfter(Consumer<Trial> step) {
     run.ask(run.trial, admin -> admin.cancel(ArchivedRun.NAME));
-    Trial heir = run.heirOfTheReplica();
-    run.until(heir, 150);
-    step.accept(heir);
+    Trial restoredJob = run.restoredJobOfTheReplica();
+    run.until(restoredJob, 150);
+    step.accept(restoredJob);
 
     assertThat(catchThrowable(() -> run.setWeights(run.trial, 1)))
-        .as("the forebear's refusal")
+        .as("the original job's refusal")
         .isNotNull();
   }
 
   @Test
-  void oneThatLacksAChangeIsRefusedThoughTheLeaderCouldFileNoDeed() {
+  void oneThatLacksAChangeIsRefusedThoughTheLeaderCouldFileNoOwnershipRecord() {
     cuts.beforeFiling(
-        deed -> {
-          if (deed.forebears().isEmpty()) {
+        ownershipRecord -> {
+          if (ownershipRecord.originalJobs().isEmpty()) {
             throw new IllegalStateException("the brokers are out of reach");
           }
         });
@@ -200,9 +209,9 @@ class StaleReplicaTest {
         catchThrowable(
             () -> {
               run.setWeights(run.trial, 1);
-              run.heirOfTheReplica();
+              run.restoredJobOfTheReplica();
             });
-    assertThat(refusal).as("the refusal of the change or the heir").isNotNull();
+    assertThat(refusal).as("the refusal of the change or the restored job").isNotNull();
   }
 
   private void assertFillsTheSink(Trial cluster) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.job.Settings;
 import takt.engine.log.Checkpoint;
-import takt.engine.log.Cohorts;
+import takt.engine.log.CheckpointShards;
 import takt.engine.protocol.Machine;
 import takt.engine.worker.StateFiles;
 import takt.sim.cluster.SimNode;
@@ -107,7 +107,9 @@ class StateOnDiskTest {
 
   private static Checkpoint awaitMiddleOfRewrite(Trial trial, Run job) {
     trial.await(
-        () -> lastLayerOf(job).firstCohort() > 16 && lastLayerOf(job).endCohort() < Cohorts.COUNT,
+        () ->
+            lastLayerOf(job).firstCheckpointShard() > 16
+                && lastLayerOf(job).endCheckpointShard() < CheckpointShards.COUNT,
         10_000,
         () -> "the state is not rewritten in pieces");
     Checkpoint last = job.ledger().head().checkpoint();

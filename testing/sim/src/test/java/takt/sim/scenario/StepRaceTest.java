@@ -70,7 +70,7 @@ class StepRaceTest {
     return seen.get(seen.size() - 1);
   }
 
-  /** A replay's input is a lambda of its stretch, which has the context. */
+  /** A replay's input is a lambda of its batch range, which has the context. */
   private static void find(Object in, int depth, List<AttemptContext> into) {
     if (in instanceof AttemptContext context) {
       into.add(context);

@@ -24,7 +24,7 @@ import takt.simworld.Simulation;
 import takt.store.placement.BlockPlacement;
 import takt.testsupport.KnownBug;
 
-/** Rows of the table "What is survived", and remakes that must not hold each other up. */
+/** Rows of the table "What is survived", and recomputations that must not hold each other up. */
 class StoreLimitsTest {
   private static final Settings SETTINGS = Runs.settings(50, 1_000, Settings.Shuffling.DIRECT);
 
@@ -143,7 +143,7 @@ class StoreLimitsTest {
   /** One job has lost its state and its input. Another job's output can be made again. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aHopelessJobDoesNotKeepAnotherFromBeingRemade(boolean cancelled) {
+  void aHopelessJobDoesNotKeepAnotherFromBeingRecomputed(boolean cancelled) {
     for (long seed = 1; ; seed++) {
       Trial trial = new Trial(new Simulation(seed), Shape.of(3));
       SimLog log = new SimLog(trial.sim(), SimLog.Kind.UNPACED, Traffic.steady(3, 300, 20), 100, 7);
@@ -151,8 +151,8 @@ class StoreLimitsTest {
       Run hopeless = Runs.paced(trial, new Fraud(500), Traffic.steady(3, 9000, 3), SETTINGS);
       long id = hopeless.until(100).ledger().record().id();
       BlockPlacement placement = new BlockPlacement(trial.cluster().roster());
-      if (placement.remaker(finished.ledger().record().id()) != Math.floorMod(id, 3)) {
-        continue; // One worker must lead both remakes.
+      if (placement.recomputer(finished.ledger().record().id()) != Math.floorMod(id, 3)) {
+        continue; // One worker must lead both recomputations.
       }
       trial.cluster().workers().forEach(worker -> worker.machine().kill());
       hopeless.owner().job().log().tamper();

@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import takt.api.connector.HeritableCuts.Deed;
+import takt.api.connector.RestorableCuts.OwnershipRecord;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Parameter;
@@ -37,7 +37,7 @@ class WithdrawnChangesTest {
     CompletableFuture<Long> repeat = set(1);
     run.await("the answer", repeat::isDone);
     assertThat(job().parameters()).containsExactly(valueFrom(1, repeat.join()));
-    assertARestoreIsExact(run.heir());
+    assertARestoreIsExact(run.restoredJob());
   }
 
   @Test
@@ -47,7 +47,7 @@ class WithdrawnChangesTest {
     run.runFor(3_000);
 
     assertThat(run.bucket.description().parameters()).isEmpty();
-    assertARestoreIsExact(run.heir());
+    assertARestoreIsExact(run.restoredJob());
   }
 
   @Test
@@ -55,8 +55,8 @@ class WithdrawnChangesTest {
     var unused = withdrawOneThatTheStoreHas();
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
 
-    assertThatThrownBy(run::heir).hasMessageContaining(UNDONE);
-    assertARestoreIsExact(run.heir());
+    assertThatThrownBy(run::restoredJob).hasMessageContaining(UNDONE);
+    assertARestoreIsExact(run.restoredJob());
   }
 
   @Test
@@ -67,9 +67,9 @@ class WithdrawnChangesTest {
     run.await("the write", () -> !run.bucket.description().parameters().isEmpty());
     run.duringImports(() -> run.until(run.trial, 300));
 
-    assertThat(run.awaitEnd(run.heir())).contains(UNDONE);
+    assertThat(run.awaitEnd(run.restoredJob())).contains(UNDONE);
     run.duringImports(() -> {});
-    assertARestoreIsExact(run.heir());
+    assertARestoreIsExact(run.restoredJob());
   }
 
   @Test
@@ -79,7 +79,7 @@ class WithdrawnChangesTest {
     var unused = set(1);
     run.await("the write", () -> !run.bucket.description().parameters().isEmpty());
     long committed = committed();
-    cuts.file(new Deed(~job().id(), 0, job().decisions(), List.of()), 0);
+    cuts.file(new OwnershipRecord(~job().id(), 0, job().decisions(), List.of()), 0);
     run.runFor(25_000);
 
     assertThat(committed()).isEqualTo(committed);
@@ -105,19 +105,20 @@ class WithdrawnChangesTest {
     run.await("the write", () -> !run.bucket.description().parameters().isEmpty());
     long serial = run.bucket.description().growth().serial();
     cuts.beforeFiling(
-        deed -> {
+        ownershipRecord -> {
           cuts.beforeFiling(next -> {});
-          cuts.file(deed, 0);
+          cuts.file(ownershipRecord, 0);
           throw new IllegalStateException("the answer is lost");
         });
     run.await(
-        "the deed", () -> cuts.readFrom(0).deeds().stream().anyMatch(d -> d.serial() > serial));
+        "the ownership record",
+        () -> cuts.readFrom(0).ownershipRecords().stream().anyMatch(d -> d.serial() > serial));
     run.trial.cluster().leader().machine().kill();
     run.bucket.setAway(false);
     run.until(run.trial, 300);
 
     assertThat(job().parameters()).isNotEmpty();
-    assertARestoreIsExact(run.heir());
+    assertARestoreIsExact(run.restoredJob());
   }
 
   static LongStream seeds() {
@@ -186,7 +187,7 @@ class WithdrawnChangesTest {
   private Trial restoreInTheEnd() {
     for (int tries = 1; ; tries++) {
       try {
-        Trial restored = run.heir();
+        Trial restored = run.restoredJob();
         String failure = run.awaitEnd(restored);
         if (failure.isEmpty()) {
           return restored;

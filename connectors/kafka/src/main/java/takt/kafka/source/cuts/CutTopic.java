@@ -31,7 +31,7 @@ import takt.kafka.source.fetch.Cursor;
 import takt.kafka.source.fetch.Fetches;
 import takt.kafka.source.fetch.SecondOpinion;
 import takt.kafka.source.fetch.TimeSearch;
-import takt.kafka.source.restore.DeedLog;
+import takt.kafka.source.restore.OwnershipLog;
 
 /**
  * The topic in which all jobs on an input keep its {@link Seal seals}. It has a few partitions,
@@ -58,9 +58,9 @@ public final class CutTopic implements Closeable {
    * @param home a hash of its brokers' cluster id, which tells other jobs where the cuts are
    * @param acceptsLoss whether the job may read input whose cuts were {@link LostCuts lost} before
    *     this topic began
-   * @param acceptsOtherAnswers see {@link DeedLog#acceptsOtherAnswers}. It gains a way on in the
-   *     same sink. It is off because callers may have other rows of that batch. A reconnect turns
-   *     it on, if the forebear is known to have been stuck too. See
+   * @param acceptsOtherAnswers see {@link OwnershipLog#acceptsOtherAnswers}. It gains a way on in
+   *     the same sink. It is off because callers may have other rows of that batch. A reconnect
+   *     turns it on, if the original job is known to have been stuck too. See
    *     journal/N723-fence-in-the-cuts.md.
    * @param topicId the job uses no other topic of that name. Null before version 6, and for a
    *     range, which has it in {@link TopicRange#cuts}.
@@ -92,16 +92,16 @@ public final class CutTopic implements Closeable {
      * @param fate what has become of the topic
      */
     String lost(String fate) {
-      return ("the job's cuts are lost: their topic '%s' at %s %s. Without them it could put records"
-              + " in other batches than another job on its input, or go on beside a job that was"
-              + " restored from its archive. To accept that, give 'takt reconnect' its source's"
-              + " address with accept=%s, and resume it")
+      return ("the job's cuts are lost: their topic '%s' at %s %s. Without them it could put"
+              + " records in other batches than another job on its input, or go on beside a job"
+              + " that was restored from its archive. To accept that, give 'takt reconnect' its"
+              + " source's address with accept=%s, and resume it")
           .formatted(topic, connection, fate, LostCuts.RISK);
     }
 
     public String notHome() {
-      return ("the brokers at %s are another Kafka cluster than the one with the job's cuts. Lead the"
-              + " address back. If the cuts are gone for good, reconnect with accept=%s")
+      return ("the brokers at %s are another Kafka cluster than the one with the job's cuts. Lead"
+              + " the address back. If the cuts are gone for good, reconnect with accept=%s")
           .formatted(connection, LostCuts.RISK);
     }
   }
@@ -271,7 +271,7 @@ public final class CutTopic implements Closeable {
     long start = links.topics().offsets(pin.topic(), 1, OffsetSpec.earliest()).get(0).offset();
     try (BrokerRequests wire = new BrokerRequests(pin.connection(), pin.topic());
         Fetches fetches = new Fetches(wire, new Incarnation(wire), System::currentTimeMillis)) {
-      // Offers and deeds may follow them.
+      // Offers and ownership records may follow them.
       for (long end = ends.get(0), width = 1; end > start; end -= width, width *= 4) {
         var entries =
             CutEntry.readAll(fetches.awaitRecords(cursor(0, Math.max(start, end - width))));

@@ -29,7 +29,7 @@ public final class PartitionSealer {
   /** The most seals that are read ahead of the records. One fetch may exceed it. */
   private static final int MAX_SEALS_AHEAD = 4_096;
 
-  /** The most batches that run ahead of their seals. A longer stretch is worth its one round. */
+  /** The most batches that run ahead of their seals. A longer range is worth its one round. */
   private static final int MAX_FORESEEN = 32;
 
   /**

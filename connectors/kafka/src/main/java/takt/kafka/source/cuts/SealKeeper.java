@@ -32,7 +32,7 @@ import takt.kafka.source.fetch.OverduePartitions;
 import takt.kafka.source.fetch.ReaderPartitions;
 import takt.kafka.source.fetch.TimeSearch;
 import takt.kafka.source.fetch.TopicRecord;
-import takt.kafka.source.restore.DeedEntry;
+import takt.kafka.source.restore.OwnershipEntry;
 
 /**
  * Appends some readers' proposals to the topic of cuts, and hands them every seal there in the
@@ -171,7 +171,7 @@ final class SealKeeper {
     requests.values().forEach(this::send);
     for (Fetches.Fetched fetched : fetches.poll(behind, unused -> Fetches.Hold.NONE)) {
       Log log = requireNonNull(logs.get(fetched.partition()));
-      DeedEntry.refuseForebear(cuts.jobId, fetched.messages());
+      OwnershipEntry.refuseOriginalJob(cuts.jobId, fetched.messages());
       if (log.skipsToEnd(fetched.messages())) {
         continue;
       }

@@ -12,7 +12,7 @@ import takt.kafka.Topics;
 import takt.kafka.source.InputTopic;
 import takt.kafka.source.cuts.CutRules;
 
-/** Reads stretches of what a topic had when this was made. Blocks, and is for one thread. */
+/** Reads ranges of what a topic had when this was made. Blocks, and is for one thread. */
 public final class TopicScan implements AutoCloseable {
   public static final int GLANCE_BYTES = 32 << 10;
   private static final int SAMPLED_OFFSETS = 64;

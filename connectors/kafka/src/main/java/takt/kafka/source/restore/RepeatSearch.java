@@ -3,12 +3,12 @@ package takt.kafka.source.restore;
 import java.util.Arrays;
 
 /**
- * Finds a stretch of one partition's records that comes twice in a row, as a mirror writes it when
- * it starts again from its stored progress. A stretch within one millisecond does not count, since
+ * Finds a range of one partition's records that comes twice in a row, as a mirror writes it when it
+ * starts again from its stored progress. A range within one millisecond does not count, since
  * producers send such records too. It keeps 8 bytes of each record, and its caller bounds those.
  */
 final class RepeatSearch {
-  /** Any one record of a stretch is enough to find it, so records may take each other's slots. */
+  /** Any one record of a range is enough to find it, so records may take each other's slots. */
   private static final int SLOTS = 1 << 20;
 
   private final int[] latestOfSlot = new int[SLOTS];

@@ -32,8 +32,8 @@ import takt.kafka.source.schemas.DecodingSettings;
  *     with names like a login's
  * @param digests since version 2: of each open setting, or {@link #WITHHELD}
  * @param secrets since version 3: the names of the secret settings; null if there are none
- * @param keepMs since version 3: see {@link PinnedTopic#keepMs}; null for the default. An heir may
- *     be given another.
+ * @param keepMs since version 3: see {@link PinnedTopic#keepMs}; null for the default. A restored
+ *     job may be given another.
  */
 public record TopicReading(
     String decoder,
@@ -112,7 +112,8 @@ public record TopicReading(
     if (exported == null || before == null) {
       requireAccepted(
           "is of an earlier release's job, and does not say which decoder, options of a decoder,"
-              + " unknown_schema and cap_bytes that job had, or which values the job's own options had",
+              + " unknown_schema and cap_bytes that job had, or which values the job's own options"
+              + " had",
           "",
           accepted);
     } else if (!accepted.contains(OTHER)) {

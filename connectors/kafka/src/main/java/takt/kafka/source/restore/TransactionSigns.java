@@ -12,7 +12,7 @@ import takt.kafka.source.InputTopic;
 import takt.kafka.source.fetch.Cursor;
 import takt.kafka.source.fetch.TopicRecord;
 
-/** What a stretch of one partition shows of transactions. A mirror's records show none of it. */
+/** What a range of one partition shows of transactions. A mirror's records show none of it. */
 final class TransactionSigns implements Cursor.BatchWatcher {
   private boolean hasAny;
   private @Nullable TopicRecord aborted;

@@ -309,7 +309,7 @@ class CutsTest {
   }
 
   @Test
-  void noJobCrossesCutsThatAnotherKeptToItselfButItsHeirGoesOn() throws Exception {
+  void noJobCrossesCutsThatAnotherKeptToItselfButItsRestoredJobGoesOn() throws Exception {
     String topic = newTopic(1);
     try (ReaderRun early = new ReaderRun(topic, "");
         ReaderRun own = new ReaderRun(topic, "cuts=none")) {

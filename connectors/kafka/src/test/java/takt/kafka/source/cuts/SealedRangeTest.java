@@ -73,8 +73,8 @@ class SealedRangeTest {
           struck.step();
           struck.reopen();
         }
-        try (ReaderRun heir = struck.heir("end=latest&" + cap, true).untilEnd()) {
-          struck.records.addAll(heir.records);
+        try (ReaderRun restoredJob = struck.restoredJob("end=latest&" + cap, true).untilEnd()) {
+          struck.records.addAll(restoredJob.records);
         }
         assertThat(struck.records).isEqualTo(live.records);
       }
@@ -193,11 +193,11 @@ class SealedRangeTest {
         ReaderRun range = new ReaderRun(topic, "end=latest")) {
       live.pause();
       send(topic, 0, System.currentTimeMillis() + 28_000, "in the future");
-      try (ReaderRun heir = live.heir("end=latest", true).untilEnd()) {
-        assertThat(heir.records).containsExactly(live.recoverUntil(2).records.get(1));
+      try (ReaderRun restoredJob = live.restoredJob("end=latest", true).untilEnd()) {
+        assertThat(restoredJob.records).containsExactly(live.recoverUntil(2).records.get(1));
       }
-      try (ReaderRun heir = range.heir("end=latest", true).untilEnd()) {
-        assertThat(heir.values()).containsExactly("cut");
+      try (ReaderRun restoredJob = range.restoredJob("end=latest", true).untilEnd()) {
+        assertThat(restoredJob.values()).containsExactly("cut");
       }
     }
   }

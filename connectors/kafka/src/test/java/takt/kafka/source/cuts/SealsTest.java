@@ -210,7 +210,7 @@ class SealsTest {
   /** Each seal takes a round of replication, which slow brokers make longer than a batch. */
   @ParameterizedTest
   @CsvSource({"true, 1", "false, 40"})
-  void aJobThatLagsPassesAQuietStretchInOneSealIfBrokersStamp(boolean brokersTime, int expected) {
+  void aJobThatLagsPassesAQuietRangeInOneSealIfBrokersStamp(boolean brokersTime, int expected) {
     CutRules rules = new CutRules(ORIGIN_MS, 100, 50, 1 << 20, 0);
     DueRecords due = new DueRecords(rules);
     Position at = new Position(0, 0, 0);

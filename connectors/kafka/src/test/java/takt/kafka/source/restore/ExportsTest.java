@@ -34,9 +34,11 @@ class ExportsTest {
       ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
       send(topic, 0, System.currentTimeMillis(), "a");
       send(topic, 1, System.currentTimeMillis(), "b");
-      try (ReaderRun heir =
-          old.heir("start=latest" + (withFacts ? "" : UNCHECKED), withFacts).until(1).untilNow()) {
-        assertThat(heir.values()).containsExactlyInAnyOrder("a", "b");
+      try (ReaderRun restoredJob =
+          old.restoredJob("start=latest" + (withFacts ? "" : UNCHECKED), withFacts)
+              .until(1)
+              .untilNow()) {
+        assertThat(restoredJob.values()).containsExactlyInAnyOrder("a", "b");
       }
     }
   }
@@ -46,8 +48,8 @@ class ExportsTest {
     String topic = newTopic(2);
     try (ReaderRun old = new ReaderRun(topic, "")) {
       ADMIN.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
-      try (ReaderRun heir = old.heir("", true)) {
-        for (ReaderRun run : List.of(old, heir)) {
+      try (ReaderRun restoredJob = old.restoredJob("", true)) {
+        for (ReaderRun run : List.of(old, restoredJob)) {
           try (var ingest = new TopicIngest(run.pinned, run.job.jobName(), run.job.jobId())) {
             while (ingest.partitions() < 3) {
               long unused = ingest.backlog();
@@ -62,8 +64,8 @@ class ExportsTest {
   @Test
   void withoutStoredCutsTheBacklogEndsWhereItDid() throws Exception {
     try (ReaderRun old = new ReaderRun(newTopic(1), "cuts=none").untilNow();
-        ReaderRun heir = old.heir("cuts=none", true)) {
-      assertThat(heir.source.backlogEndMs()).isEqualTo(old.source.backlogEndMs());
+        ReaderRun restoredJob = old.restoredJob("cuts=none", true)) {
+      assertThat(restoredJob.source.backlogEndMs()).isEqualTo(old.source.backlogEndMs());
     }
   }
 
@@ -80,9 +82,11 @@ class ExportsTest {
       send(topic, 0, startMs, "late");
       send(topic, 1, startMs - 1_000, "before the start");
       List<String> records = List.copyOf(live.until(1).records);
-      try (ReaderRun heir = live.backAt(exported, batch).heir("end=latest", true).untilEnd()) {
-        assertThat(heir.records).isEqualTo(records);
-        assertThat(TopicFacts.of(heir.pinned).ending(null)).isEqualTo(TopicFacts.of(live.pinned));
+      try (ReaderRun restoredJob =
+          live.backAt(exported, batch).restoredJob("end=latest", true).untilEnd()) {
+        assertThat(restoredJob.records).isEqualTo(records);
+        assertThat(TopicFacts.of(restoredJob.pinned).ending(null))
+            .isEqualTo(TopicFacts.of(live.pinned));
       }
     }
   }
@@ -95,7 +99,7 @@ class ExportsTest {
       send(topic, 0, System.currentTimeMillis(), "a");
       own.until(1).report();
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> old.heir("end=latest", true).close())
+          .isThrownBy(() -> old.restoredJob("end=latest", true).close())
           .withMessageContaining("accept=lost_cuts");
     }
   }
@@ -107,12 +111,13 @@ class ExportsTest {
       send(topic, 0, System.currentTimeMillis(), "a");
       send(topic, 0, System.currentTimeMillis(), "b");
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> live.heir("end=latest" + UNCHECKED, false).close())
+          .isThrownBy(() -> live.restoredJob("end=latest" + UNCHECKED, false).close())
           .withMessageContainingAll("earlier release", "cuts=none");
-      try (ReaderRun heir = live.heir("end=latest&cuts=none" + UNCHECKED, false).untilEnd();
+      try (ReaderRun restoredJob =
+              live.restoredJob("end=latest&cuts=none" + UNCHECKED, false).untilEnd();
           ReaderRun range = new ReaderRun(topic, "end=latest&cuts=none&cap_bytes=1").until(1);
-          ReaderRun rest = range.heir("end=latest" + UNCHECKED, false).untilEnd()) {
-        assertThat(heir.values()).containsExactly("a", "b");
+          ReaderRun rest = range.restoredJob("end=latest" + UNCHECKED, false).untilEnd()) {
+        assertThat(restoredJob.values()).containsExactly("a", "b");
         assertThat(rest.values()).containsExactly("b");
       }
     }
@@ -124,9 +129,9 @@ class ExportsTest {
     send(topic, 0, System.currentTimeMillis(), "a");
     try (ReaderRun old = new ReaderRun(topic, "end=latest")) {
       send(topic, 0, System.currentTimeMillis(), "b");
-      try (ReaderRun heir = old.heir("end=latest", true).untilEnd()) {
-        assertThat(heir.values()).containsExactly("a");
-        assertThat(heir.source.identity()).isEqualTo(old.source.identity());
+      try (ReaderRun restoredJob = old.restoredJob("end=latest", true).untilEnd()) {
+        assertThat(restoredJob.values()).containsExactly("a");
+        assertThat(restoredJob.source.identity()).isEqualTo(old.source.identity());
       }
     }
   }

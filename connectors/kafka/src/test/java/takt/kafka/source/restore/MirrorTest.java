@@ -59,10 +59,12 @@ class MirrorTest {
           List.copyOf(old.backAt(exported, batch).inLanes(1).until(6).records.subList(3, 6));
       String mirror = mirrorMaker(topic, 6, dir);
 
-      try (ReaderRun heir =
+      try (ReaderRun restoredJob =
           old.backAt(exported, batch).inMirror(mirror, "", landmarks, notices::add)) {
-        assertThat(heir.positions()).extracting(Position::offset).containsExactly(2L, 1L, 0L);
-        assertThat(heir.until(3).untilNow().records).isEqualTo(later);
+        assertThat(restoredJob.positions())
+            .extracting(Position::offset)
+            .containsExactly(2L, 1L, 0L);
+        assertThat(restoredJob.until(3).untilNow().records).isEqualTo(later);
       }
     }
     assertThat(notices).isEmpty();
@@ -92,8 +94,9 @@ class MirrorTest {
                 "accept=inexact_mirror");
       }
       String options = flaw.isEmpty() ? "" : "accept=inexact_mirror";
-      try (ReaderRun heir = old.inMirror(mirror, options, landmarks, notices::add).untilNow()) {
-        assertThat(String.join(" ", heir.values())).isEqualTo(rest);
+      try (ReaderRun restoredJob =
+          old.inMirror(mirror, options, landmarks, notices::add).untilNow()) {
+        assertThat(String.join(" ", restoredJob.values())).isEqualTo(rest);
       }
       assertThat(notices).hasSize(flaw.isEmpty() ? 0 : 1);
     }
@@ -164,8 +167,8 @@ class MirrorTest {
         new ReaderRun(fill(newTopic(1), ofOneMillisecond(period, 200)), "").until(200)) {
       assertFlaw(old, mirror, flaw);
       if (flaw.isEmpty()) {
-        try (ReaderRun heir = old.inMirror(mirror, "", old.landmarks(), notices::add)) {
-          assertThat(heir.positions()).extracting(Position::offset).containsExactly(201L);
+        try (ReaderRun restoredJob = old.inMirror(mirror, "", old.landmarks(), notices::add)) {
+          assertThat(restoredJob.positions()).extracting(Position::offset).containsExactly(201L);
         }
       }
     }
@@ -330,10 +333,10 @@ class MirrorTest {
       assertThatIllegalArgumentException()
           .isThrownBy(() -> old.inMirror(mirror, "", old.landmarks(), notices::add))
           .withMessageContaining("perhaps lacks");
-      try (ReaderRun heir =
+      try (ReaderRun restoredJob =
           old.inMirror(mirror, "accept=inexact_mirror", old.landmarks(), notices::add)
               .until(unread.length)) {
-        assertThat(heir.values()).containsExactly(unread);
+        assertThat(restoredJob.values()).containsExactly(unread);
       }
     }
   }
@@ -346,7 +349,8 @@ class MirrorTest {
       assertThat(run.landmarks())
           .isEqualTo(
               """
-          {"version":1,"topic_id":"%s","partitions":[{"time_ms":%d,"checksum":%d,"alike":1,"before":1}]}"""
+              {"version":1,"topic_id":"%s","partitions":[{"time_ms":%d,"checksum":%d,"alike":1,"before":1}]}\
+              """
                   .formatted(PinnedTopic.read(run.pinned).topicId(), pastMs, 0xE3069283_CBF43926L));
     }
   }

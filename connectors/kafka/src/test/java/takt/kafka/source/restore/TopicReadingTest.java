@@ -50,16 +50,17 @@ class TopicReadingTest {
   @Test
   void itKeepsTheDecoderAndItsOptionsButForSecrets() throws Exception {
     try (ReaderRun run = new ReaderRun(newTopic(1), KEYED + SECRET + "a")) {
-      assertThatThrownBy(() -> pinOfHeir(run, "")).hasMessageContaining("had " + DECODER);
-      assertThatThrownBy(() -> pinOfHeir(run, MARKED))
+      assertThatThrownBy(() -> pinOfRestoredJob(run, "")).hasMessageContaining("had " + DECODER);
+      assertThatThrownBy(() -> pinOfRestoredJob(run, MARKED))
           .hasMessageContaining("had decoder.key_column");
-      assertThatThrownBy(() -> pinOfHeir(run, MARKED + "&decoder.key_column=shop"))
+      assertThatThrownBy(() -> pinOfRestoredJob(run, MARKED + "&decoder.key_column=shop"))
           .hasMessageContainingAll("another decoder.key_column", "accept=other_reading");
-      assertThatThrownBy(() -> pinOfHeir(run, KEYED + "&decoder.password=a"))
+      assertThatThrownBy(() -> pinOfRestoredJob(run, KEYED + "&decoder.password=a"))
           .hasMessageContaining("write secret.decoder.password");
 
-      assertThat(pinOfHeir(run, KEYED + SECRET + "b").decoder()).isEqualTo(Marking.class.getName());
-      assertThat(pinOfHeir(run, "accept=other_reading").decoder()).isEmpty();
+      assertThat(pinOfRestoredJob(run, KEYED + SECRET + "b").decoder())
+          .isEqualTo(Marking.class.getName());
+      assertThat(pinOfRestoredJob(run, "accept=other_reading").decoder()).isEmpty();
     }
   }
 
@@ -92,7 +93,8 @@ class TopicReadingTest {
   @Test
   void norDoesAJobFromAnExport() throws Exception {
     try (ReaderRun run = new ReaderRun(newTopic(1), MARKED + SECRET + "a")) {
-      assertThatThrownBy(() -> pinOfHeir(run, MARKED)).hasMessageContaining("decoder.password");
+      assertThatThrownBy(() -> pinOfRestoredJob(run, MARKED))
+          .hasMessageContaining("decoder.password");
     }
   }
 
@@ -135,10 +137,10 @@ class TopicReadingTest {
   @Test
   void aJobFromAnExportKeepsAsMuchInput() throws Exception {
     try (ReaderRun run = new ReaderRun(newTopic(1), "keep_hours=9000")) {
-      assertThat(pinOfHeir(run, "").keepMs())
+      assertThat(pinOfRestoredJob(run, "").keepMs())
           .as("the input that it keeps")
           .isEqualTo(PinnedTopic.read(run.pinned).keepMs());
-      assertThat(pinOfHeir(run, "keep_hours=1").keepMs()).isEqualTo(3_600_000);
+      assertThat(pinOfRestoredJob(run, "keep_hours=1").keepMs()).isEqualTo(3_600_000);
     }
   }
 
@@ -210,10 +212,11 @@ class TopicReadingTest {
   @Test
   void itKeepsTheCapOfABatch() throws Exception {
     try (ReaderRun run = new ReaderRun(newTopic(1), "cap_bytes=500")) {
-      assertThat(pinOfHeir(run, "").capBytes()).isEqualTo(500);
-      assertThatThrownBy(() -> pinOfHeir(run, "cap_bytes=600"))
+      assertThat(pinOfRestoredJob(run, "").capBytes()).isEqualTo(500);
+      assertThatThrownBy(() -> pinOfRestoredJob(run, "cap_bytes=600"))
           .hasMessageContaining("had cap_bytes=500");
-      assertThat(pinOfHeir(run, "cap_bytes=600&accept=other_reading").capBytes()).isEqualTo(600);
+      assertThat(pinOfRestoredJob(run, "cap_bytes=600&accept=other_reading").capBytes())
+          .isEqualTo(600);
     }
   }
 
@@ -242,9 +245,9 @@ class TopicReadingTest {
     return SharedBroker.address(PinnedTopic.read(run.pinned).topic(), options);
   }
 
-  private static PinnedTopic pinOfHeir(ReaderRun run, String options) throws IOException {
-    try (ReaderRun heir = run.heir(options, true)) {
-      return PinnedTopic.read(heir.pinned);
+  private static PinnedTopic pinOfRestoredJob(ReaderRun run, String options) throws IOException {
+    try (ReaderRun restoredJob = run.restoredJob(options, true)) {
+      return PinnedTopic.read(restoredJob.pinned);
     }
   }
 

@@ -133,8 +133,10 @@ class HoldsAndGroupsTest {
   @Test
   void theHoldOfAJobFromAnExportLastsWhileItWaitsForWorkers() throws Exception {
     try (ReaderRun old = new ReaderRun(topic, "keep_hours=0");
-        ReaderRun heir = old.heir("", true);
-        TopicIngest admitted = new TopicIngest(heir.pinned, heir.job.jobName(), heir.job.jobId())) {
+        ReaderRun restoredJob = old.restoredJob("", true);
+        TopicIngest admitted =
+            new TopicIngest(
+                restoredJob.pinned, restoredJob.job.jobName(), restoredJob.job.jobId())) {
       admitted.keepJob();
       hold(old).release(at(8), past + 100 * HOUR_MS);
       assertThat(firstOffset()).isZero();

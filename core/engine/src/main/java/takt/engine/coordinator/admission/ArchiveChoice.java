@@ -10,8 +10,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
-import takt.engine.coordinator.archive.Deeds;
-import takt.engine.coordinator.archive.Title;
+import takt.engine.coordinator.archive.ArchiveOwnership;
+import takt.engine.coordinator.archive.OwnershipRecords;
 import takt.engine.job.Archiving;
 import takt.engine.job.Code;
 import takt.engine.job.Export;
@@ -27,11 +27,13 @@ import takt.engine.policy.ArchiveTuning;
 import takt.engine.publish.AppendProgress;
 import takt.runtime.OutputSchema;
 
-/** Decides at a submit where a job keeps its archive, and whether it is another job's heir. */
+/**
+ * Decides at a submit where a job keeps its archive, and whether it is another job's restored job.
+ */
 final class ArchiveChoice {
   private final Submission submission;
 
-  /** The forebear's, if the job is an heir. */
+  /** The original job's, if the job is a restored job. */
   private volatile @Nullable Growth inherited;
 
   private volatile boolean isInMirror;
@@ -45,8 +47,8 @@ final class ArchiveChoice {
   }
 
   /**
-   * A job is an heir if it goes on in a sink or in the archive of the archived job. Unless it is
-   * given another, it then keeps that archive. Blocks.
+   * A job is a restored job if it goes on in a sink or in the archive of the archived job. Unless
+   * it is given another, it then keeps that archive. Blocks.
    */
   @Nullable Archiving choose(JobLoader loader, JobLoader.Pinned pinned, long job, long nowMs)
       throws IOException {
@@ -58,23 +60,26 @@ final class ArchiveChoice {
     Growth growth = source.isEmpty() ? null : growth();
     Archiving archiving = null;
     if (growth != null && (pinned.continuesASink() || asked.equals(source))) {
-      Title.checkNotMoved(loader, growth);
-      long sinceMs = nowMs - ArchiveTuning.RECENT_DEEDS_MS;
-      if (Deeds.outdate(loader, pinned.source(), requireNonNull(submission.from()), sinceMs)) {
-        throw new IllegalArgumentException(Title.refuseStale(loader, pinned.source(), source));
+      ArchiveOwnership.checkNotMoved(loader, growth);
+      long sinceMs = nowMs - ArchiveTuning.RECENT_OWNERSHIP_RECORDS_MS;
+      if (OwnershipRecords.outdate(
+          loader, pinned.source(), requireNonNull(submission.from()), sinceMs)) {
+        throw new IllegalArgumentException(
+            ArchiveOwnership.refuseStale(loader, pinned.source(), source));
       }
       requireSameCode(requireNonNull(submission.from()));
       isUnfenced = loader.cutsOf(pinned.source()) == null;
       inherited = growth;
       isInMirror = pinned.moved() != null;
-      Archiving.Forebear forebear = new Archiving.Forebear(source, growth.owner(), growth.terms());
+      Archiving.OriginalJob originalJob =
+          new Archiving.OriginalJob(source, growth.owner(), growth.terms());
       archiving =
-          new Archiving(asked.isEmpty() ? source : asked, growth.generation() + 1, forebear);
+          new Archiving(asked.isEmpty() ? source : asked, growth.generation() + 1, originalJob);
     } else if (!asked.isEmpty()) {
       archiving = new Archiving(asked, 0, null);
     }
     if (archiving != null) {
-      Title.checkFree(loader, archiving, job);
+      ArchiveOwnership.checkFree(loader, archiving, job);
     }
     return archiving;
   }
@@ -88,11 +93,11 @@ final class ArchiveChoice {
     return address.isEmpty() ? "" : loader.archive(address).toString();
   }
 
-  /** An heir makes batches again that callers may have seen, whatever its sinks. */
+  /** A restored job makes batches again that callers may have seen, whatever its sinks. */
   private void requireSameCode(Export from) {
     if (!from.code().describes(submission)) {
       throw new IllegalArgumentException(
-          "an heir must start with the archived code, %s, and with the options %s; leave out the job's name or jar, and upgrade the heir once it has caught up"
+          "a restored job must start with the archived code, %s, and with the options %s; leave out the job's name or jar, and upgrade the restored job once it has caught up"
               .formatted(from.code().name(), from.code().options()));
     }
     String archived = from.code().fingerprint();
@@ -104,19 +109,22 @@ final class ArchiveChoice {
     }
   }
 
-  /** An heir computes as its forebear did, whichever release runs it. */
+  /** A restored job computes as its original did, whichever release runs it. */
   Code withSemantics(Code untried) {
     Growth growth = inherited;
     if (growth != null
         && ((growth.semantics().atLeastV5() && !untried.semantics().atLeastV5())
             || (growth.semantics().atLeastV6() && !untried.semantics().atLeastV6()))) {
       throw new IllegalArgumentException(
-          "the archived job computes by rules that some of this cluster's nodes may lack; finish the upgrade of Takt first");
+          "the archived job computes by rules that some of this cluster's nodes may lack; finish"
+              + " the upgrade of Takt first");
     }
     return growth == null ? untried : untried.with(growth.semantics());
   }
 
-  /** Refuses an heir that might cut its input otherwise, and says what could not be compared. */
+  /**
+   * Refuses a restored job that might cut its input otherwise, and says what could not be compared.
+   */
   void check(CodeTrial.Tried tried, Consumer<String> notices) {
     Growth growth = inherited;
     if (growth == null) {
@@ -125,19 +133,22 @@ final class ArchiveChoice {
     }
     if (growth.repeatable() && !isInMirror && !tried.traits().repeatsBatches()) {
       throw new IllegalArgumentException(
-          "this source does not follow the archived job's cuts, so the job cannot take over its sink or its archive; give the source's address as it was");
+          "this source does not follow the archived job's cuts, so the job cannot take over its"
+              + " sink or its archive; give the source's address as it was");
     }
     Export from = requireNonNull(submission.from());
     Set<String> added = new TreeSet<>(tried.traits().input().keySet());
     added.removeAll(from.source().identity().keySet());
     if (!added.isEmpty()) {
       throw new IllegalArgumentException(
-          "the archived job's source had no %s, and its heir must read all that it would have; give the address as it was, or make a copy, with another sink and no such --archive"
+          "the archived job's source had no %s, and its restored job must read all that it would have; give the address as it was, or make a copy, with another sink and no such --archive"
               .formatted(String.join(" or ", added)));
     }
     if (isUnfenced && !submission.originalStopped()) {
       throw new IllegalArgumentException(
-          "no source of the job has stored cuts, so nothing keeps the original job from committing other rows than the restored one, or shows that a replica of the archive is stale. Stop the old cluster for good, and add --original-stopped");
+          "no source of the job has stored cuts, so nothing keeps the original job from committing"
+              + " other rows than the restored one, or shows that a replica of the archive is"
+              + " stale. Stop the old cluster for good, and add --original-stopped");
     }
     Export.CodeNote code = from.code();
     List<String> unknown =

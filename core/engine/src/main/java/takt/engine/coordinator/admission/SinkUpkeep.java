@@ -114,7 +114,7 @@ public record SinkUpkeep(LeaderTerm term, JobSupervisor job) {
         });
   }
 
-  /** An heir must give each row the same log, so a change of that counts as a decision. */
+  /** A restored job must give each row the same log, so a change of that counts as a decision. */
   private void store(SinkRoute sink, Amendment change, Runnable done) {
     CompletableFuture<Long> stored = new CompletableFuture<>();
     var unused = stored.whenComplete((from, refusal) -> job.scope().execute(done));

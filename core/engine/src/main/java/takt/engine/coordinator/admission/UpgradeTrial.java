@@ -24,7 +24,7 @@ import takt.engine.job.StoredFile;
 import takt.engine.meta.Scope;
 import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.ClusterClock;
-import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.runtime.Activity;
 import takt.runtime.ErrorBudget;
 import takt.runtime.Errors;
@@ -232,7 +232,7 @@ final class UpgradeTrial {
                 });
     StageResult result = lane.runFirst(step, feed);
     result.rows().release();
-    Parcels.release(result.parcels());
+    ShuffleBuffers.release(result.shuffleBuffers());
     errors = errors.plus(result.errors());
     records += result.records();
     rejects += result.rejects();

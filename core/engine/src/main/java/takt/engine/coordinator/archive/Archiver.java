@@ -45,15 +45,16 @@ import takt.engine.protocol.Heartbeat;
  * metastore what the archive now has. Used on the loop.
  *
  * <p>No commit waits for a round. But no attempt runs a batch with {@linkplain JobRecord#decisions
- * decisions} that the archive lacks, so an heir makes every committed batch as it was.
+ * decisions} that the archive lacks, so a restored job makes every committed batch as it was.
  */
 public final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
   private static final String NO_CHANGE = "the job takes no change, as ";
-  private static final String NO_DEED =
+  private static final String NO_OWNERSHIP_RECORD =
       "a change must be noted in the source's topic of cuts, and the leader cannot do that";
   private static final String OUTBID =
-      "another job has taken over from a copy of its archive, and goes on in its place; delete this one";
+      "another job has taken over from a copy of its archive, and goes on in its place; delete this"
+          + " one";
 
   /** A value that is in the job's record, and is confirmed once the archive has it. */
   private record Unconfirmed(long fromBatch, CompletableFuture<Long> done) {}
@@ -70,17 +71,17 @@ public final class Archiver {
   private final Probation probation;
   private final Drafter drafter;
   private final Rescue rescue;
-  private final DeedFiler deeds;
+  private final OwnershipFiler ownershipRecords;
   private final ChangeRequests changes;
   private final Withdrawal withdrawal = new Withdrawal();
-  private final Knock knock = new Knock();
+  private final TakeoverRequest knock = new TakeoverRequest();
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
 
   /** As the metastore has it; null until it is read. */
   private @Nullable Archived noted;
 
   private int notedVersion;
-  private Title.@Nullable Held held;
+  private ArchiveOwnership.@Nullable Held held;
   private @Nullable Export sweptWith;
 
   /** The record of a job at rest, of which the archive has all. */
@@ -121,7 +122,7 @@ public final class Archiver {
     probation = new Probation(term, scope, spec);
     drafter = new Drafter(scope, term, uploads, job, probation, this::hasten);
     rescue = new Rescue(term, scope, spec, reads);
-    deeds = new DeedFiler(scope, term.context());
+    ownershipRecords = new OwnershipFiler(scope, term.context());
     scope.execute(this::beginRound);
     scope.after(ArchiveTuning.SWEEP_MS, this::sweep);
     scope.every(ArchiveTuning.ROUND_MS, this::maybeWithdraw);
@@ -190,7 +191,7 @@ public final class Archiver {
     }
   }
 
-  /** Whether a job has had the archive, and no heir will need the input that it holds. */
+  /** Whether a job has had the archive, and no restored job will need the input that it holds. */
   public boolean hasOutlived(long other) {
     Export described = held == null ? null : held.description();
     Descent descent = job.record().spec().descent();
@@ -231,14 +232,17 @@ public final class Archiver {
     return job.state() != JobState.IMPORTING && job.originMs() != JobRecord.NO_ORIGIN;
   }
 
-  /** An heir has no origin for a moment, and its first batches are its forebear's all the same. */
+  /**
+   * A restored job has no origin for a moment, and its first batches are its original's all the
+   * same.
+   */
   private static boolean changesFreely(JobRecord job) {
     return job.state() == JobState.IMPORTING
-        || (job.originMs() == JobRecord.NO_ORIGIN && !isHeir(job));
+        || (job.originMs() == JobRecord.NO_ORIGIN && !isRestored(job));
   }
 
-  private static boolean isHeir(JobRecord job) {
-    return requireNonNull(job.spec().archiving()).forebear() != null;
+  private static boolean isRestored(JobRecord job) {
+    return requireNonNull(job.spec().archiving()).originalJob() != null;
   }
 
   private void beginRound() {
@@ -277,13 +281,13 @@ public final class Archiver {
   }
 
   private void lookAtTitle(Archived before) {
-    Title.Held known = held;
+    ArchiveOwnership.Held known = held;
     JobSpec spec = job.record().spec();
     call(
         () ->
             known != null && store().versionOf(ExportStore.DESCRIPTION).equals(known.version())
-                ? new Title.Verdict(known, null)
-                : Title.look(
+                ? new ArchiveOwnership.Verdict(known, null)
+                : ArchiveOwnership.look(
                     term.context().loader(),
                     spec,
                     before,
@@ -291,8 +295,8 @@ public final class Archiver {
         verdict -> judge(verdict, before));
   }
 
-  private void judge(Title.Verdict verdict, Archived before) {
-    Title.Held found = verdict.held();
+  private void judge(ArchiveOwnership.Verdict verdict, Archived before) {
+    ArchiveOwnership.Held found = verdict.held();
     if (found == null) {
       lostTo = requireNonNull(verdict.lostTo());
       uploads.want(List.of(), List.of());
@@ -310,7 +314,7 @@ public final class Archiver {
     if (serial > before.serial()) {
       hasNews = true;
       note(before.with(Math.max(serial, before.serial()), before.trouble()));
-    } else if (isHeir(job.record()) && before.fencedAt() == Archived.FENCE_UNKNOWN) {
+    } else if (isRestored(job.record()) && before.fencedAt() == Archived.FENCE_UNKNOWN) {
       fence(before);
     } else {
       JobAtRoundStart.read(
@@ -324,24 +328,28 @@ public final class Archiver {
     }
   }
 
-  /** Comes before an heir's first description, and so before its first cut. */
+  /** Comes before a restored job's first description, and so before its first cut. */
   private void fence(Archived before) {
-    JobRecord heir = job.record();
+    JobRecord restoredJob = job.record();
     JobLoader loader = term.context().loader();
     long nowMs = term.context().clock().millis();
     call(
-        () -> Deeds.fence(loader, heir, Title.taken(loader, heir.spec()), nowMs),
+        () ->
+            OwnershipRecords.fence(
+                loader, restoredJob, ArchiveOwnership.taken(loader, restoredJob.spec()), nowMs),
         batch -> {
           if (batch.isEmpty()) {
             judge(
-                new Title.Verdict(
+                new ArchiveOwnership.Verdict(
                     null,
-                    "another job has taken over first, from another copy of the archive, or the archived job has just been changed; delete this one, which has written nothing"),
+                    "another job has taken over first, from another copy of the archive, or the"
+                        + " archived job has just been changed; delete this one, which has written"
+                        + " nothing"),
                 before);
             return;
           }
           probation.begin(
-              heir,
+              restoredJob,
               () -> {
                 hasNews = true;
                 note(before.withFenceAt(batch.getAsLong()));
@@ -350,7 +358,7 @@ public final class Archiver {
         });
   }
 
-  /** Gives why an heir takes no change, or an empty text. */
+  /** Gives why a restored job takes no change, or an empty text. */
   private void weighChanges(JobAtRoundStart now, Archived before, Consumer<String> refusal) {
     if (changes.all().isEmpty()) {
       refusal.accept("");
@@ -363,12 +371,16 @@ public final class Archiver {
         .look();
   }
 
-  private void draft(JobAtRoundStart now, Title.Held found, Archived before, String heirsRefusal) {
+  private void draft(
+      JobAtRoundStart now,
+      ArchiveOwnership.Held found,
+      Archived before,
+      String restoredJobsRefusal) {
     Export described = found.description();
     Drafter.Draft draft = drafter.next(now, described, before.serial() + 1);
     obstacle = draft == null ? trouble() : "";
     List<ChangeRequests.Request> served =
-        changes.ready(now, draft != null && draft.isUpgrading(), heirsRefusal);
+        changes.ready(now, draft != null && draft.isUpgrading(), restoredJobsRefusal);
     if (draft == null) {
       note(before.with(before.serial(), trouble()));
     } else if (described == null
@@ -396,7 +408,7 @@ public final class Archiver {
   private void write(
       Drafter.Draft draft,
       JobAtRoundStart now,
-      Title.Held found,
+      ArchiveOwnership.Held found,
       List<ChangeRequests.Request> served) {
     Archived before = requireNonNull(noted);
     Export described = found.description();
@@ -411,7 +423,7 @@ public final class Archiver {
             && requireNonNull(described.growth()).decisions() == before.decisions()
             && requireNonNull(next.growth()).decisions() != before.decisions();
     call(
-        () -> Title.write(store(), found, next, mayBeWithdrawn),
+        () -> ArchiveOwnership.write(store(), found, next, mayBeWithdrawn),
         written -> {
           hold(written);
           register(next, served, () -> note(noteOf(draft, now, before, before.serial() + 1)));
@@ -419,8 +431,8 @@ public final class Archiver {
   }
 
   /**
-   * A change begins, and later counts, only if the source's cuts show that no replica has given an
-   * heir.
+   * A change begins, and later counts, only if the source's cuts show that no replica has given a
+   * restored job.
    */
   private void register(Export written, List<ChangeRequests.Request> served, Runnable then) {
     Archived before = requireNonNull(noted);
@@ -433,9 +445,10 @@ public final class Archiver {
     }
     changes.hinder(
         served,
-        NO_DEED
-            + "; the job goes on unchanged, so try again later. If that topic was deleted, resume the job first");
-    deeds.contend(
+        NO_OWNERSHIP_RECORD
+            + "; the job goes on unchanged, so try again later. If that topic was deleted, resume"
+            + " the job first");
+    ownershipRecords.contend(
         job.record().spec(),
         written,
         decisions -> decisions == before.decisions(),
@@ -444,13 +457,13 @@ public final class Archiver {
             served.forEach(changes::begin);
             then.run();
           } else if (isChanged) {
-            judge(new Title.Verdict(null, OUTBID), before);
+            judge(new ArchiveOwnership.Verdict(null, OUTBID), before);
           } else {
             served.forEach(each -> changes.refuse(each, NO_CHANGE + OUTBID));
             then.run();
           }
         },
-        why -> giveUp(NO_DEED + ": " + why));
+        why -> giveUp(NO_OWNERSHIP_RECORD + ": " + why));
   }
 
   /** Takes the place of a round that pauses, or that waits for the store. */
@@ -482,8 +495,8 @@ public final class Archiver {
     StoreCall.run(
         scope,
         () -> term.context().loader().cutsOf(spec.source()) != null,
-        takesDeeds -> {
-          if (!takesDeeds) {
+        takesOwnershipRecords -> {
+          if (!takesOwnershipRecords) {
             withdrawal.giveUp();
             endRound();
             return;
@@ -500,7 +513,7 @@ public final class Archiver {
   }
 
   private void withdraw(Export standing, JobRecord confirmed) {
-    deeds.contend(
+    ownershipRecords.contend(
         job.record().spec(),
         standing,
         decisions -> decisions != confirmed.decisions(),
@@ -522,7 +535,7 @@ public final class Archiver {
                 endRound();
               });
         },
-        why -> giveUp(NO_DEED + ": " + why));
+        why -> giveUp(NO_OWNERSHIP_RECORD + ": " + why));
   }
 
   private String withdrawnRefusal() {
@@ -535,7 +548,7 @@ public final class Archiver {
         || requireNonNull(draft.growth()).terms() != requireNonNull(described.growth()).terms();
   }
 
-  /** A sink's progress alone is no news, since an heir can count on from any. */
+  /** A sink's progress alone is no news, since a restored job can count on from any. */
   private static boolean isNews(Export draft, Export described) {
     Growth next = requireNonNull(draft.growth());
     Growth last = requireNonNull(described.growth());
@@ -576,7 +589,7 @@ public final class Archiver {
         .orElse("");
   }
 
-  private void hold(Title.Held next) {
+  private void hold(ArchiveOwnership.Held next) {
     held = next;
     rescue.archiveHas(next.description() == null ? List.of() : next.description().packs());
   }
@@ -620,7 +633,7 @@ public final class Archiver {
         job.fail(lostTo);
       }
     } else if (held != null && held.description() != null) {
-      deeds.archiveHas(now, requireNonNull(held.description().growth()));
+      ownershipRecords.archiveHas(now, requireNonNull(held.description().growth()));
     }
     if (changesFreely(now) || (noted != null && noted.hasDecisionsOf(now))) {
       unconfirmed.forEach(each -> each.done().complete(each.fromBatch()));

@@ -47,10 +47,13 @@ public final class ChangeRequests {
   }
 
   private static final String UPGRADING =
-      "the job's archive still has the code from before its upgrade, and takes no other change until it has the new; try again once the job runs, and resume it if it has ended";
+      "the job's archive still has the code from before its upgrade, and takes no other change"
+          + " until it has the new; try again once the job runs, and resume it if it has ended";
 
   private static final String SINK_IS_BEHIND =
-      "an upgrade pauses a job with an archive until its sinks have all rows, and one is far behind; the job goes on unchanged, so try again once that has caught up. If the new code is to mend it, cancel the job first";
+      "an upgrade pauses a job with an archive until its sinks have all rows, and one is far"
+          + " behind; the job goes on unchanged, so try again once that has caught up. If the new"
+          + " code is to mend it, cancel the job first";
 
   private final Scope scope;
   private final Errands trials;
@@ -97,12 +100,13 @@ public final class ChangeRequests {
    * Those that may begin once the store has taken a description.
    *
    * @param isUpgrading whether the archive lacks the job's latest code
-   * @param heirsRefusal see {@link SharedBatches}
+   * @param restoredJobsRefusal see {@link SharedBatches}
    */
-  List<Request> ready(JobAtRoundStart now, boolean isUpgrading, String heirsRefusal) {
+  List<Request> ready(JobAtRoundStart now, boolean isUpgrading, String restoredJobsRefusal) {
     for (Request each : waiting) {
       each.askedAtBatch = Math.min(each.askedAtBatch, now.nextBatch());
-      each.hindrance = heirsRefusal.isEmpty() ? hindrance(each, now, isUpgrading) : heirsRefusal;
+      each.hindrance =
+          restoredJobsRefusal.isEmpty() ? hindrance(each, now, isUpgrading) : restoredJobsRefusal;
     }
     return waiting.stream().filter(each -> each.hindrance.isEmpty()).toList();
   }

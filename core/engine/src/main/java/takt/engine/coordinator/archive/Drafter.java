@@ -158,7 +158,7 @@ final class Drafter {
     Export.Connectors connectors = factsOf(now, batch);
     boolean inherits =
         probation.lasts()
-            || (serial == 1 && requireNonNull(job.spec().archiving()).forebear() != null);
+            || (serial == 1 && requireNonNull(job.spec().archiving()).originalJob() != null);
     Export before = described == null && inherits ? takenBy(job.spec()) : described;
 
     wanted.addAll(files);
@@ -199,7 +199,9 @@ final class Drafter {
         job.upgrade() != null);
   }
 
-  /** An heir that has committed nothing has left the sinks as its stopped forebear did. */
+  /**
+   * A restored job that has committed nothing has left the sinks as its stopped original job did.
+   */
   private static boolean isSettled(JobAtRoundStart now, long batch, @Nullable Export described) {
     Descent descent = now.job().spec().descent();
     return now.hasStoppedAt(batch)
@@ -209,7 +211,9 @@ final class Drafter {
             && now.head().committed() == descent.checkpointBatch());
   }
 
-  /** Keeps what the next heir needs if this one is wrong: the sinks, and the code's shape. */
+  /**
+   * Keeps what the next restored job needs if this one is wrong: the sinks, and the code's shape.
+   */
   private static Export onProbation(Export own, Export before) {
     return own.withCode(before.code())
         .with(
@@ -242,8 +246,8 @@ final class Drafter {
   }
 
   /**
-   * An heir cannot write a lost pack again that has blocks which only its forebear had. A pack
-   * without those is added to the wanted ones, and takes its place once it is stored.
+   * A restored job cannot write a lost pack again that has blocks which only its original had. A
+   * pack without those is added to the wanted ones, and takes its place once it is stored.
    */
   private List<Pack> mended(List<Pack> packs, Pack.Origin origin, List<Pack> wanted) {
     List<Pack> all = new ArrayList<>();
@@ -340,7 +344,9 @@ final class Drafter {
     return new State(job.spec().code().revision(), point, packs, now);
   }
 
-  /** An heir's first checkpoint is in the archive already, with other names for its blocks. */
+  /**
+   * A restored job's first checkpoint is in the archive already, with other names for its blocks.
+   */
   private List<Pack> inherited(Export described, BlockRef index, Checkpoint.Index imported) {
     Iterator<BlockRef> own = imported.chunks().iterator();
     List<Pack> packs = new ArrayList<>();
@@ -429,21 +435,25 @@ final class Drafter {
     return isWhole ? needed : null;
   }
 
-  /** The forebear's lineage, against which the next heir is held if this one fails. */
-  private List<Pack> inheritedPages(@Nullable Export described, JobRecord heir) {
+  /** The original job's lineage, against which the next restored job is held if this one fails. */
+  private List<Pack> inheritedPages(@Nullable Export described, JobRecord restoredJob) {
     List<Pack> pages = described == null ? List.of() : described.packsOf(Pack.LINEAGE);
-    if (described != null && described.jobId() != heir.id()) {
+    if (described != null && described.jobId() != restoredJob.id()) {
       pages.forEach(uploads::has);
     }
     return pages;
   }
 
   /** A new prefix has no description yet, so that of the old one is read. Null until then. */
-  private @Nullable Export takenBy(JobSpec heir) {
+  private @Nullable Export takenBy(JobSpec restoredJob) {
     return taken.get(
-        heir.id(),
+        restoredJob.id(),
         (scope, done) ->
-            StoreCall.run(scope, () -> Title.taken(loader, heir), done, why -> scope.close()));
+            StoreCall.run(
+                scope,
+                () -> ArchiveOwnership.taken(loader, restoredJob),
+                done,
+                why -> scope.close()));
   }
 
   /** Null until it is worked out. */

@@ -63,7 +63,9 @@ record JobAtRoundStart(
         .orElse(Checkpoint.NONE);
   }
 
-  /** An heir has no output from before its checkpoint, so the sinks must have all of that. */
+  /**
+   * A restored job has no output from before its checkpoint, so the sinks must have all of that.
+   */
   boolean isPublishedThrough(long batch) {
     Descent descent = job.spec().descent();
     return batch <= Math.max(published, descent == null ? -1 : descent.checkpointBatch());
@@ -96,14 +98,14 @@ record JobAtRoundStart(
   }
 
   /**
-   * Whether a forebear that cannot be fenced may have committed the heir's next batch before the
-   * submit, or may yet write its rows.
+   * Whether an original job that cannot be fenced may have committed the restored job's next batch
+   * before the submit, or may yet write its rows.
    */
   boolean sharesLaterBatches() {
     return job.isBehind(head.committed(), job.traits().submittedAtMs()) || sharesASink();
   }
 
-  /** Whether a sink may have, or yet get, a forebear's rows of the next batch. */
+  /** Whether a sink may have, or yet get, an original job's rows of the next batch. */
   boolean sharesASink() {
     return appended().anyMatch(one -> one.aloneFrom() > nextBatch());
   }

@@ -31,14 +31,16 @@ import takt.engine.meta.Scope;
 import takt.engine.publish.AppendProgress;
 
 /**
- * The time until an heir has made again all batches that its forebears are known to have made. It
- * begins when their {@link Precedents} are stored, and ends when those are deleted. Meanwhile the
- * heir takes no change and leaves the archive as it found it, so another can still follow. Used on
- * the loop.
+ * The time until a restored job has made again all batches that its originals are known to have
+ * made. It begins when their {@link Precedents} are stored, and ends when those are deleted.
+ * Meanwhile the restored job takes no change and leaves the archive as it found it, so another can
+ * still follow. Used on the loop.
  */
 final class Probation {
   static final String REFUSAL =
-      "the job has yet to make batches again that the job before it has committed; try again once it has caught up. If it is held or has failed in such a batch, mend the cause, or submit it again";
+      "the job has yet to make batches again that the job before it has committed; try again once"
+          + " it has caught up. If it is held or has failed in such a batch, mend the cause, or"
+          + " submit it again";
 
   private final LeaderTerm term;
   private final Scope scope;
@@ -52,7 +54,7 @@ final class Probation {
     this.scope = scope;
     meta = new MetastoreCalls(scope);
     path = MetastorePaths.precedents(job.id());
-    isKnown = requireNonNull(job.archiving()).forebear() == null;
+    isKnown = requireNonNull(job.archiving()).originalJob() == null;
   }
 
   /** As of the last {@link #review}. */
@@ -60,13 +62,13 @@ final class Probation {
     return stored != null;
   }
 
-  /** The forebear's, while it lasts. */
+  /** The original job's, while it lasts. */
   String fingerprint() {
     return requireNonNull(stored).fingerprint();
   }
 
-  /** For an heir that has taken the archive over, and has yet to describe itself. */
-  void begin(JobRecord heir, Runnable done, Consumer<String> failed) {
+  /** For a restored job that has taken the archive over, and has yet to describe itself. */
+  void begin(JobRecord restoredJob, Runnable done, Consumer<String> failed) {
     if (!term.roster().hasLevel(5)) {
       done.run();
       return;
@@ -88,16 +90,16 @@ final class Probation {
         };
     JobAtRoundStart.read(
         scope,
-        heir,
+        restoredJob,
         term.context().clock().millis(),
         now ->
             new JarBlocks(scope, term.context().blocks())
                 .fetch(
-                    heir.spec().code(),
+                    restoredJob.spec().code(),
                     jar -> StoreCall.run(scope, () -> gather(now, jar), store, failed)));
   }
 
-  /** Ends it if the heir has come far enough. */
+  /** Ends it if the restored job has come far enough. */
   void review(Head head, Runnable done) {
     if (!isKnown) {
       meta.latest(
@@ -123,15 +125,19 @@ final class Probation {
   /** There are none in a mirror, or on input that each job cuts in its own way. Blocks. */
   private Precedents gather(JobAtRoundStart now, byte[] jar) throws IOException {
     JobLoader loader = term.context().loader();
-    JobRecord heir = now.job();
-    JobSpec spec = heir.spec();
-    Export taken = Title.taken(loader, spec);
+    JobRecord restoredJob = now.job();
+    JobSpec spec = restoredJob.spec();
+    Export taken = ArchiveOwnership.taken(loader, spec);
     List<Run> outputs = new ArrayList<>();
     List<Run> replays = new ArrayList<>();
     if (requireNonNull(taken.growth()).repeatable()
-        && heir.traits().input().entrySet().containsAll(taken.source().identity().entrySet())) {
+        && restoredJob
+            .traits()
+            .input()
+            .entrySet()
+            .containsAll(taken.source().identity().entrySet())) {
       ArchiveStore store =
-          loader.archive(requireNonNull(requireNonNull(spec.archiving()).forebear()).address());
+          loader.archive(requireNonNull(requireNonNull(spec.archiving()).originalJob()).address());
       for (Pack page : taken.packsOf(Pack.LINEAGE)) {
         for (Manifest made : manifestsIn(page, store)) {
           outputs.add(Run.ofOutput(made));
@@ -139,9 +145,9 @@ final class Probation {
         }
       }
       // A listing counts an iterative job's batches from the end of its load.
-      long zero = now.head().shownZero(heir.mode());
+      long zero = now.head().shownZero(restoredJob.mode());
       for (SinkRoute sink :
-          now.head().isLoading(heir.mode()) ? List.<SinkRoute>of() : now.openedRoutes()) {
+          now.head().isLoading(restoredJob.mode()) ? List.<SinkRoute>of() : now.openedRoutes()) {
         byte[] progress = requireNonNull(now.sinks().get(sink.index()));
         for (WholeBatch listed :
             loader.listed(spec, jar, sink, AppendProgress.FORMAT.decode(progress).reached())) {

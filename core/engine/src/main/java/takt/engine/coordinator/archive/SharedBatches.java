@@ -15,8 +15,8 @@ import takt.engine.log.LogReader;
 import takt.engine.meta.Scope;
 
 /**
- * One look at whether a job may take a change. An heir takes none in a batch that a forebear can
- * have committed.
+ * One look at whether a job may take a change. A restored job takes none in a batch that an
+ * original job can have committed.
  *
  * @param fencedAt see {@link Archived#fencedAt}
  * @param refusal gets why not, or an empty text
@@ -31,18 +31,22 @@ record SharedBatches(
     Consumer<String> refusal,
     Consumer<String> failed) {
   private static final String SHARED =
-      "the job still makes batches that the job before it may have published or answered; try again once it has caught up. If it is held or has failed in such a batch, mend the cause, or submit it again with another sink";
+      "the job still makes batches that the job before it may have published or answered; try again"
+          + " once it has caught up. If it is held or has failed in such a batch, mend the cause,"
+          + " or submit it again with another sink";
 
   private static final String FENCED =
       SHARED
-          + ". If you know that the job before it was stuck there too, give 'takt reconnect' the source's address with accept=other_answers";
+          + ". If you know that the job before it was stuck there too, give 'takt reconnect' the"
+          + " source's address with accept=other_answers";
 
   private static final String LISTED =
-      "its sink has that batch from the job before it, which got past it; mend the cause, or submit the job again";
+      "its sink has that batch from the job before it, which got past it; mend the cause, or submit"
+          + " the job again";
 
   void look() {
     JobSpec spec = now.job().spec();
-    if (requireNonNull(spec.archiving()).forebear() == null) {
+    if (requireNonNull(spec.archiving()).originalJob() == null) {
       refusal.accept("");
     } else if (fencedAt == Archived.UNFENCED) {
       refusal.accept(now.sharesLaterBatches() ? SHARED : "");
@@ -74,7 +78,10 @@ record SharedBatches(
     return end.partition() == input.partition() && input.cuts().batchNeededFor(end) > fencedAt;
   }
 
-  /** A change in a batch that a sink lists would stay in the archive, and bar every later heir. */
+  /**
+   * A change in a batch that a sink lists would stay in the archive, and bar every later restored
+   * job.
+   */
   private void weighSharedBatch(InputCuts input) {
     if (!isStuck || !input.cuts().acceptsOtherAnswers()) {
       refusal.accept(FENCED);

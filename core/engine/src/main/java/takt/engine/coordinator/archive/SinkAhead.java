@@ -12,8 +12,8 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.ArchiveTuning;
 
 /**
- * Looks for a sink of an heir that lists batches which the heir has yet to make. Such an heir
- * publishes nothing before it has made them, so a stop must not wait for that.
+ * Looks for a sink of a restored job that lists batches which the restored job has yet to make.
+ * Such a restored job publishes nothing before it has made them, so a stop must not wait for that.
  *
  * @param found is called once there is one, and each other sink of logs has all committed batches
  */
@@ -21,7 +21,7 @@ public record SinkAhead(Scope scope, CoordinatorContext node, JobRecord job, Run
   /** Goes on for as long as the scope is open. */
   public void watch() {
     Archiving archiving = job.spec().archiving();
-    if (archiving != null && archiving.forebear() != null) {
+    if (archiving != null && archiving.originalJob() != null) {
       new JarBlocks(scope, node.blocks()).fetch(job.spec().code(), this::lookSoon);
     }
   }

@@ -11,10 +11,11 @@ import takt.engine.policy.ArchiveTuning;
  * that it can run on. No batch has run with them. Used on the loop.
  *
  * <p>The store may have the change all the same, or take it later. So the {@link Archiver} first
- * notes a serial beyond that description's, and then files a {@linkplain Deeds deed} with that
- * serial and the former decisions. That outdates the description, and contends with an heir as a
- * change does. Only then is the job's record changed. If a leader ends in between, its successor
- * writes a description with a later serial still, whose deed has the last word.
+ * notes a serial beyond that description's, and then files a {@linkplain OwnershipRecords ownership
+ * record} with that serial and the former decisions. That outdates the description, and contends
+ * with a restored job as a change does. Only then is the job's record changed. If a leader ends in
+ * between, its successor writes a description with a later serial still, whose ownership record has
+ * the last word.
  */
 final class Withdrawal {
   /** The last record whose decisions this leader has known to be in the archive. */

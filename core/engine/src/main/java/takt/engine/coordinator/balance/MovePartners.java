@@ -4,9 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Limits who may trade key groups with whom. A worker's kept parcels can be reused only as a whole.
- * So until a later checkpoint counts, losing one party to a move also rebuilds the other, and
- * everyone that the other has traded with. Each worker therefore has one partner between
+ * Limits who may trade key groups with whom. A worker's kept shuffle buffers can be reused only as
+ * a whole. So until a later checkpoint counts, losing one party to a move also rebuilds the other,
+ * and everyone that the other has traded with. Each worker therefore has one partner between
  * checkpoints, and a loss rebuilds two workers' key groups at most.
  */
 final class MovePartners {
@@ -14,7 +14,7 @@ final class MovePartners {
   private final Map<Integer, Integer> partners = new HashMap<>();
 
   /**
-   * @param limited false for a job that keeps no parcels
+   * @param limited false for a job that keeps no shuffle buffers
    */
   MovePartners(boolean limited) {
     this.limited = limited;

@@ -75,8 +75,9 @@ final class HaltedTwin {
   }
 
   /**
-   * Null if a new twin is no more work: the parcels that most workers keep do not reach back to a
-   * checkpoint, two checkpoints have passed the twin, or the replay would need earlier code.
+   * Null if a new twin is no more work: the shuffle buffers that most workers keep do not reach
+   * back to a checkpoint, two checkpoints have passed the twin, or the replay would need earlier
+   * code.
    *
    * @param team the seats that the twin may use now
    */

@@ -146,7 +146,7 @@ public final class ParameterChanges {
     Archiving archiving = job.spec().archiving();
     if (job.state() == JobState.IMPORTING
         && archiving != null
-        && archiving.forebear() != null
+        && archiving.originalJob() != null
         && filledIn.equals(history)) {
       throw new IllegalArgumentException(
           "the job must first make the archived job's batches again; try again once it runs");

@@ -7,8 +7,8 @@ import takt.engine.policy.FailureTuning;
 
 /**
  * Has a job catch up one batch at a time once a worker's heap was full. A job that is behind holds
- * many batches at once, with their input, parcels, rows and undo logs, and none of those can go to
- * disk. Nothing of it is stored: under a new leader the heap may fill once more.
+ * many batches at once, with their input, shuffle buffers, rows and undo logs, and none of those
+ * can go to disk. Nothing of it is stored: under a new leader the heap may fill once more.
  */
 final class SlowCatchUp {
   /** When it has slowed down, within {@link FailureTuning#SLOWDOWNS_MS}, by the loop. */

@@ -25,7 +25,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.protocol.Heartbeat;
-import takt.engine.remake.RemakeMessages;
+import takt.engine.recompute.RecomputeMessages;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.placement.Shelves;
@@ -36,9 +36,9 @@ import takt.store.placement.Shelves;
  * left as it is, and the search for the block goes on, so a wrong verdict costs only time.
  *
  * <p>An attempt replays with one revision of the code, and is sent all its lineage at its start. A
- * fallback that fails for either reason is replaced by a remake of the lost checkpoint, which has
- * neither limit. If even the lineage since the last checkpoint is too long, the remake goes on to
- * the committed batch.
+ * fallback that fails for either reason is replaced by a recomputation of the lost checkpoint,
+ * which has neither limit. If even the lineage since the last checkpoint is too long, the
+ * recomputation goes on to the committed batch.
  */
 public final class CheckpointFallback {
   static final String TOO_LONG = "the lineage is too long to hand out at once";
@@ -88,15 +88,15 @@ public final class CheckpointFallback {
   private boolean hasChosen;
 
   /**
-   * A checkpoint that a remake has made. It is used in the place of the head's, but the head never
-   * names it.
+   * A checkpoint that a recomputation has made. It is used in the place of the head's, but the head
+   * never names it.
    */
-  private @Nullable Checkpoint remade;
+  private @Nullable Checkpoint recomputed;
 
-  private int remakerSeat = -1;
-  private boolean remakesCommitted;
+  private int recomputerSeat = -1;
+  private boolean recomputesCommitted;
 
-  /** Why the workers cannot remake the checkpoint; empty unless they have said so. */
+  /** Why the workers cannot recompute the checkpoint; empty unless they have said so. */
   private String refusal = "";
 
   /** The batch of the latest checkpoint that is known to be damaged. */
@@ -127,7 +127,8 @@ public final class CheckpointFallback {
             .findFirst()
             .or(
                 () ->
-                    Optional.ofNullable(remade).filter(made -> made.batch() == remadeBatch(head)));
+                    Optional.ofNullable(recomputed)
+                        .filter(made -> made.batch() == recomputedBatch(head)));
     Choice next = new Choice(head, bases, usable, scope.millis());
     choice = next;
     return next.base;
@@ -195,7 +196,7 @@ public final class CheckpointFallback {
   }
 
   /** A worker before protocol 5 drops such a request for a job that runs. */
-  boolean canRemakeCommitted() {
+  boolean canRecomputeCommitted() {
     return term.roster().hasLevel(5);
   }
 
@@ -203,7 +204,7 @@ public final class CheckpointFallback {
   void lineageIsTooLong() {
     Choice now = choice;
     if (now != null) {
-      remakesCommitted = true;
+      recomputesCommitted = true;
       noteDamage(now.head.checkpoint().batch());
       if (!now.isHopeless) {
         isTooFarBack(TOO_LONG);
@@ -211,8 +212,8 @@ public final class CheckpointFallback {
     }
   }
 
-  private long remadeBatch(Head head) {
-    return remakesCommitted ? head.committed() : head.checkpoint().batch();
+  private long recomputedBatch(Head head) {
+    return recomputesCommitted ? head.committed() : head.checkpoint().batch();
   }
 
   /**
@@ -237,8 +238,8 @@ public final class CheckpointFallback {
       missingSinceMs.clear();
       lost.clear();
       failures.clear();
-      remade = null;
-      remakesCommitted = false;
+      recomputed = null;
+      recomputesCommitted = false;
       refusal = "";
     }
   }
@@ -246,7 +247,7 @@ public final class CheckpointFallback {
   /** What the job waits for, if it cannot use its checkpoint. */
   public Optional<WaitCause> cause() {
     Choice now = choice;
-    if (now == null || (lost.isEmpty() && !remakesCommitted)) {
+    if (now == null || (lost.isEmpty() && !recomputesCommitted)) {
       return Optional.empty();
     }
     if (!now.isHopeless || (!failures.isEmpty() && refusal.isEmpty())) {
@@ -256,7 +257,8 @@ public final class CheckpointFallback {
                   .formatted(
                       now.fallsBack() ? nameOf(now.base) : "its input",
                       flawOf(now.head.checkpoint()).orElse("")),
-              "That ends by itself, and sooner if workers that are down come back with their disks."));
+              "That ends by itself, and sooner if workers that are down come back with their"
+                  + " disks."));
     }
     List<String> flaws =
         new ArrayList<>(now.bases.stream().flatMap(b -> flawOf(b).stream()).distinct().toList());
@@ -269,11 +271,12 @@ public final class CheckpointFallback {
     return Optional.of(
         new WaitCause(
             "its state, which is lost and cannot be made again: " + String.join("; ", flaws),
-            "Bring back workers that are down with their disks, or restore the input. Otherwise cancel the job, and submit it anew, or with --from its archive or an export."));
+            "Bring back workers that are down with their disks, or restore the input. Otherwise"
+                + " cancel the job, and submit it anew, or with --from its archive or an export."));
   }
 
   private Optional<String> flawOf(Checkpoint base) {
-    if (base.equals(remade)) {
+    if (base.equals(recomputed)) {
       return Optional.empty();
     }
     return base.layers().stream()
@@ -341,7 +344,8 @@ public final class CheckpointFallback {
     missingSinceMs.forEach(
         (id, sinceMs) -> {
           if (sinceMs <= nowMs - RecoveryTuning.LOST_AFTER_MS) {
-            remade = remade != null && id.fence().equals(fenceOf(remade)) ? null : remade;
+            recomputed =
+                recomputed != null && id.fence().equals(fenceOf(recomputed)) ? null : recomputed;
             lost.putIfAbsent(id.batch(), id);
           }
         });
@@ -354,7 +358,7 @@ public final class CheckpointFallback {
       refusal = "";
       again("the input may be back");
     } else if (now.isHopeless && !failures.isEmpty()) {
-      askForState(remadeBatch(now.head));
+      askForState(recomputedBatch(now.head));
     } else if (!now.isHopeless && flaw.isPresent()) {
       noteDamage(now.head.checkpoint().batch());
       again(flaw.get());
@@ -366,26 +370,26 @@ public final class CheckpointFallback {
   }
 
   /**
-   * Asks a worker to remake a checkpoint. It keeps to the same one while that is up, since another
-   * would begin anew.
+   * Asks a worker to recompute a checkpoint. It keeps to the same one while that is up, since
+   * another would begin anew.
    */
   private void askForState(long batch) {
-    RemakeMessages.StateIs answer = term.takeStateAnswer(job);
+    RecomputeMessages.StateIs answer = term.takeStateAnswer(job);
     if (answer != null && answer.batch() == batch) {
       refusal = answer.refusal().isEmpty() ? refusal : answer.refusal();
-      remade = answer.made();
-      if (remade != null) {
+      recomputed = answer.made();
+      if (recomputed != null) {
         again("the checkpoint after batch " + batch + " has been made again");
         return;
       }
     }
     int[] up = term.roster().seats(standing -> standing == Roster.Standing.UP);
     if (up.length > 0) {
-      remakerSeat =
-          Arrays.binarySearch(up, remakerSeat) >= 0
-              ? remakerSeat
+      recomputerSeat =
+          Arrays.binarySearch(up, recomputerSeat) >= 0
+              ? recomputerSeat
               : up[Math.floorMod(job, up.length)];
-      term.send(remakerSeat, new RemakeMessages.StateAsked(job, batch));
+      term.send(recomputerSeat, new RecomputeMessages.StateAsked(job, batch));
     }
   }
 

@@ -16,9 +16,9 @@ import takt.engine.protocol.Control;
  * Works out, from what the workers hold, which key groups must be rebuilt.
  *
  * <p>It starts with those that nobody holds. Their replay needs all that the other key groups have
- * shuffled since the checkpoint, so it adds each key group whose parcels are not all kept. A kept
- * run that includes a rebuilt key group cannot be used, since that one makes its records again. So
- * the set may grow, at worst to all key groups.
+ * shuffled since the checkpoint, so it adds each key group whose shuffle buffers are not all kept.
+ * A kept run that includes a rebuilt key group cannot be used, since that one makes its records
+ * again. So the set may grow, at worst to all key groups.
  */
 final class RebuildPlanner {
   /** Where a key group's state is. */

@@ -45,7 +45,7 @@ final class StartWriter {
 
   private record Rebuilding(
       Lineage checkpoint,
-      List<List<Lineage>> stretches,
+      List<List<Lineage>> batchRanges,
       Map<Integer, List<BlockRef>> chunks,
       RebuildPlanner rebuildPlanner) {}
 
@@ -67,7 +67,7 @@ final class StartWriter {
    * What all other seats get, by whether it has the lineage. A replay of many iterations would
    * otherwise take seconds to write.
    */
-  private final Map<Boolean, byte[]> sharedStretches = new HashMap<>();
+  private final Map<Boolean, byte[]> sharedBatchRanges = new HashMap<>();
 
   private @Nullable Rebuilding rebuilding;
   private JobRecord job;
@@ -94,7 +94,7 @@ final class StartWriter {
   }
 
   /**
-   * Adds what the rebuild needs: the checkpoint's chunks, and the batches since in stretches.
+   * Adds what the rebuild needs: the checkpoint's chunks, and the batches since in batch ranges.
    *
    * @param manifests from the one that covers the checkpoint's batch, if there is a checkpoint
    * @param recordScale see {@link takt.base.World#recordScale}
@@ -121,21 +121,21 @@ final class StartWriter {
     int mostBatches =
         fenced.singlyBefore() > fenced.resume().batch() + 1
             ? 1
-            : ModeTuning.of(fenced.job().mode()).stretchBatches();
-    List<List<Lineage>> stretches = new ArrayList<>();
+            : ModeTuning.of(fenced.job().mode()).batchRangeBatches();
+    List<List<Lineage>> batchRanges = new ArrayList<>();
     List<Lineage> open = new ArrayList<>();
     double records = 0;
     double bytes = 0;
     int revision = -1;
     for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isSkipped()).toList()) {
       double itsBytes = m.bytesOfAWorker(workersShare) * recordScale;
-      if (stretches.isEmpty()
+      if (batchRanges.isEmpty()
           || m.revision() != revision
           || bytes + itsBytes > ShuffleTuning.JOINED_BYTES_A_WORKER
           || open.size() == mostBatches
-          || records >= RecoveryTuning.STRETCH_RECORDS_A_LANE) {
+          || records >= RecoveryTuning.BATCH_RANGE_RECORDS_A_LANE) {
         open = new ArrayList<>();
-        stretches.add(open);
+        batchRanges.add(open);
         records = 0;
         bytes = 0;
       }
@@ -149,7 +149,7 @@ final class StartWriter {
     rebuilding =
         new Rebuilding(
             lineage(from, from < 0 ? null : manifests.get(0), rebuilt),
-            stretches,
+            batchRanges,
             chunks,
             rebuildPlanner);
   }
@@ -174,7 +174,7 @@ final class StartWriter {
                         : layout.differenceFrom(requireNonNull(earlier).layout())));
     List<Digests> expected =
         root && rebuilding != null
-            ? rebuilding.stretches().stream().flatMap(List::stream).map(Lineage::digests).toList()
+            ? rebuilding.batchRanges().stream().flatMap(List::stream).map(Lineage::digests).toList()
             : List.of();
     // Any worker may help with a hot key, and the steps that it then runs may read the watermark.
     boolean needsLineage = root || rebuildingSeats.get(seat) || hasWatermark();
@@ -215,23 +215,23 @@ final class StartWriter {
         all.checkpoint().point(seat, withLineage),
         all.chunks().getOrDefault(seat, List.of()),
         rereadingSeats.get(seat)
-            ? encodeStretches(all, seat, withLineage)
-            : sharedStretches.computeIfAbsent(
-                withLineage, unused -> encodeStretches(all, seat, withLineage)),
+            ? encodeBatchRanges(all, seat, withLineage)
+            : sharedBatchRanges.computeIfAbsent(
+                withLineage, unused -> encodeBatchRanges(all, seat, withLineage)),
         all.rebuildPlanner().keptRunsOf(seat));
   }
 
-  private static byte[] encodeStretches(Rebuilding all, int seat, boolean withLineage) {
-    List<AttemptStart.Stretch> stretches = new ArrayList<>();
-    for (List<Lineage> batches : all.stretches()) {
-      stretches.add(
-          new AttemptStart.Stretch(
+  private static byte[] encodeBatchRanges(Rebuilding all, int seat, boolean withLineage) {
+    List<AttemptStart.BatchRange> batchRanges = new ArrayList<>();
+    for (List<Lineage> batches : all.batchRanges()) {
+      batchRanges.add(
+          new AttemptStart.BatchRange(
               batches.get(0).batch(),
               batches.get(batches.size() - 1).batch(),
               batches.get(0).digests().work().length,
               withLineage ? batches.stream().map(b -> b.point(seat, true)).toList() : List.of()));
     }
-    return MessageCodec.encode(new AttemptStart.Stretches(stretches));
+    return MessageCodec.encode(new AttemptStart.BatchRanges(batchRanges));
   }
 
   private Lineage lineage(long batch, @Nullable Manifest manifest, IntPredicate groups) {

@@ -9,8 +9,8 @@
  * is left out. A new twin that finds a part missing does not replay: it ends, and the other twin
  * writes that checkpoint.
  *
- * <p>A remake takes the place of a replay that would cross an upgrade, that fails, or that has over
- * 200,000 / (workers + 8) batches with records or over 400 MB of lineage.
+ * <p>A recomputation takes the place of a replay that would cross an upgrade, that fails, or that
+ * has over 200,000 / (workers + 8) batches with records or over 400 MB of lineage.
  */
 @NullMarked
 package takt.engine.coordinator.recovery;

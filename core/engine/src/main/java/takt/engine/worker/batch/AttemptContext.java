@@ -207,23 +207,23 @@ public final class AttemptContext {
   }
 
   /**
-   * Whether a batch's parcels may be kept for a recovery. An unpaced job keeps none: it has no
-   * deadline to recover by, and would keep gigabytes a second.
+   * Whether a batch's shuffle buffers may be kept for a recovery. An unpaced job keeps none: it has
+   * no deadline to recover by, and would keep gigabytes a second.
    */
-  boolean keepsParcels(Step step) {
+  boolean keepsShuffleBuffers(Step step) {
     return job.mode().paced() && program.readsSource(step.carry()) && program.replaysInPart();
   }
 
-  /** Keeps a batch's parcels for a recovery, where the job allows that. */
-  public void keep(ShuffleBackup.Run run, Step step, BatchParcels made) {
-    if (keepsParcels(step)) {
+  /** Keeps a batch's shuffle buffers for a recovery, where the job allows that. */
+  public void keep(ShuffleBackup.Run run, Step step, BatchShuffleBuffers made) {
+    if (keepsShuffleBuffers(step)) {
       keep(run, step.batch(), made);
     } else {
       localState.shuffleBackup().skip(run, step.batch());
     }
   }
 
-  void keep(ShuffleBackup.Run run, long batch, BatchParcels made) {
+  void keep(ShuffleBackup.Run run, long batch, BatchShuffleBuffers made) {
     if (made.canBeKept()) {
       localState.shuffleBackup().add(run, batch, made.toKeep());
     } else {

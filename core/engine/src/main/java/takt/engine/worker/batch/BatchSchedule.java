@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import takt.engine.commit.CommitNews;
 import takt.engine.commit.Committer;
 import takt.engine.commit.Progress;
+import takt.engine.commit.RangeReceipt;
 import takt.engine.commit.Receipt;
-import takt.engine.commit.StretchReceipt;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.protocol.Heartbeat;
@@ -26,7 +26,7 @@ final class BatchSchedule implements StationChain.Listener {
   private final CarryChain carries;
   private final CarryExchange carryExchange;
   private final OpenBatches open;
-  private final StretchOutput output;
+  private final RangeOutput output;
   private final ReceiptTree receipts;
   private @Nullable LiveBatches liveBatches;
   private @Nullable StationChain pipeline;
@@ -57,7 +57,7 @@ final class BatchSchedule implements StationChain.Listener {
     carryExchange = new CarryExchange(context, carries, this::advanced);
     open = new OpenBatches(context);
     receipts = new ReceiptTree(context, committer);
-    output = new StretchOutput(context, this::report);
+    output = new RangeOutput(context, this::report);
     committed = context.start.committed().batch();
     if (context.start.rebuild() != null && committed >= 0) {
       context.delays.rebuildBegins();
@@ -225,7 +225,7 @@ final class BatchSchedule implements StationChain.Listener {
     }
     List<BatchSums> batches = open.between(after, through);
     ShuffleBackup.Run kept = requireNonNull(liveBatches).kept();
-    if (context.keepsParcels(carries.step(through))) {
+    if (context.keepsShuffleBuffers(carries.step(through))) {
       batches.forEach(batch -> context.keep(kept, batch.batch, batch.made));
     } else {
       context.localState.shuffleBackup().skip(kept, through);
@@ -247,7 +247,7 @@ final class BatchSchedule implements StationChain.Listener {
             newsHeard,
             requireNonNull(pipeline).reached(),
             context.localState.shuffleBackup().isHalfFull());
-    receipts.addOwn(new StretchReceipt(progress, batches));
+    receipts.addOwn(new RangeReceipt(progress, batches));
     context.tree.expectNews();
   }
 }

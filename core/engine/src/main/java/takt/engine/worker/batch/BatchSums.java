@@ -13,11 +13,11 @@ import takt.engine.commit.Receipt;
 import takt.engine.log.Holdup;
 import takt.engine.log.Totals;
 import takt.engine.protocol.Milestone;
-import takt.engine.shuffle.Parcels;
 import takt.engine.shuffle.Shuffle;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.runtime.Counts;
 import takt.runtime.Errors;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.StageResult;
 import takt.store.BlockRef;
 
@@ -26,33 +26,37 @@ final class BatchSums {
   /**
    * One lane's part in one stage.
    *
-   * @param sizeBytes of its parcels and rows
+   * @param sizeBytes of its shuffle buffers and rows
    */
   record Part(long batch, StageResult result, LaneInput.Cuts cuts, long busyNanos, long sizeBytes) {
     static Part of(long batch, StageResult result, LaneInput.Cuts cuts, long busyNanos) {
-      long sizeBytes = result.rows().readableBytes() + Parcels.sizeBytes(result.allParcels());
+      long sizeBytes =
+          result.rows().readableBytes() + ShuffleBuffers.sizeBytes(result.allShuffleBuffers());
       return new Part(batch, result, cuts, busyNanos, sizeBytes);
     }
 
-    /** The first later batch in which the lane must run this stage even if it gets no parcel. */
+    /**
+     * The first later batch in which the lane must run this stage even if it gets no shuffle
+     * buffer.
+     */
     long nextBatch() {
       return Math.max(batch + 1, Math.min(result.nextBatch(), cuts.nextBatch()));
     }
 
     void release() {
-      Parcels.release(result.allParcels());
+      ShuffleBuffers.release(result.allShuffleBuffers());
       result.rows().release();
     }
   }
 
   final long batch;
-  final BatchParcels made;
+  final BatchShuffleBuffers made;
   private final long begunAtMs;
   private final List<CompletableFuture<Void>> pendingCuts = new ArrayList<>();
   private final long[] stageMs;
   private final int[] milestonesMs = new int[Milestone.COUNT];
 
-  private final List<Parcel> parcels = new ArrayList<>();
+  private final List<ShuffleBuffer> shuffleBuffers = new ArrayList<>();
   private final List<byte[]> partials = new ArrayList<>();
   private final List<ByteBuf> rows = new ArrayList<>();
   private final List<Position> cuts = new ArrayList<>();
@@ -73,14 +77,14 @@ final class BatchSums {
     this.batch = batch;
     this.begunAtMs = begunAtMs;
     stageMs = new long[stages];
-    made = new BatchParcels(stages);
+    made = new BatchShuffleBuffers(stages);
     busyNanos = new long[lanes];
   }
 
   void add(int stage, boolean secondRound, int lane, Part part) {
     StageResult result = part.result();
     int rowBytes = result.rows().readableBytes();
-    parcels.addAll(result.allParcels());
+    shuffleBuffers.addAll(result.allShuffleBuffers());
     made.add(stage, secondRound, result);
     rows.add(result.rows());
     if (result.partial().length > 0) {
@@ -105,21 +109,21 @@ final class BatchSums {
     nextWork = Math.min(nextWork, result.nextBatch());
     busyNanos[lane] += part.busyNanos();
     sizeBytes += part.sizeBytes();
-    hottestBytes += mostForOneLane(result.parcels());
+    hottestBytes += mostForOneLane(result.shuffleBuffers());
   }
 
-  /** An upper bound. Parcels come in a few runs, each in the order of their lanes. */
-  private static long mostForOneLane(List<Parcel> parcels) {
+  /** An upper bound. Shuffle buffers come in a few runs, each in the order of their lanes. */
+  private static long mostForOneLane(List<ShuffleBuffer> shuffleBuffers) {
     long ofEarlierRuns = 0;
     int largest = 0;
     int lastLane = -1;
-    for (Parcel parcel : parcels) {
-      if (parcel.lane() <= lastLane) {
+    for (ShuffleBuffer shuffleBuffer : shuffleBuffers) {
+      if (shuffleBuffer.lane() <= lastLane) {
         ofEarlierRuns += largest;
         largest = 0;
       }
-      largest = Math.max(largest, parcel.bytes().readableBytes());
-      lastLane = parcel.lane();
+      largest = Math.max(largest, shuffleBuffer.bytes().readableBytes());
+      lastLane = shuffleBuffer.lane();
     }
     return ofEarlierRuns + largest;
   }
@@ -132,11 +136,11 @@ final class BatchSums {
   /**
    * @param cameEarly whether its frame was an earlier batch's, and so is forgotten before this one
    */
-  void received(Parcel parcel, boolean cameEarly) {
-    receivedBytes += parcel.bytes().readableBytes();
+  void received(ShuffleBuffer shuffleBuffer, boolean cameEarly) {
+    receivedBytes += shuffleBuffer.bytes().readableBytes();
     if (cameEarly) {
-      parcel.bytes().retain();
-      parcels.add(parcel);
+      shuffleBuffer.bytes().retain();
+      shuffleBuffers.add(shuffleBuffer);
     }
   }
 
@@ -173,7 +177,7 @@ final class BatchSums {
     return sizeBytes;
   }
 
-  /** No lane gets more of this worker's parcels, apart from those of split keys. */
+  /** No lane gets more of this worker's shuffle buffers, apart from those of split keys. */
   long hottestBytes() {
     return hottestBytes;
   }
@@ -223,6 +227,6 @@ final class BatchSums {
 
   void release() {
     releaseRows();
-    Parcels.release(parcels);
+    ShuffleBuffers.release(shuffleBuffers);
   }
 }

@@ -8,20 +8,21 @@ import java.util.TreeMap;
 import takt.base.Message;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.Shuffle;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
  * The shuffles into one {@link Station}, one at a time. Each carries all that has been made since
  * the last, so batches fuse exactly when they are made faster than they can be shuffled.
  *
- * <p>Nobody picks where a stretch ends. Each worker says how far it has come, and the stretch ends
- * at the least of those. Parcels of later batches wait with their receivers. So all workers agree
- * on the next stretch's first batch, which names its frames.
+ * <p>Nobody picks where a batch range ends. Each worker says how far it has come, and the batch
+ * range ends at the least of those. Shuffle buffers of later batches wait with their receivers. So
+ * all workers agree on the next batch range's first batch, which names its frames.
  */
 final class Exchange {
   /**
-   * @param through all parcels up to this batch have been sent
-   * @param splitsThrough no later batch that has been sent has parcels set aside for a hot key
+   * @param through all shuffle buffers up to this batch have been sent
+   * @param splitsThrough no later batch that has been sent has shuffle buffers set aside for a hot
+   *     key
    * @param partials see {@link Partials}; only into stage 1, and under a watermark
    */
   @Message(tag = 72)
@@ -36,7 +37,7 @@ final class Exchange {
   private final int stage;
   private final boolean secondRound;
   private final Receiver receiver;
-  private final NavigableMap<Long, List<Parcel>> unsent = new TreeMap<>();
+  private final NavigableMap<Long, List<ShuffleBuffer>> unsent = new TreeMap<>();
   private long through;
   private boolean isUnderWay;
 
@@ -49,15 +50,15 @@ final class Exchange {
     through = afterBatch;
   }
 
-  /** The last batch whose parcels have come from all workers. */
+  /** The last batch whose shuffle buffers have come from all workers. */
   long through() {
     return through;
   }
 
-  /** The parcels must stay valid until their batch is committed. */
-  void add(long batch, List<Parcel> parcels) {
-    if (!parcels.isEmpty()) {
-      unsent.computeIfAbsent(batch, unused -> new ArrayList<>()).addAll(parcels);
+  /** The shuffle buffers must stay valid until their batch is committed. */
+  void add(long batch, List<ShuffleBuffer> shuffleBuffers) {
+    if (!shuffleBuffers.isEmpty()) {
+      unsent.computeIfAbsent(batch, unused -> new ArrayList<>()).addAll(shuffleBuffers);
     }
   }
 
@@ -74,8 +75,10 @@ final class Exchange {
   void send(Note own) {
     long first = through + 1;
     List<Shuffle.Dated> made = new ArrayList<>();
-    Map<Long, List<Parcel>> due = unsent.headMap(own.through(), true);
-    due.forEach((batch, its) -> its.forEach(parcel -> made.add(new Shuffle.Dated(batch, parcel))));
+    Map<Long, List<ShuffleBuffer>> due = unsent.headMap(own.through(), true);
+    due.forEach(
+        (batch, its) ->
+            its.forEach(shuffleBuffer -> made.add(new Shuffle.Dated(batch, shuffleBuffer))));
     due.clear();
     isUnderWay = true;
     Shuffle.exchange(

@@ -8,7 +8,7 @@ import takt.engine.worker.replay.ShuffleBackup;
  * replaying to running new batches.
  *
  * @param lanes the lanes that have any key groups
- * @param kept where their parcels are kept
+ * @param kept where their shuffle buffers are kept
  */
 record LiveBatches(int[] lanes, ShuffleBackup.Run kept) {
   static LiveBatches live(AttemptContext context) {

@@ -40,7 +40,7 @@ final class OpenBatches {
     return List.copyOf(batches.subMap(afterBatch, false, lastBatch, true).values());
   }
 
-  /** Their parcels and rows, and what it takes to keep track of them. */
+  /** Their shuffle buffers and rows, and what it takes to keep track of them. */
   long sizeBytes() {
     return madeBytes
         + batches.size() * CommitTuning.BARE_BATCH_BYTES / context.scope.world().recordScale();

@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
 import takt.base.MessageCodec;
 import takt.engine.commit.Committer;
 import takt.engine.commit.Progress;
+import takt.engine.commit.RangeReceipt;
 import takt.engine.commit.Receipt;
-import takt.engine.commit.StretchReceipt;
 import takt.engine.log.Holdup;
 import takt.engine.protocol.Milestone;
 import takt.engine.protocol.RecentMilestones;
 import takt.engine.shuffle.FrameKeys;
 
 /**
- * Merges receipts up the tree. This worker and each of its children report in stretches of their
+ * Merges receipts up the tree. This worker and each of its children report in batch ranges of their
  * own, and whatever all of them have reported goes on as one.
  */
 final class ReceiptTree {
@@ -56,7 +56,7 @@ final class ReceiptTree {
     return throughOf(self);
   }
 
-  void addOwn(StretchReceipt own) {
+  void addOwn(RangeReceipt own) {
     add(self, own);
     reported.keySet().forEach(this::maybeAwait);
   }
@@ -73,9 +73,9 @@ final class ReceiptTree {
     return requireNonNull(reported.get(rank)).through();
   }
 
-  private void add(int rank, StretchReceipt stretch) {
-    reported.put(rank, stretch.progress());
-    for (Receipt receipt : stretch.batches()) {
+  private void add(int rank, RangeReceipt batchRange) {
+    reported.put(rank, batchRange.progress());
+    for (Receipt receipt : batchRange.batches()) {
       receipts.computeIfAbsent(receipt.batch(), batch -> new ArrayList<>()).add(receipt);
     }
     maybePassOn();
@@ -93,7 +93,7 @@ final class ReceiptTree {
           byte[] body = arrived.frames().iterator().next().body();
           awaited.clear(child);
           slowestLink = slowestLink.max(arrived.slowest());
-          add(child, MessageCodec.decode(StretchReceipt.class, body));
+          add(child, MessageCodec.decode(RangeReceipt.class, body));
           if (throughOf(child) < ownThrough()) {
             // Not at once, since thousands of the child's frames may be here already.
             context.scope.execute(() -> maybeAwait(child));
@@ -110,8 +110,8 @@ final class ReceiptTree {
       return;
     }
     Map<Long, List<Receipt>> whole = receipts.headMap(through, true);
-    StretchReceipt merged =
-        new StretchReceipt(
+    RangeReceipt merged =
+        new RangeReceipt(
             Progress.merge(reported.values(), through),
             whole.values().stream().map(parts -> Receipt.merge(parts, slowestLink)).toList());
     long first = passedOn + 1;

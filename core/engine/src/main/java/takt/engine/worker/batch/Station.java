@@ -13,7 +13,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import takt.engine.policy.CommitTuning;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
  * One stage, or its second round, on all of this worker's lanes. Each lane goes through the batches
@@ -24,7 +24,8 @@ final class Station {
   /** What differs between stations. */
   interface Work {
     /** Runs on the lane's thread. */
-    BatchSums.Part run(Lane lane, int index, long batch, List<Parcel> parcels) throws IOException;
+    BatchSums.Part run(Lane lane, int index, long batch, List<ShuffleBuffer> shuffleBuffers)
+        throws IOException;
 
     /** Whether a batch can be run without waiting. Called on the loop, or within a lane's task. */
     boolean isReady(int index, long batch);
@@ -60,8 +61,8 @@ final class Station {
   private static final class Track {
     final int index;
 
-    /** The batches that the lane must run, with any parcels for them. */
-    final NavigableMap<Long, List<Parcel>> inbox = new TreeMap<>();
+    /** The batches that the lane must run, with any shuffle buffers for them. */
+    final NavigableMap<Long, List<ShuffleBuffer>> inbox = new TreeMap<>();
 
     /** The last batches of its full tasks that are not computed yet. */
     final Deque<Long> fullTasks = new ArrayDeque<>();
@@ -108,12 +109,12 @@ final class Station {
     }
   }
 
-  /** The parcel must stay valid until its batch has been run. */
-  void deliver(long batch, Parcel parcel) {
-    inbox(context.local(parcel.lane()), batch).add(parcel);
+  /** The shuffle buffer must stay valid until its batch has been run. */
+  void deliver(long batch, ShuffleBuffer shuffleBuffer) {
+    inbox(context.local(shuffleBuffer.lane()), batch).add(shuffleBuffer);
   }
 
-  /** Has a lane run a batch even if it gets no parcel. */
+  /** Has a lane run a batch even if it gets no shuffle buffer. */
   void require(int index, long batch) {
     inbox(index, batch);
   }
@@ -183,15 +184,16 @@ final class Station {
     }
   }
 
-  private List<Parcel> inbox(int index, long batch) {
+  private List<ShuffleBuffer> inbox(int index, long batch) {
     return requireNonNull(tracks.get(index)).inbox.computeIfAbsent(batch, b -> new ArrayList<>());
   }
 
   private void start(Track track, long first, long atMost) {
-    NavigableMap<Long, List<Parcel>> given = new TreeMap<>();
-    List<Parcel> lent = new ArrayList<>();
+    NavigableMap<Long, List<ShuffleBuffer>> given = new TreeMap<>();
+    List<ShuffleBuffer> lent = new ArrayList<>();
     track.reached = atMost;
-    for (Map.Entry<Long, List<Parcel>> entry : track.inbox.headMap(atMost, true).entrySet()) {
+    for (Map.Entry<Long, List<ShuffleBuffer>> entry :
+        track.inbox.headMap(atMost, true).entrySet()) {
       if (given.size() == CommitTuning.TASK_BATCHES) {
         track.reached = entry.getKey() - 1;
         break;
@@ -217,7 +219,7 @@ final class Station {
 
   /** Runs on the lane's thread. */
   private Ran run(
-      Lane lane, int index, long first, long last, NavigableMap<Long, List<Parcel>> given)
+      Lane lane, int index, long first, long last, NavigableMap<Long, List<ShuffleBuffer>> given)
       throws IOException {
     List<BatchSums.Part> parts = new ArrayList<>();
     long roomBytes = context.taskBytes();

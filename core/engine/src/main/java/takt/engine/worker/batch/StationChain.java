@@ -18,7 +18,7 @@ import takt.engine.protocol.Milestone;
 import takt.engine.shuffle.Shuffle;
 import takt.engine.worker.host.Lanes;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
 
@@ -37,7 +37,7 @@ final class StationChain {
     void read(long batch, long nextInput);
   }
 
-  /** A delivered stretch, and the last of its batches that may have a second round. */
+  /** A delivered batch range, and the last of its batches that may have a second round. */
   private record Delivered(long through, long splitsThrough) {}
 
   private static final NavigableSet<Long> NO_AGENDA = Collections.emptyNavigableSet();
@@ -146,8 +146,8 @@ final class StationChain {
     sums.shuffled(delivery);
     for (Shuffle.Dated each : delivery.dated()) {
       sums = sums.batch == each.batch() ? sums : open.open(each.batch(), stages);
-      sums.received(each.parcel(), each.batch() > shuffleBatch);
-      to.deliver(each.batch(), each.parcel());
+      sums.received(each.shuffleBuffer(), each.batch() > shuffleBatch);
+      to.deliver(each.batch(), each.shuffleBuffer());
     }
   }
 
@@ -159,7 +159,7 @@ final class StationChain {
     final Exchange aside;
     final Station helping;
 
-    /** The unsent batches in which the stage before has set parcels aside here. */
+    /** The unsent batches in which the stage before has set shuffle buffers aside here. */
     final NavigableSet<Long> split = new TreeSet<>();
 
     private final Deque<Delivered> delivered = new ArrayDeque<>();
@@ -196,11 +196,11 @@ final class StationChain {
         while (delivered.element().through() <= aside.through()) {
           delivered.remove();
         }
-        Delivered stretch = delivered.element();
-        long own = Math.min(owning.through(), stretch.through());
-        if (stretch.splitsThrough() <= aside.through()) {
+        Delivered batchRange = delivered.element();
+        long own = Math.min(owning.through(), batchRange.through());
+        if (batchRange.splitsThrough() <= aside.through()) {
           aside.passOver(own);
-        } else if (own == stretch.through() || owning.ripeThrough(aside.through()) >= own) {
+        } else if (own == batchRange.through() || owning.ripeThrough(aside.through()) >= own) {
           aside.send(new Exchange.Note(own, -1, List.of()));
         } else {
           break;
@@ -246,20 +246,24 @@ final class StationChain {
     }
 
     @Override
-    public BatchSums.Part run(Lane lane, int index, long batch, List<Parcel> parcels)
+    public BatchSums.Part run(Lane lane, int index, long batch, List<ShuffleBuffer> shuffleBuffers)
         throws IOException {
-      Lanes.Task<BatchSums.Part> task = its -> compute(its, index, carries.step(batch), parcels);
+      Lanes.Task<BatchSums.Part> task =
+          its -> compute(its, index, carries.step(batch), shuffleBuffers);
       return context.withTrail(batch, stage, task).run(lane);
     }
 
-    private BatchSums.Part compute(Lane lane, int index, Step step, List<Parcel> parcels)
-        throws IOException {
+    private BatchSums.Part compute(
+        Lane lane, int index, Step step, List<ShuffleBuffer> shuffleBuffers) throws IOException {
       EventLoop loop = context.scope.world().loop();
       long startedNanos = loop.nanos();
       LaneInput.Cuts cuts = LaneInput.Cuts.NONE;
       StageResult result;
       if (stage > 0) {
-        result = isSecond ? lane.runSplit(step, stage, parcels) : lane.run(step, stage, parcels);
+        result =
+            isSecond
+                ? lane.runSplit(step, stage, shuffleBuffers)
+                : lane.run(step, stage, shuffleBuffers);
       } else {
         LaneInput.Reading input = context.laneInputs[index].new Reading(step.batch());
         result = lane.runFirst(step, input);
@@ -284,7 +288,7 @@ final class StationChain {
         LaterStage next = later.get(stage);
         // The lane may hold records for any later stage.
         next.owning.require(index, batch);
-        next.entrance.add(batch, result.parcels());
+        next.entrance.add(batch, result.shuffleBuffers());
         next.aside.add(batch, result.setAside());
         if (!result.setAside().isEmpty()) {
           next.split.add(batch);

@@ -23,11 +23,11 @@ import takt.engine.policy.CheckpointTuning;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
 import takt.engine.shuffle.FrameKeys;
-import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.worker.batch.AttemptContext;
 import takt.engine.worker.host.Lanes;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.state.Chunks;
 import takt.store.BlockId;
 import takt.store.BlockRef;
@@ -40,7 +40,7 @@ import takt.store.placement.Shelves;
  * attempt: it pauses between attempts, and goes on in the next.
  */
 public final class CheckpointTaker {
-  private record Slice(List<Parcel> chunks, boolean last) {}
+  private record Slice(List<ShuffleBuffer> chunks, boolean last) {}
 
   private record Put(Blocks.Request request, int sizeBytes) {}
 
@@ -134,7 +134,7 @@ public final class CheckpointTaker {
         List.of(),
         lane -> ChunkLists.of(into -> lane.finishCheckpoint(group, into)),
         made -> made.forEach(chunk -> put(context, chunk)),
-        Parcels::release);
+        ShuffleBuffers::release);
   }
 
   public void abandon() {
@@ -218,7 +218,7 @@ public final class CheckpointTaker {
           List.of(),
           lane -> slice(lane, steps + (flatOut ? (loop.nanos() - askedNanos) / 1_000_000 : 0)),
           slice -> store(now.context(), index, slice),
-          slice -> Parcels.release(slice.chunks()));
+          slice -> ShuffleBuffers.release(slice.chunks()));
     }
   }
 
@@ -229,7 +229,7 @@ public final class CheckpointTaker {
 
   private static Slice slice(Lane lane, long steps) {
     boolean[] last = {false};
-    List<Parcel> chunks =
+    List<ShuffleBuffer> chunks =
         ChunkLists.of(
             into -> {
               for (int step = 0;
@@ -242,7 +242,7 @@ public final class CheckpointTaker {
   }
 
   private void store(AttemptContext context, int lane, Slice slice) {
-    pace(context, Parcels.sizeBytes(slice.chunks()));
+    pace(context, ShuffleBuffers.sizeBytes(slice.chunks()));
     slice.chunks().forEach(chunk -> put(context, chunk));
     if (slice.last()) {
       lanesLeft--;
@@ -286,7 +286,7 @@ public final class CheckpointTaker {
     return Math.max(least, expectedBytes / spreadMs);
   }
 
-  private void put(AttemptContext context, Parcel chunk) {
+  private void put(AttemptContext context, ShuffleBuffer chunk) {
     int group = chunk.lane();
     if (!groups.get(group)) {
       chunk.bytes().release();

@@ -4,34 +4,34 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
-/** Collects a lane's chunks as parcels, with the key group in the place of the lane. */
+/** Collects a lane's chunks as shuffle buffers, with the key group in the place of the lane. */
 public final class ChunkLists implements Lane.ChunkSink {
-  private final List<Parcel> chunks = new ArrayList<>();
+  private final List<ShuffleBuffer> chunks = new ArrayList<>();
 
   private ChunkLists() {}
 
   /** The chunks that a call gives. If it throws, they are released. */
-  public static List<Parcel> of(Consumer<ChunkLists> call) {
+  public static List<ShuffleBuffer> of(Consumer<ChunkLists> call) {
     ChunkLists list = new ChunkLists();
     try {
       call.accept(list);
       return list.chunks;
     } catch (RuntimeException | Error e) {
-      Parcels.release(list.chunks);
+      ShuffleBuffers.release(list.chunks);
       throw e;
     }
   }
 
   @Override
   public void accept(int group, ByteBuf chunk) {
-    chunks.add(new Parcel(group, chunk));
+    chunks.add(new ShuffleBuffer(group, chunk));
   }
 
   long sizeBytes() {
-    return Parcels.sizeBytes(chunks);
+    return ShuffleBuffers.sizeBytes(chunks);
   }
 }

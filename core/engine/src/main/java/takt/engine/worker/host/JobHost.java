@@ -30,7 +30,7 @@ import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Hold;
 import takt.engine.protocol.Preload;
 import takt.engine.shuffle.LargeFrame;
-import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.batch.Attempt;
@@ -323,7 +323,7 @@ public final class JobHost {
     if (attempt != null) {
       attempt.receive(frame);
     } else {
-      Parcels.retain(frame.parcels());
+      ShuffleBuffers.retain(frame.shuffleBuffers());
       early.add(frame);
     }
   }
@@ -601,7 +601,7 @@ public final class JobHost {
   }
 
   private void dropEarly() {
-    early.forEach(frame -> Parcels.release(frame.parcels()));
+    early.forEach(frame -> ShuffleBuffers.release(frame.shuffleBuffers()));
     early.clear();
   }
 }

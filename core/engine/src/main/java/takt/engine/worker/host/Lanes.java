@@ -22,13 +22,13 @@ import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
-import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.replay.StateDroppedException;
 import takt.runtime.BatchHeldException;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.disk.StateLostException;
 
 /**
@@ -159,14 +159,14 @@ public final class Lanes {
   /**
    * Runs a task unless its scope ends first.
    *
-   * @param lent parcels that stay valid until the task has run or been skipped
+   * @param lent shuffle buffers that stay valid until the task has run or been skipped
    * @param done gets the result on the loop, if the scope is still open
    * @param discard gets it otherwise
    */
   public <T> void run(
       int index,
       Scope scope,
-      List<Parcel> lent,
+      List<ShuffleBuffer> lent,
       Task<T> task,
       Consumer<T> done,
       Consumer<T> discard) {
@@ -177,13 +177,13 @@ public final class Lanes {
             loop.execute(() -> (scope.isOpen() ? scope.guarded(done) : discard).accept(result));
           }
         };
-    Parcels.retain(lent);
+    ShuffleBuffers.retain(lent);
     strands[index].execute(
         () -> {
           taskScopes.lazySet(index, scope);
           attempt(work, scope::execute);
           taskScopes.lazySet(index, null);
-          Parcels.release(lent);
+          ShuffleBuffers.release(lent);
         });
   }
 

@@ -27,7 +27,7 @@ import takt.runtime.disk.StateRoom;
 
 /**
  * What a worker keeps of a job from one attempt to the next: its lanes, the list of key groups
- * whose state in them is valid, its kept parcels, and its part in a checkpoint under way.
+ * whose state in them is valid, its kept shuffle buffers, and its part in a checkpoint under way.
  */
 public final class LocalJobState {
   private final Scope scope;

@@ -27,7 +27,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.Control;
-import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.worker.WorkerContext;
 import takt.runtime.Lane;
 import takt.runtime.Routing;
@@ -345,7 +345,7 @@ final class WarmUp {
             });
     records += result.records();
     result.rows().release();
-    Parcels.release(result.parcels());
+    ShuffleBuffers.release(result.shuffleBuffers());
   }
 
   /** The same instance while they are equal, so that the lane does not parse them again. */

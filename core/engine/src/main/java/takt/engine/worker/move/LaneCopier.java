@@ -10,11 +10,11 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.CopyAhead.Copy;
-import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.worker.batch.AttemptContext;
 import takt.engine.worker.checkpoint.ChunkLists;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
  * Copies one lane's key groups in rounds: first all their state, and then what has changed since
@@ -105,7 +105,7 @@ final class LaneCopier {
       Made made = heldBack.remove();
       String taker = context.node.coordinators().roster().member(made.seat()).address();
       context.node.messenger().send(taker, made.piece());
-      Parcels.release(made.piece().chunks());
+      ShuffleBuffers.release(made.piece().chunks());
       movedAtMs = scope.millis();
     }
     if (isRoundOver() && committed.getAsLong() > roundOfBatch) {
@@ -125,7 +125,7 @@ final class LaneCopier {
 
   /** For when its scope has ended. */
   void release() {
-    heldBack.forEach(made -> Parcels.release(made.piece().chunks()));
+    heldBack.forEach(made -> ShuffleBuffers.release(made.piece().chunks()));
   }
 
   private boolean isRoundOver() {
@@ -145,7 +145,7 @@ final class LaneCopier {
         lane -> {
           long sinceNanos = scope.world().loop().nanos();
           Lane.Copied[] result = new Lane.Copied[1];
-          List<Parcel> chunks =
+          List<ShuffleBuffer> chunks =
               ChunkLists.of(into -> result[0] = lane.copy(group, sinceBatch, into));
           Lane.Copied copied = result[0];
           var piece =
@@ -158,12 +158,12 @@ final class LaneCopier {
               scope.world().loop().nanos() - sinceNanos);
         },
         this::made,
-        made -> Parcels.release(made.piece().chunks()));
+        made -> ShuffleBuffers.release(made.piece().chunks()));
   }
 
   /** Rests as long as the copy took, so that it takes half of a lane's time at most. */
   private void made(Made made) {
-    long sizeBytes = Parcels.sizeBytes(made.piece().chunks());
+    long sizeBytes = ShuffleBuffers.sizeBytes(made.piece().chunks());
     open.put(made.piece().reached(), sizeBytes);
     openBytes += sizeBytes;
     heldBack.add(made);

@@ -11,9 +11,9 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.CopyAhead.Copy;
-import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.worker.host.Lanes;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
  * The key groups that are copied ahead to this worker. Pieces hold only committed changes, so a
@@ -48,7 +48,7 @@ public final class StateCopies {
       madeIn = piece.fence();
     }
     usedAtMs = jobScope.millis();
-    Parcels.retain(piece.chunks());
+    ShuffleBuffers.retain(piece.chunks());
     Deque<Arrival> queue =
         byLane.computeIfAbsent(piece.reached().lane(), lane -> new ArrayDeque<>());
     queue.add(new Arrival(piece, loaded));
@@ -71,7 +71,9 @@ public final class StateCopies {
     usedAtMs = jobScope.millis();
     loading.close();
     loading = jobScope.child();
-    byLane.values().forEach(queue -> queue.forEach(each -> Parcels.release(each.piece().chunks())));
+    byLane
+        .values()
+        .forEach(queue -> queue.forEach(each -> ShuffleBuffers.release(each.piece().chunks())));
     byLane.clear();
     return List.copyOf(byGroup.values());
   }
@@ -114,7 +116,7 @@ public final class StateCopies {
         load(queue, 0);
         return;
       }
-      Parcels.release(queue.remove().piece().chunks());
+      ShuffleBuffers.release(queue.remove().piece().chunks());
     }
   }
 
@@ -125,13 +127,13 @@ public final class StateCopies {
       loading.execute(
           () -> {
             byGroup.put(reached.group(), reached);
-            Parcels.release(piece.chunks());
+            ShuffleBuffers.release(piece.chunks());
             queue.remove().loaded().run();
             beginNext(queue);
           });
       return;
     }
-    Parcel chunk = piece.chunks().get(index);
+    ShuffleBuffer chunk = piece.chunks().get(index);
     lanes.run(
         reached.lane(),
         loading,

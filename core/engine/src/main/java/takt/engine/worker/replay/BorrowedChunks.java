@@ -21,7 +21,7 @@ import takt.engine.policy.StateTuning;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.host.Lanes;
 import takt.runtime.Lane;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 import takt.runtime.disk.Lender;
 import takt.runtime.disk.StateDisk;
 import takt.store.BlockId;
@@ -117,7 +117,7 @@ public final class BorrowedChunks implements Lender {
             lanes.run(
                 lane,
                 scope,
-                List.of(new Parcel(lane, bytes)),
+                List.of(new ShuffleBuffer(lane, bytes)),
                 its -> its.keepBorrowed(chunk, bytes.duplicate()),
                 kept -> scope.after(kept ? pauseMs : StateTuning.COPY_PAUSE_MS, this::copyNext),
                 kept -> {}));

@@ -11,7 +11,7 @@ import takt.engine.policy.RecoveryTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.worker.batch.AttemptContext;
 import takt.engine.worker.host.Lanes;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 import takt.store.BlockPart;
 import takt.store.BlockRef;
 import takt.store.placement.Shelves;
@@ -67,7 +67,7 @@ final class CheckpointLoad {
     fetch(next, directory -> borrow(directory, ofRuns, one));
   }
 
-  private void borrow(Parcel directory, Deque<BlockRef> ofRuns, Runnable done) {
+  private void borrow(ShuffleBuffer directory, Deque<BlockRef> ofRuns, Runnable done) {
     int group = directory.lane();
     BorrowedChunks lender = context.localState.borrowedBy(context.laneOfGroup(group));
     long[] numbers = lender.offer(List.copyOf(ofRuns));
@@ -85,15 +85,17 @@ final class CheckpointLoad {
     }
   }
 
-  private void fetch(BlockRef chunk, Consumer<Parcel> found) {
+  private void fetch(BlockRef chunk, Consumer<ShuffleBuffer> found) {
     context.scope.fetch(
-        context.node.blocks(), chunk, bytes -> found.accept(new Parcel(groupOf(chunk), bytes)));
+        context.node.blocks(),
+        chunk,
+        bytes -> found.accept(new ShuffleBuffer(groupOf(chunk), bytes)));
   }
 
   /**
    * @param chunk has its key group in the place of the lane
    */
-  void restore(Parcel chunk, Runnable done) {
+  void restore(ShuffleBuffer chunk, Runnable done) {
     give(
         chunk,
         lane -> {
@@ -103,7 +105,7 @@ final class CheckpointLoad {
         restored -> done.run());
   }
 
-  private void give(Parcel chunk, Lanes.Task<Boolean> task, Consumer<Boolean> done) {
+  private void give(ShuffleBuffer chunk, Lanes.Task<Boolean> task, Consumer<Boolean> done) {
     AttemptStart.Rebuild rebuild = context.start.rebuild();
     context.lanes.run(
         context.laneOfGroup(chunk.lane()),

@@ -14,13 +14,13 @@ import takt.runtime.Routing;
 import takt.runtime.Step;
 
 /**
- * Brings the rebuilt key groups from the checkpoint to the committed batch, in stretches of many
- * batches. Every worker takes part, even one that rebuilds nothing, since it has kept parcels for
- * those key groups.
+ * Brings the rebuilt key groups from the checkpoint to the committed batch, in batch ranges of many
+ * batches. Every worker takes part, even one that rebuilds nothing, since it has kept shuffle
+ * buffers for those key groups.
  */
 public final class Replay {
   final AttemptContext context;
-  final ParcelResend resend;
+  final ShuffleBufferResend resend;
 
   /**
    * Routes the rebuilt key groups' records apart from the others; see {@link
@@ -38,13 +38,13 @@ public final class Replay {
   final Consumer<ReplayDigests> atRoot;
 
   private final Runnable done;
-  private final Deque<AttemptStart.Stretch> waiting;
-  private final Deque<StretchRun> unconfirmed = new ArrayDeque<>();
+  private final Deque<AttemptStart.BatchRange> waiting;
+  private final Deque<RangeRun> unconfirmed = new ArrayDeque<>();
   private AttemptStart.Point last;
   private boolean computed;
 
   /**
-   * @param atRoot gets the whole cluster's digests of each stretch, on the committer
+   * @param atRoot gets the whole cluster's digests of each batch range, on the committer
    * @param done called when the lanes have run every batch
    */
   public Replay(
@@ -56,13 +56,14 @@ public final class Replay {
     this.atRoot = atRoot;
     this.done = done;
     last = rebuild.checkpoint();
-    waiting = new ArrayDeque<>(rebuild.stretches());
+    waiting = new ArrayDeque<>(rebuild.batchRanges());
     routing = context.layout.replayRouting(true);
     sifting = context.layout.replayRouting(false);
     groups = context.rebuiltGroups();
     ShuffleBackup all = context.localState.shuffleBackup();
     resend =
-        new ParcelResend(all.keepOnly(rebuild.keptRuns()), context.layout.rebuilt(), last.batch());
+        new ShuffleBufferResend(
+            all.keepOnly(rebuild.keptRuns()), context.layout.rebuilt(), last.batch());
     kept =
         all.openReplay(
             AttemptContext.numbers(groups),
@@ -72,25 +73,25 @@ public final class Replay {
     context.assign(groups, routing, true);
   }
 
-  /** Starts every stage and stretch that is ready. */
+  /** Starts every stage and batch range that is ready. */
   public void proceed() {
-    StretchRun before = null;
+    RangeRun before = null;
     long sizeBytes = 0;
-    for (StretchRun stretch : unconfirmed) {
-      stretch.maybeStartStage(before);
-      sizeBytes += stretch.sizeBytes();
-      before = stretch;
+    for (RangeRun batchRange : unconfirmed) {
+      batchRange.maybeStartStage(before);
+      sizeBytes += batchRange.sizeBytes();
+      before = batchRange;
     }
     if (!waiting.isEmpty()) {
       if (before == null
           || (before.hasReadSource()
-              && unconfirmed.size() < RecoveryTuning.STRETCHES_OPEN
+              && unconfirmed.size() < RecoveryTuning.BATCH_RANGES_OPEN
               && !context.isTooMuch(sizeBytes))) {
-        StretchRun next = start(waiting.remove());
+        RangeRun next = start(waiting.remove());
         unconfirmed.add(next);
         next.maybeStartStage(before);
       }
-    } else if (!computed && unconfirmed.stream().allMatch(StretchRun::isComputed)) {
+    } else if (!computed && unconfirmed.stream().allMatch(RangeRun::isComputed)) {
       computed = true;
       done.run();
     }
@@ -110,17 +111,17 @@ public final class Replay {
   }
 
   public void close() {
-    unconfirmed.forEach(StretchRun::release);
+    unconfirmed.forEach(RangeRun::release);
     unconfirmed.clear();
     resend.releaseThrough(Long.MAX_VALUE);
   }
 
-  private StretchRun start(AttemptStart.Stretch stretch) {
+  private RangeRun start(AttemptStart.BatchRange batchRange) {
     List<Step> steps = new ArrayList<>();
-    for (AttemptStart.Point after : stretch.batches()) {
+    for (AttemptStart.Point after : batchRange.batches()) {
       steps.add(context.step(after.batch(), context.carryAfter(last)));
       last = after;
     }
-    return new StretchRun(this, stretch, steps);
+    return new RangeRun(this, batchRange, steps);
   }
 }

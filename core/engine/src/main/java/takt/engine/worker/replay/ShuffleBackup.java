@@ -11,12 +11,12 @@ import java.util.stream.Stream;
 import takt.base.World;
 import takt.engine.log.Digests;
 import takt.engine.protocol.Control;
-import takt.runtime.Parcel;
 import takt.runtime.Routing;
+import takt.runtime.ShuffleBuffer;
 
 /**
- * The parcels that this worker's lanes have made since the checkpoint. With them, a lost worker's
- * key groups can be rebuilt while the survivors replay nothing.
+ * The shuffle buffers that this worker's lanes have made since the checkpoint. With them, a lost
+ * worker's key groups can be rebuilt while the survivors replay nothing.
  *
  * <p>They are useful only if they cover all batches since a checkpoint. At the cap the oldest go,
  * so the others still serve once a later checkpoint counts.
@@ -25,15 +25,19 @@ public final class ShuffleBackup {
   /**
    * What some key groups did in one batch.
    *
-   * @param parcels by the stage that made them
+   * @param shuffleBuffers by the stage that made them
    * @param setAside likewise
    */
-  public record Batch(List<List<Parcel>> parcels, List<List<Parcel>> setAside, Digests digests) {}
+  public record Batch(
+      List<List<ShuffleBuffer>> shuffleBuffers,
+      List<List<ShuffleBuffer>> setAside,
+      Digests digests) {}
 
   /** A {@link Batch} as it is kept. If nothing was set aside, that list is empty. */
-  record Held(List<KeptParcels> parcels, List<KeptParcels> setAside, Digests digests) {
-    Stream<KeptParcels> all() {
-      return Stream.concat(parcels.stream(), setAside.stream());
+  record Held(
+      List<KeptShuffleBuffers> shuffleBuffers, List<KeptShuffleBuffers> setAside, Digests digests) {
+    Stream<KeptShuffleBuffers> all() {
+      return Stream.concat(shuffleBuffers.stream(), setAside.stream());
     }
 
     long sizeBytes(int recordScale) {
@@ -82,7 +86,7 @@ public final class ShuffleBackup {
     return sizeBytes;
   }
 
-  /** The batch after which the parcels that a recovery could use begin. */
+  /** The batch after which the shuffle buffers that a recovery could use begin. */
   public long keptAfter() {
     return runs.stream()
         .filter(run -> run.confirmed && run.groups.length > 0)
@@ -116,7 +120,7 @@ public final class ShuffleBackup {
     dropThrough(run, number);
   }
 
-  /** Keeps a batch's parcels, if there is room. */
+  /** Keeps a batch's shuffle buffers, if there is room. */
   public void add(Run run, long number, Batch batch) {
     if (capBytes < 0 || number < run.firstBatch) {
       skip(run, number);
@@ -125,7 +129,9 @@ public final class ShuffleBackup {
     boolean splits = batch.setAside().stream().anyMatch(some -> !some.isEmpty());
     Held held =
         new Held(
-            hold(batch.parcels()), splits ? hold(batch.setAside()) : List.of(), batch.digests());
+            hold(batch.shuffleBuffers()),
+            splits ? hold(batch.setAside()) : List.of(),
+            batch.digests());
     run.batches.put(number, held);
     sizeBytes += held.sizeBytes(world.recordScale());
     while (sizeBytes > capBytes) {
@@ -140,8 +146,8 @@ public final class ShuffleBackup {
     }
   }
 
-  private List<KeptParcels> hold(List<List<Parcel>> byStage) {
-    return byStage.stream().map(some -> new KeptParcels(some, world.allocator())).toList();
+  private List<KeptShuffleBuffers> hold(List<List<ShuffleBuffer>> byStage) {
+    return byStage.stream().map(some -> new KeptShuffleBuffers(some, world.allocator())).toList();
   }
 
   /**
@@ -196,7 +202,7 @@ public final class ShuffleBackup {
   private void drop(Map<Long, Held> batches) {
     for (Held batch : batches.values()) {
       sizeBytes -= batch.sizeBytes(world.recordScale());
-      batch.all().forEach(KeptParcels::release);
+      batch.all().forEach(KeptShuffleBuffers::release);
     }
     batches.clear();
   }

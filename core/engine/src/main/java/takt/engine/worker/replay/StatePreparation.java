@@ -14,11 +14,11 @@ import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.FrameTransport;
-import takt.engine.shuffle.Parcels;
+import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.worker.batch.AttemptContext;
 import takt.engine.worker.checkpoint.CheckpointTaker;
 import takt.engine.worker.checkpoint.ChunkLists;
-import takt.runtime.Parcel;
+import takt.runtime.ShuffleBuffer;
 
 /**
  * Brings a worker's lanes to the state that an attempt starts from. It hands over the key groups
@@ -29,7 +29,7 @@ public final class StatePreparation {
   private final Consumer<Exception> onFailure;
 
   /** Handed-over state, which a taker may ask for again until the first batch is committed. */
-  private final List<Parcel> given = new ArrayList<>();
+  private final List<ShuffleBuffer> given = new ArrayList<>();
 
   private final CheckpointLoad load;
 
@@ -88,13 +88,13 @@ public final class StatePreparation {
   }
 
   public void release() {
-    Parcels.release(given);
+    ShuffleBuffers.release(given);
     given.clear();
   }
 
   /**
-   * Sends each taker its key groups in one frame. Its parcels are chunks of state, with the key
-   * group in the place of the lane.
+   * Sends each taker its key groups in one frame. Its shuffle buffers are chunks of state, with the
+   * key group in the place of the lane.
    */
   private void give() {
     Map<Integer, List<AttemptStart.Move>> byTaker =
@@ -105,7 +105,7 @@ public final class StatePreparation {
                     AttemptStart.Move::toSeat, TreeMap::new, Collectors.toList()));
     byTaker.forEach(
         (taker, moves) -> {
-          List<Parcel> chunks = new ArrayList<>();
+          List<ShuffleBuffer> chunks = new ArrayList<>();
           Runnable one = Countdown.of(moves.size(), () -> send(taker, chunks));
           for (AttemptStart.Move move : moves) {
             context.lanes.run(
@@ -118,13 +118,13 @@ public final class StatePreparation {
                   chunks.addAll(made);
                   one.run();
                 },
-                Parcels::release);
+                ShuffleBuffers::release);
           }
         });
   }
 
-  private void send(int taker, List<Parcel> chunks) {
-    long sizeBytes = Parcels.sizeBytes(chunks);
+  private void send(int taker, List<ShuffleBuffer> chunks) {
+    long sizeBytes = ShuffleBuffers.sizeBytes(chunks);
     if (sizeBytes > FrameTransport.MOST_BYTES) {
       onFailure.accept(new StateDroppedException(sizeBytes));
     } else {
@@ -162,7 +162,8 @@ public final class StatePreparation {
         arrived -> {
           arrived
               .frames()
-              .forEach(frame -> frame.parcels().forEach(chunk -> load.restore(chunk, () -> {})));
+              .forEach(
+                  frame -> frame.shuffleBuffers().forEach(chunk -> load.restore(chunk, () -> {})));
           done.run();
         });
   }

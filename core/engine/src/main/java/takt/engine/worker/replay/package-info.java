@@ -1,4 +1,4 @@
-/** Rebuilds lost key groups from a checkpoint and from kept parcels. */
+/** Rebuilds lost key groups from a checkpoint and from kept shuffle buffers. */
 @NullMarked
 package takt.engine.worker.replay;
 

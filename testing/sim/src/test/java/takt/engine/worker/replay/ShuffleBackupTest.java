@@ -6,21 +6,23 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import takt.engine.log.Digests;
-import takt.runtime.Parcel;
 import takt.runtime.Routing;
+import takt.runtime.ShuffleBuffer;
 import takt.simworld.Simulation;
 
 class ShuffleBackupTest {
   /** A second twin hears of a checkpoint only when it counts. */
   @Test
-  void afterAnOverflowTheNewestParcelsServeTheNextCheckpoint() {
+  void afterAnOverflowTheNewestShuffleBuffersServeTheNextCheckpoint() {
     ShuffleBackup backup = new ShuffleBackup(105_000, new Simulation(1).addMachine("w").start());
     ShuffleBackup.Run run = backup.openLive(new int[] {0}, new Routing(new int[] {0}, 1), 0);
 
     for (int batch = 0; batch < 14; batch++) {
-      Parcel parcel = new Parcel(0, Unpooled.wrappedBuffer(new byte[10_000]));
+      ShuffleBuffer shuffleBuffer = new ShuffleBuffer(0, Unpooled.wrappedBuffer(new byte[10_000]));
       backup.add(
-          run, batch, new ShuffleBackup.Batch(List.of(List.of(parcel)), List.of(), Digests.NONE));
+          run,
+          batch,
+          new ShuffleBackup.Batch(List.of(List.of(shuffleBuffer)), List.of(), Digests.NONE));
       assertThat(backup.sizeBytes()).isLessThanOrEqualTo(105_000);
     }
     assertThat(backup.keptAfter()).isEqualTo(3);

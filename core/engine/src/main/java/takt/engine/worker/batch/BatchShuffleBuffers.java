@@ -1,0 +1,70 @@
+package takt.engine.worker.batch;
+
+import java.util.ArrayList;
+import java.util.List;
+import takt.engine.log.Digests;
+import takt.engine.worker.replay.ShuffleBackup;
+import takt.runtime.ShuffleBuffer;
+import takt.runtime.StageResult;
+
+/**
+ * The shuffle buffers and digests of one batch on this worker. What its own key groups made is held
+ * apart from what it made as a helper with other workers' hot keys, and only the former is kept for
+ * a recovery. The owners of split keys keep nothing of the batch, so every recovery replays them,
+ * and that repeats the helpers' work.
+ */
+public final class BatchShuffleBuffers {
+  /** One stage's results. */
+  private static final class Stage {
+    final List<ShuffleBuffer> shuffleBuffers = new ArrayList<>();
+    final List<ShuffleBuffer> setAside = new ArrayList<>();
+    final List<ShuffleBuffer> handedOut = new ArrayList<>();
+    long work;
+
+    void add(StageResult result) {
+      shuffleBuffers.addAll(result.shuffleBuffers());
+      setAside.addAll(result.setAside());
+      handedOut.addAll(result.handedOut());
+      work += result.workDigest();
+    }
+  }
+
+  private final List<Stage> own = new ArrayList<>();
+  private final List<Stage> helped = new ArrayList<>();
+  private long inputDigest;
+
+  public BatchShuffleBuffers(int stages) {
+    for (int stage = 0; stage < stages; stage++) {
+      own.add(new Stage());
+      helped.add(new Stage());
+    }
+  }
+
+  public void add(int stage, boolean secondRound, StageResult result) {
+    (secondRound ? helped : own).get(stage).add(result);
+    inputDigest += result.inputDigest();
+  }
+
+  public Digests digests() {
+    return ownDigests().plus(new Digests(0, work(helped)));
+  }
+
+  boolean canBeKept() {
+    return own.stream().allMatch(stage -> stage.handedOut.isEmpty());
+  }
+
+  ShuffleBackup.Batch toKeep() {
+    return new ShuffleBackup.Batch(
+        own.stream().map(stage -> stage.shuffleBuffers).toList(),
+        own.stream().map(stage -> stage.setAside).toList(),
+        ownDigests());
+  }
+
+  private Digests ownDigests() {
+    return new Digests(inputDigest, work(own));
+  }
+
+  private static long[] work(List<Stage> stages) {
+    return stages.stream().mapToLong(stage -> stage.work).toArray();
+  }
+}
