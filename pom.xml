@@ -129,7 +129,7 @@
   <profiles>
     <!-- Runs the same tests, but the slow suites at the same time and not one after another. It is off
          because it gains nothing without -T and cores to spare, and because "-pl connectors/kafka" then runs no test.
-         Turn it on for a full run, as .ci/run does. See journal/build-time.md. -->
+         Turn it on for a full run, as .ci/run does. See journal/measurements/build-time.md. -->
     <profile>
       <id>side-by-side</id>
       <modules><module>testing/suites</module></modules>

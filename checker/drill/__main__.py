@@ -34,7 +34,7 @@ def parse() -> argparse.Namespace:
     add("--weed", default=shutil.which("weed"), help="SeaweedFS's program, for the archives; by default from PATH")
     add("--at-once", type=int, default=1, help="how many scenes; each takes 2 to 4 cores and 4 GB")
     # Gains a verdict on the answers where cores are crowded; nothing was measured. Off because it
-    # excuses lateness. Turn it on if other work shares the cores. See journal/outside-check.md.
+    # excuses lateness. Turn it on if other work shares the cores. See journal/measurements/outside-check.md.
     add("--busy-machine", action="store_true", help="report latency, but do not fail on it")
     options = parser.parse_args()
     known = {*SCENES, *(drill.__name__ for scene in SCENES.values() for drill in scene.drills)}

@@ -47,17 +47,17 @@ def parse() -> argparse.Namespace:
     add("--timestamps", choices=("brokers", "producers"), help="of the input topic; by default Takt chooses")
     add("--weed", default=shutil.which("weed"), help="SeaweedFS's program, for the archive; by default from PATH")
     # Gains a run without SeaweedFS, and about two minutes. Off because no cluster is then lost. Turn
-    # it on where SeaweedFS cannot be had. See journal/outside-check-of-the-gateway.md.
+    # it on where SeaweedFS cannot be had. See journal/measurements/outside-check-of-the-gateway.md.
     add("--no-archive", action="store_true", help="leave out the archive, and the loss of the cluster")
     # Gains state on disk, cut links, a rolling restart and more rounds. Off because it takes over half an hour.
-    # Turn it on before a release. See journal/outside-check-of-the-gateway.md.
+    # Turn it on before a release. See journal/measurements/outside-check-of-the-gateway.md.
     add("--together", type=int, nargs="?", const=25, metavar="MINUTES",
         help="add histories beyond memory, cut links and a rolling restart, and strike for at least that long (25)")
     # Gains a third of the rounds, of which one took 55 s on three cores. Off because it strikes no
-    # role alone. Turn it on with under six cores. See journal/outside-check.md.
+    # role alone. Turn it on with under six cores. See journal/measurements/outside-check.md.
     add("--short", action="store_true", help="a third of the rounds, each on all roles at once")
     # Gains a verdict on the answers where cores are crowded; nothing was measured. Off because it
-    # excuses lateness. Turn it on if other work shares the cores. See journal/outside-check.md.
+    # excuses lateness. Turn it on if other work shares the cores. See journal/measurements/outside-check.md.
     add("--busy-machine", action="store_true", help="report latency and catch-up, but do not fail on them")
     # Gains a passed run's record and logs. Off to free the disk; their size was not measured. Turn
     # it on to study a run. No journal entry covers it.

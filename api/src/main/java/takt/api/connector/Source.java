@@ -51,7 +51,7 @@ public interface Source extends Closeable {
    *
    * <p>With twins a killed or frozen worker made no batch late, against 0.6 to 1.9 s of catch-up.
    * It is off because twins that cut differently disagree. Turn it on if cuts follow from the log
-   * alone. See journal/quicker-recovery.md.
+   * alone. See journal/decisions/quicker-recovery.md.
    */
   default boolean cutsRepeatably() {
     return false;

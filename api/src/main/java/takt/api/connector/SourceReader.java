@@ -30,7 +30,7 @@ public interface SourceReader extends Closeable {
    *
    * <p>That saves a recovery; the gain was not measured. It is off because a worker that cannot
    * reach the log must be left out. Turn it on only during a wait that has a bound, or that every
-   * worker would share. See journal/W16-faults-move-records.md.
+   * worker would share. See journal/bugs/W16-faults-move-records.md.
    */
   default boolean isPatient() {
     return false;

@@ -56,7 +56,8 @@ public final class SettingsOptions {
 
   // Gains memory: 8 workers took 8.7 GB against 11.2 at 4 million events a second. Off because a
   // lost worker then costs more: catch-up took 4.9 s against 4.1 at the median, and 11.6 s against
-  // 8.7 at worst. Turn it on if workers are short of memory. See journal/recovery.md, whose runs
+  // 8.7 at worst. Turn it on if workers are short of memory. See journal/decisions/recovery.md,
+  // whose runs
   // were on a crowded machine.
   @Option(
       names = "--full-recovery",

@@ -22,7 +22,8 @@ import takt.runtime.RowReader;
  * and the infinities are strings, since JSON has no numbers for them.
  *
  * <p>The bytes are those of Jackson's generator, and must stay so, since a sink may hold half of a
- * batch. They are written straight from the columns (journal/json-path.md). For one thread.
+ * batch. They are written straight from the columns (journal/decisions/json-path.md). For one
+ * thread.
  */
 public final class JsonText {
   /** The digits of the least long, and its sign. */

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Bounds the answers that this process's Kafka clients take. They believe any four bytes as an
  * answer's size and allocate that much at once: 352 MB for a TLS alert, and 1.2 GB for "HTTP". They
  * have no setting for it, so the one class in which all of them read a size is changed as it is
- * loaded. See journal/N243-plain-clients-meet-tls.md.
+ * loaded. See journal/bugs/N243-plain-clients-meet-tls.md.
  */
 public final class AnswerLimit {
   private static final Logger LOG = LoggerFactory.getLogger(AnswerLimit.class);

@@ -98,8 +98,8 @@ public record KafkaAddress(String bootstrap, String topic, Map<String, String> o
    * The settings whose risk the user accepts. Accepting one gains the use of a topic as it is, and
    * without fsync about 3 ms of a sink's round of 12; other gains were not measured. None is
    * accepted by default, because each can lose or repeat acknowledged records. Accept one if the
-   * topic cannot be changed and that loss can be borne. See journal/kafka-brokers.md and
-   * journal/kafka-publishing.md.
+   * topic cannot be changed and that loss can be borne. See journal/decisions/kafka-brokers.md and
+   * journal/decisions/kafka-publishing.md.
    */
   public Set<String> accepted() {
     return Set.copyOf(

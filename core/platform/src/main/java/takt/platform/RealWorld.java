@@ -44,7 +44,7 @@ public final class RealWorld implements World, AutoCloseable {
   static {
     // Netty's leak detection gains a report of each sampled buffer that is never freed. Off because
     // it takes stack traces on the way of every batch; that cost was not measured. Turn it on with
-    // this property if a node's direct memory grows. See journal/libraries.md.
+    // this property if a node's direct memory grows. See journal/decisions/libraries.md.
     if (System.getProperty("io.netty.leakDetection.level") == null) {
       ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     }

@@ -119,7 +119,8 @@ final class BrokerSettings {
     set("transaction.state.log.num.partitions", 3);
     set("group.initial.rebalance.delay.ms", 0);
     // Each append holds a thread while it waits for its log's earlier fsyncs. All workers append
-    // their cuts at once, which would take all of the usual 8. See journal/kafka-rounds.md.
+    // their cuts at once, which would take all of the usual 8. See
+    // journal/decisions/kafka-rounds.md.
     set("num.io.threads", 32);
     // A fetcher fsyncs its partitions one after the other, and starts only once it has one.
     set("num.replica.fetchers", 12);

@@ -44,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 // -Dtakt.slow=true gains fault tests on real brokers' files. Off because they would lengthen every
 // build; their time was not measured. Turn it on after a change to the broker or to Kafka's
-// version. See journal/kafka-brokers.md.
+// version. See journal/decisions/kafka-brokers.md.
 @Timeout(300)
 class DurabilityTest {
   private static final String TOPIC = "input";

@@ -2,8 +2,8 @@ package takt.simworld;
 
 /**
  * The CPU time of each thing that a node does, on a core of the usual speed. Bytes, records and
- * rows are real ones; see {@link Scale}. journal/simulator-costs.md has the measurements, and holds
- * the model to them.
+ * rows are real ones; see {@link Scale}. journal/measurements/simulator-costs.md has the
+ * measurements, and holds the model to them.
  *
  * @param packetNanos at each end; a message that shares its packet takes a tenth
  * @param wireByteNanos at each end
@@ -38,7 +38,7 @@ public record Costs(
   /** Rented VMs with TLS, whose network is tunnelled through their own cores. */
   public static final Costs RENTED =
       of(
-          // Fitted to two earlier runs on 600 VMs; see journal/shuffle-routing.md.
+          // Fitted to two earlier runs on 600 VMs; see journal/decisions/shuffle-routing.md.
           200_000,
           // Fitted, and on the low side: 600 VMs then manage 13 million a second, where 8 to 13
           // were measured.

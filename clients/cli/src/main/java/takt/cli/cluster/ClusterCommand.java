@@ -59,7 +59,7 @@ public final class ClusterCommand {
     // Gains encryption, and brokers that serve the machine's other users. Off because a local
     // cluster stays on loopback, where plain Kafka clients need no keys and messages of 32 KB move
     // at 3.1 GB/s against 1.7. Turn it on to try clients or to measure as on many machines. See
-    // journal/network.md and journal/G2-brokers-open-to-other-users.md.
+    // journal/decisions/network.md and journal/bugs/G2-brokers-open-to-other-users.md.
     @Option(names = "--tls", description = "Encrypts, as a cluster on many machines does.")
     boolean tls;
 
@@ -120,7 +120,8 @@ public final class ClusterCommand {
 
     // Gains speed: on loopback, messages of 32 KB moved at 3.1 GB/s against 1.7. The gain for a
     // whole job was not measured. Off because anyone on the network could read and change the
-    // traffic. Turn it on only if the network itself prevents that. See journal/network.md.
+    // traffic. Turn it on only if the network itself prevents that. See
+    // journal/decisions/network.md.
     @Option(names = "--no-tls", description = "Leaves traffic open to whoever is on the network.")
     boolean noTls;
 

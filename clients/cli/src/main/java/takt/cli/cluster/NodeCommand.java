@@ -68,7 +68,7 @@ public final class NodeCommand {
 
     // Gains health checks for any role; its cost was not measured. Off because the port needs no
     // secret, and nodes on one machine would collide on it. Turn it on for a supervisor or a load
-    // balancer. See journal/G3-health-checks.md.
+    // balancer. See journal/bugs/G3-health-checks.md.
     @Option(
         names = "--health",
         paramLabel = "HOST[:PORT]",
@@ -137,7 +137,7 @@ public final class NodeCommand {
     // Gains a first job that is on time: a cold cluster of 600 was late for 7 s, by up to 2.8 s.
     // Off on one machine until a heavy job comes, because its nodes share the cores and a
     // rehearsing worker holds about 450 MB. Turn it on there if each node has cores of its own. See
-    // journal/warm-up.md.
+    // journal/decisions/warm-up.md.
     @Option(
         names = "--rehearse",
         arity = "1",
@@ -309,7 +309,7 @@ public final class NodeCommand {
 
     // Gains a start while another broker is down; there is no figure, since that wait has no end.
     // Off because the missing broker may have acknowledged records that this disk lacks. Turn it on
-    // for one start, if that broker is gone for good. See journal/kafka-brokers.md.
+    // for one start, if that broker is gone for good. See journal/decisions/kafka-brokers.md.
     @Option(names = "--without-missing", description = "Does not wait for brokers that are gone.")
     boolean withoutMissing;
 

@@ -10,7 +10,7 @@ final class CsvOptions {
   // Gains CSV of an output that would otherwise stop at such a null; there is no figure. Off
   // because
   // most readers skip a blank line, and so lose the row. Turn it on for one that does not. See
-  // journal/N129-null-in-one-column.md.
+  // journal/bugs/N129-null-in-one-column.md.
   @Option(
       names = "--blank-nulls",
       order = 6,

@@ -16,7 +16,7 @@ public final class RetireCommand extends ClientCommand {
 
   // Gains a way on without a worker that never returns; there is no figure, since the wait for it
   // has no end. Off because that worker may have a block's last copy. Turn it on once its disk is
-  // gone for good. See journal/L9-retire.md.
+  // gone for good. See journal/bugs/L9-retire.md.
   @Option(
       names = "--force",
       description =

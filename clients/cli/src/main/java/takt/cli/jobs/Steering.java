@@ -63,7 +63,7 @@ public final class Steering {
   public static final class Resume extends JobCommand {
     // Gains a way on for a job whose replay differs; there is no figure, since the job otherwise
     // stays failed. Off because later rows may disagree with committed ones. Turn it on only if the
-    // code or input cannot be put back as it was. See journal/E17-accepted-replay.md.
+    // code or input cannot be put back as it was. See journal/bugs/E17-accepted-replay.md.
     @Option(
         names = "--accept-replay",
         description =

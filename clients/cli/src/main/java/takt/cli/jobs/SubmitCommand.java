@@ -64,7 +64,7 @@ public final class SubmitCommand extends JobCommand {
   List<String> outputOrder = new ArrayList<>();
 
   // Gains a job that outlives its cluster. Off because it needs a bucket. Turn it on for any job
-  // whose state matters. See journal/archive.md.
+  // whose state matters. See journal/decisions/archive.md.
   @Option(
       names = "--archive",
       paramLabel = "s3://BUCKET/PREFIX",

@@ -100,7 +100,8 @@ public final class BenchCommand extends TrialCommand {
   @Nullable String jobName;
 
   // Gains a rate of rows beyond one machine's link and cores. Off because each shard needs a
-  // process. Turn it on when a lone reader falls behind. See journal/readers-that-share.md.
+  // process. Turn it on when a lone reader falls behind. See
+  // journal/decisions/readers-that-share.md.
   @Option(
       names = "--shard",
       paramLabel = "I/N",
@@ -116,7 +117,8 @@ public final class BenchCommand extends TrialCommand {
   List<Long> faultsAtMs = new ArrayList<>();
 
   // Gains the cost of scheduling alone, and speeds nothing up. Off because it replaces the fraud
-  // job and its latency. Turn it on after a change to planning. See journal/group-size.md.
+  // job and its latency. Turn it on after a change to planning. See
+  // journal/decisions/group-size.md.
   @Option(
       names = "--scheduling",
       description =
@@ -125,7 +127,7 @@ public final class BenchCommand extends TrialCommand {
 
   // Gains a figure for 600 workers on one machine of 8 cores; what it saves was not measured. Off
   // because stand-ins do no work. Turn it on for more workers than the machine can run. See
-  // journal/group-size.md.
+  // journal/decisions/group-size.md.
   @Option(
       names = "--stand-ins",
       description = "With --scheduling: the workers are stand-ins in this process, and do no work.")

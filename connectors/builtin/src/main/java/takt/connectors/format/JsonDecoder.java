@@ -6,7 +6,8 @@ import takt.api.connector.Decoder;
 
 /**
  * Decodes one JSON object. Keys that the record class lacks are ignored, unless all are. A sound
- * record is read straight from its bytes, and any other goes to the parser (journal/json-path.md).
+ * record is read straight from its bytes, and any other goes to the parser
+ * (journal/decisions/json-path.md).
  */
 final class JsonDecoder<T> implements Decoder<T> {
   private final Class<T> type;

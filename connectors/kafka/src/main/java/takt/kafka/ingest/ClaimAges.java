@@ -8,7 +8,7 @@ import takt.kafka.ingest.ClaimEntry.Tick;
 
 /**
  * Knows how old the entries of a {@link ClaimLog} are at least, by its {@link Tick}s. No time of
- * day counts, and no two machines' clocks are compared. See journal/R4-A3-keys-forgotten.md.
+ * day counts, and no two machines' clocks are compared. See journal/bugs/R4-A3-keys-forgotten.md.
  */
 final class ClaimAges {
   static final Duration KEPT = Duration.ofHours(12);

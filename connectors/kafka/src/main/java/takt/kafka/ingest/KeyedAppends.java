@@ -37,7 +37,8 @@ import takt.kafka.ingest.ClaimedPieces.Load;
 final class KeyedAppends implements Closeable {
   /**
    * Rounds begin at least this far apart, and twice as far while one is under way. Each append is
-   * an fsync on every copy, so more rounds make all of them slower; see journal/decide.md.
+   * an fsync on every copy, so more rounds make all of them slower; see
+   * journal/decisions/decide.md.
    */
   private static final long ROUND_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 

@@ -13,7 +13,7 @@ import takt.kafka.Topics;
  * An empty topic whose name has the id of an input's {@link ClaimTopic}. It tells one that has been
  * deleted from one that was never needed. While it names a topic that is gone, a repeat would look
  * like a new request, so none is taken. An operator accepts that risk by deleting it. See
- * journal/N840-deleted-keys.md.
+ * journal/bugs/N840-deleted-keys.md.
  */
 final class KeysTrace {
   private static final String ACL =

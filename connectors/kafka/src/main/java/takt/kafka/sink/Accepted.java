@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * What an operator has accepted of a sink, with {@code takt reconnect}. Each option gains a way on
  * for a sink that has stopped; there is no figure, since it otherwise stays so. All are off because
  * they give up exactly once for the rows that they name. Give one when the sink names it and those
- * rows may be missing or repeated. See journal/L12-lost-sink-rows.md and
- * journal/C7-deleted-before-checked.md.
+ * rows may be missing or repeated. See journal/bugs/L12-lost-sink-rows.md and
+ * journal/bugs/C7-deleted-before-checked.md.
  *
  * @param lossBefore the batch before which lost rows may be left out
  * @param producerIds one for each time that a loss was accepted; see {@link Writers}

@@ -44,7 +44,8 @@ public final class KafkaSinkProvider implements RestorableLogs.Provider, TendedS
   /**
    * Lets a job go on in a sink of which its export has no account. There is no figure, since the
    * submit is otherwise refused. It is off because most losses of the exported job's rows then go
-   * unnoticed. Give it if the job cannot be exported again. See journal/K11-unchecked-sinks.md.
+   * unnoticed. Give it if the job cannot be exported again. See
+   * journal/bugs/K11-unchecked-sinks.md.
    */
   private static final String UNCHECKED = "unchecked_export";
 

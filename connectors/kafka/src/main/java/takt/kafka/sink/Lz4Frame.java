@@ -8,8 +8,8 @@ import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /**
  * Writes the same frame as Kafka's own lz4 stream, but with buffers that its thread keeps. Kafka's
- * takes 128 KiB of new ones for each record batch, however small (journal/json-path.md). A thread
- * has one open at a time.
+ * takes 128 KiB of new ones for each record batch, however small (journal/decisions/json-path.md).
+ * A thread has one open at a time.
  */
 final class Lz4Frame extends OutputStream {
   private static final int BLOCK_BYTES = 64 << 10;

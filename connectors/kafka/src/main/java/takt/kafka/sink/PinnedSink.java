@@ -96,7 +96,7 @@ record PinnedSink(
    * where the strict sink stayed 18 s behind. It is off because a consumer may then see a batch's
    * rows before an earlier one's. Turn it on if a write takes about as long as a batch, and
    * consumers need order only by key, or follow the list of whole batches. See
-   * journal/order-by-partition.md.
+   * journal/decisions/order-by-partition.md.
    */
   private static @Nullable Boolean ordersByPartition(KafkaAddress address) {
     String order = address.option("order").orElse("batch");

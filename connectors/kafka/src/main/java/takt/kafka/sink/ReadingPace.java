@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Knows who waits for a {@link GapWatch}, which then reads at full speed. A stop waits for all of a
  * reading. Rows wait only for its beginning, since each broker's restart would otherwise halt a
- * large sink for hours. See journal/R4-D9-rows-behind-a-gap.md. Guarded by its watch.
+ * large sink for hours. See journal/bugs/R4-D9-rows-behind-a-gap.md. Guarded by its watch.
  */
 final class ReadingPace {
   /**

@@ -35,7 +35,7 @@ public final class SinkHistory {
   /**
    * Lets a job fill topics that another fills too. There is no figure, since the request is
    * otherwise refused. It is off because each record may then get two rows. Give it if the jobs'
-   * rows belong together. See journal/R5-X1-jobs-on-one-sink.md.
+   * rows belong together. See journal/bugs/R5-X1-jobs-on-one-sink.md.
    */
   private static final String SHARED = "shared_topic";
 

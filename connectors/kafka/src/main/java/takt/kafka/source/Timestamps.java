@@ -17,7 +17,7 @@ public enum Timestamps {
   /**
    * A record bears the time that its producer gave it, so history is cut as it happened. A submit
    * does not choose it by default, since a frozen broker then stops the job for 35 s instead of a
-   * few. Choose it for a topic that gets history. See journal/K6-the-brokers-clock.md.
+   * few. Choose it for a topic that gets history. See journal/bugs/K6-the-brokers-clock.md.
    */
   PRODUCERS("CreateTime");
 

@@ -41,7 +41,7 @@ public final class TopicIngest implements Closeable {
    * For {@code accept=}: HTTP requests need no Idempotency-Key. That gains a round of replication a
    * request. Off because a request that is sent again, as after a timeout, is then stored twice.
    * Turn it on if clients never send again, or the job drops repeats itself. See
-   * journal/W15-resend-without-key.md.
+   * journal/bugs/W15-resend-without-key.md.
    */
   public static final String KEYLESS = "requests_without_key";
 

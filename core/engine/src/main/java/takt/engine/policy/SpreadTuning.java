@@ -10,7 +10,7 @@ public final class SpreadTuning {
 
   /**
    * A light job's workers on a crowded machine. Each sends to all others, so their cost grows with
-   * the square of their number. journal/need-and-room.md has the measurements.
+   * the square of their number. journal/decisions/need-and-room.md has the measurements.
    */
   public static final int SHARE_OF_A_CROWD = 8;
 
@@ -56,7 +56,7 @@ public final class SpreadTuning {
   /**
    * What it goes over in one iteration at first, which takes about 10 ms. Each further worker must
    * compile the job for itself, and leaving it out later costs a pause. See
-   * journal/N660-refit-began-too-wide.md.
+   * journal/bugs/N660-refit-began-too-wide.md.
    */
   public static final long ITERATED_RECORDS_A_LANE = 20_000;
 

@@ -29,7 +29,7 @@ record SinkSeam(Export from, String name, boolean acceptsUnchecked, boolean isSt
   /**
    * Lets a job from an export fill a sink that does not know its writer. There is no figure, since
    * the submit is otherwise refused. It is off because two such jobs could then both write. Give it
-   * if no other job will go on from the export. See journal/K10-a-sink-stores-its-writer.md.
+   * if no other job will go on from the export. See journal/bugs/K10-a-sink-stores-its-writer.md.
    */
   private static final String ACCEPTANCE = "accept=unchecked_export";
 

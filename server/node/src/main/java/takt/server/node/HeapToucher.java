@@ -8,7 +8,7 @@ import takt.platform.Daemons;
 /**
  * Touches the old generation's part of a new worker's heap, until a job comes. A virtual machine
  * takes up to 3 ms to supply a megabyte. The collector would wait for that within its pauses, as it
- * moves growing state there. See journal/large-workers.md.
+ * moves growing state there. See journal/measurements/large-workers.md.
  */
 final class HeapToucher {
   /** Fills four of the collector's regions, so it never lies among young objects. */

@@ -61,7 +61,7 @@ public final class CutTopic implements Closeable {
    * @param acceptsOtherAnswers see {@link OwnershipLog#acceptsOtherAnswers}. It gains a way on in
    *     the same sink. It is off because callers may have other rows of that batch. A reconnect
    *     turns it on, if the original job is known to have been stuck too. See
-   *     journal/N723-fence-in-the-cuts.md.
+   *     journal/bugs/N723-fence-in-the-cuts.md.
    * @param topicId the job uses no other topic of that name. Null before version 6, and for a
    *     range, which has it in {@link TopicRange#cuts}.
    */
@@ -161,7 +161,7 @@ public final class CutTopic implements Closeable {
    * How many logs a new topic gets. Each process appends to every log that it needs, so few logs
    * suit a few workers. A log takes its appends one after another, so hundreds of workers need
    * many. The number of brokers is the best guide to the number of workers. See
-   * journal/broker-rounds.md.
+   * journal/measurements/broker-rounds.md.
    */
   static int usualLogs(Topics topics, int partitions) throws IOException {
     int brokers = topics.brokers().size();

@@ -157,7 +157,7 @@ public final class CutTopicSetup {
    * Null for {@code cuts=none}. That gains a job that writes no cuts to any brokers, and some
    * latency: 10 to 12 ms on brokers that fsync, and 1 to 3 ms on others. Off because a backfill or
    * a second job may then make other batches. Turn it on if no brokers can take the cuts and no job
-   * need agree with this one. See journal/kafka-cuts.md.
+   * need agree with this one. See journal/decisions/kafka-cuts.md.
    */
   static @Nullable KafkaConnection brokers(KafkaAddress address) {
     Optional<String> elsewhere = address.option("cuts");

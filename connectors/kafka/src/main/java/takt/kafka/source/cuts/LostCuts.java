@@ -31,7 +31,7 @@ public final class LostCuts {
   /**
    * For {@code accept=}. It gains a job over input whose cuts are gone; there is no figure, since
    * the job is otherwise refused. Off because late records may land in other batches than in the
-   * earlier job. Turn it on if the two need not agree. See journal/W10-jobs-on-one-topic.md.
+   * earlier job. Turn it on if the two need not agree. See journal/bugs/W10-jobs-on-one-topic.md.
    */
   public static final String RISK = "lost_cuts";
 

@@ -10,7 +10,7 @@ package takt.kafka.source.ends;
 public final class Grace {
   public static final long DEFAULT_MS = 50;
 
-  /** Where brokers tick. See journal/kafka-rounds.md. */
+  /** Where brokers tick. See journal/decisions/kafka-rounds.md. */
   public static final long SHORT_MS = 5;
 
   /**

@@ -13,7 +13,7 @@ public final class OffsetGaps {
   /**
    * Lets a job read Redpanda's transactions, or a topic that was once compacted. It is off because
    * records that every copy has lost are then passed over too. Turn it on for such a topic. See
-   * journal/K13-gaps-in-offsets.md.
+   * journal/bugs/K13-gaps-in-offsets.md.
    */
   public static final String RISK = "offset_gaps";
 

@@ -20,7 +20,7 @@ public record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<S
    * For {@code accept=}. It gains a job on a mirror that lacks or repeats records, or may have
    * aborted ones; there is no figure, since the job is otherwise refused. Off because records may
    * then be missed or scored twice. Turn it on if there is no better mirror, or if you know what
-   * Takt cannot check. See journal/N616-mirror-with-other-records.md.
+   * Takt cannot check. See journal/bugs/N616-mirror-with-other-records.md.
    */
   public static final String RISK = "inexact_mirror";
 
@@ -28,7 +28,7 @@ public record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<S
    * For {@code accept=}, as is the next. Each gains a job with its state where the submit is
    * otherwise refused. Off because a request could be stored twice, or a skipped record scored.
    * Turn it on once you know that neither can happen. See
-   * journal/R5-A17-restores-prove-or-refuse.md.
+   * journal/bugs/R5-A17-restores-prove-or-refuse.md.
    */
   public static final String LOST_KEYS = "lost_keys";
 

@@ -45,13 +45,14 @@ public record TopicReading(
   /**
    * For {@code accept=}. It gains a job from an export that reads its topic in another way; there
    * is no figure, since the job is otherwise refused. Off because the job may then give other
-   * output. Turn it on for a change that you mean. See journal/N170-export-with-another-decoder.md.
+   * output. Turn it on for a change that you mean. See
+   * journal/bugs/N170-export-with-another-decoder.md.
    */
   static final String OTHER = "other_reading";
 
   /**
    * Likewise, for a job from an export that lacks what the checks need. Turn it on once you have
-   * made sure that the job is given as it was. See journal/K11-unchecked-exports.md.
+   * made sure that the job is given as it was. See journal/bugs/K11-unchecked-exports.md.
    */
   static final String UNCHECKED = "unchecked_export";
 

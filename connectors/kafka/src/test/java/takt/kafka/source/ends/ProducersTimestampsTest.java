@@ -13,7 +13,8 @@ import takt.kafka.source.ReaderRun;
 import takt.testsupport.KnownBug;
 
 /**
- * What a log with its producers' timestamps cannot tell. See journal/R4-W16-what-no-log-tells.md.
+ * What a log with its producers' timestamps cannot tell. See
+ * journal/bugs/R4-W16-what-no-log-tells.md.
  */
 @Timeout(120)
 class ProducersTimestampsTest {

@@ -1,0 +1,66 @@
+# The outside check with everything together
+
+## The problem
+
+`checker/check --together` had never run in full, and it cut no links. Nothing judged P76 and P77. **It has still not run to its end:** both tries broke off at `retire`.
+
+## Cutting links
+
+| option | why, or why not |
+| --- | --- |
+| Rules by port, on the loopback of `cluster up` | Not built. A node's new connections would get past them. |
+| A host for each node, without TLS | Tried. A broker off loopback refuses to start. |
+| A host for each node, with TLS, as in the drills | Chosen. It costs cores: a round on four roles took about 80 s on ten, and 50 s on loopback. |
+
+## Runs
+
+The machine had 32 cores and load averages of 100 to 280. The check's own cores were full, so **the times say little of a cluster with room.**
+
+| run | build | cores | seed | result |
+| --- | --- | --- | --- | --- |
+| `--together`, without cuts | 1c4e521e | 10 | 652554 | **Failed after 31 minutes, with no verdict on the answers.** [N900](../bugs/N900-failed-before-state-gave-way.md) and [N901](../bugs/N901-slow-retirement.md). Builds, drills and for 7 minutes the next run shared its cores. |
+| `--together 1 --short`, at a tenth of the rates | 1c4e521e | the same 10 | 276804 | **No verdict.** It ended at N902 before its storm. |
+| `--together`, with cuts | 365b128d | 10 | 883323 | **Failed after 40 minutes, with no verdict on the answers.** N900 and N901 again. I had blamed the first run's neighbours, but this had only one small drill and some tests, long before. I resumed the job by hand. It took 41 GB by then. |
+| `--short --twin on` | 365b128d | 8, shared | 500537 | **Headings 1, 3 and 5 broken;** see below. No row was wrong, and no acknowledged record lost. 6 and 7 were kept, so N723's fix held. 61 minutes. |
+| `--together 1 --short`, at a fifth of the fraud jobs' rates, with only the five cuts for its storm and one timed cut | 81bd37da | 10 | 865519 | **Heading 5 broken:** a p99 of 737 ms, and catch-ups of 12 s after a cut and 58 s after SIGTERM. All else was kept through 22 rounds, with the rolling restart, both heirs and 405 MB of state on disk. 27 minutes. |
+| `forms -k Release`, now with 721f7938 | 365b128d | 3, shared | | 10 of 12 passed. In one, `kcat` got no metadata from the brokers in time, which I did not trace; it passed in one repeat. The other was my mistake: it expected a refusal of 721f7938's export, whose sink can be checked. With that mended, it passed. |
+| `drills take-over`, from 721f7938 | 81bd37da | 3 | 155289 | Kept. |
+
+`checker/check --made-by` was not run for any release.
+
+A run that broke off judged nothing. So a failed job or a slow retirement is now a breach of heading 5, and the run goes on. No real run has met that path yet.
+
+### The breaches of the run with twins
+
+- **19,342 records were in the input twice.** I classed all of them. Each is from the producer with one request in flight, which took new epochs as other records passed librdkafka's limit of 5 minutes. That is [E7](../bugs/E7-librdkafka-repeats.md), which the guarantees admit.
+- **N904: an upgrade had not ended after 600 s.** The job with an archive stood still for over nine minutes, through several faults, and mostly waited for its sink to catch up. It then went on. The build lacked N940's fix, and I do not know whether that helps.
+- **N903: a worker ended 13 s after SIGTERM, with status 0, and one job rebuilt 94 key groups for its loss.** The leader had been killed in the handover, and that job's sink was minutes behind. It is not traced.
+- Kafka to Kafka had a p99 of 56 s before the first fault, and catch-ups took up to 164 s. Other work had about three of the eight cores. It is not traced, so a fault of twins on few cores is not ruled out.
+
+### N902
+
+On starved cores, `takt status` said that the metastore had no majority while jobs committed. By reading: it gives the members 1.5 s, in which its own cold JVM must also connect, and then waits only half a second more for the jobs.
+The check now asks up to five times, since a fault would otherwise miss its leader.
+
+## Archives and mirrors
+
+| drill | seed | result |
+| --- | --- | --- |
+| `damaged_archive` | 272684 | Kept. Four of five damaged objects were refused by name, and the copy from the fifth was exact. |
+| `mirrored_input` | 272684 | Kept. |
+| a first `state_from_the_archive` | 272684 | **Broken.** It froze the store, emptied every worker, and demanded that the job go on by itself. |
+| `state_from_the_archive` | 190392 | Kept. |
+| `archive_behind` | 190392 | **No verdict:** no trim came, probably since the drill before had restarted all workers. It has its own scene now. |
+| `archive_behind` | 628146 | Kept, by an heir. |
+
+The broken drill was wrong. It asked the archive for a page of lineage that was written while the store was frozen. `archive_behind` has the same faults, and demands that the job names its lack and that an heir ends exact.
+Someone else read the change and agreed, but noted that no drill now has a running job rescue itself. The waiting job's advice named only an export, and now names the archive too.
+
+## Four tests that had become weaker
+
+| test | now |
+| --- | --- |
+| `LargePublishingTest` | It holds again that rows are split once, and also that a publisher files its pages. It fails if `PageFiles` files nothing. |
+| `LagTest` | "Loses ground" is a backlog together with an allowed eviction, which is the old condition. |
+| `PatchesTest` | A second failed sync is back. |
+| the storm's `Trial` | Unchanged. The old rule demanded that a refit go on in heaps which its records do not fit, and the manual promises no disk for those. With the excuse turned off, `TracedJobTest` and `RepairStormTest` pass at their usual seeds. It still takes the leader's word for the lack. |
