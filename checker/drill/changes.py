@@ -103,16 +103,16 @@ def exported(job: Account, name: str) -> tuple[Path, int]:
 
 
 def compare_with_restored_job(job: Account, export: Path, first: int) -> list[Row]:
-    restored_job = f"{job.name}-restored"
-    job.must("submit", "--from", export, *job.source(), *job.option_words(), name=restored_job, promises=(37,))
+    restored = f"{job.name}-restored"
+    job.must("submit", "--from", export, *job.source(), *job.option_words(), name=restored, promises=(37,))
     job.must_move((37,), "beside its restored job")
     job.feeder.stop()
     job.drain((37,))
     last = job.status()["committed_batch"]
-    job.findings.insist((37,), job.reaches("committed_batch", last, restored_job),
-                        f"the job from the export stands still: {job.standing(restored_job)}")
-    job.must("cancel", name=restored_job)
-    return job.finish((), View("the job from the export", job.rows(restored_job), (37,), first))
+    job.findings.insist((37,), job.reaches("committed_batch", last, restored),
+                        f"the job from the export stands still: {job.standing(restored)}")
+    job.must("cancel", name=restored)
+    return job.finish((), View("the job from the export", job.rows(restored), (37,), first))
 
 
 def export_into_a_used_sink(site: Site, findings: Findings) -> None:
@@ -124,34 +124,34 @@ def export_into_a_used_sink(site: Site, findings: Findings) -> None:
         job.must("export", "--to", export, promises=(37,))
         job.must_move((37,), "after its export")
     job.drain(())
-    for restored_job, output in (("reused-plain", ""), ("reused-named", "totals")):
-        if not job.call("submit", "--from", export, *job.source(), *job.sink(output), name=restored_job).returncode:
-            job.moves(100, restored_job, 30)
+    for restored, output in (("reused-plain", ""), ("reused-named", "totals")):
+        if not job.call("submit", "--from", export, *job.source(), *job.sink(output), name=restored).returncode:
+            job.moves(100, restored, 30)
             time.sleep(10)
-            job.call("cancel", name=restored_job)
+            job.call("cancel", name=restored)
     job.finish((37,))
 
 
 def rivals_from_one_export(site: Site, findings: Findings) -> None:
     """Two jobs start from one export at once, with one sink. Only one goes on, and the sink gets each row once."""
-    job, export, restored_jobs = Account(site, findings, "rivals"), site.folder / "rivals.export", ("rival-a", "rival-b")
+    job, export, restores = Account(site, findings, "rivals"), site.folder / "rivals.export", ("rival-a", "rival-b")
     job.submit(*job.source(), *job.sink())
     job.feeder.burst(500)
     job.drain(())
     job.must("export", "--to", export, promises=(37,))
     with job.feeder.feeding(), ThreadPoolExecutor() as pool:
         submits = list(pool.map(
-            lambda restored_job: job.call("submit", "--from", export, *job.source(), *job.sink(), name=restored_job), restored_jobs))
+            lambda restored: job.call("submit", "--from", export, *job.source(), *job.sink(), name=restored), restores))
         findings.insist((37,), until(lambda: len(job.published()) > 2000, pause_s=5), "neither job publishes")
-        accepted = [restored_job for restored_job, submit in zip(restored_jobs, submits) if not submit.returncode]
-        findings.notes.append(f"once the sink had new rows: {[job.standing(restored_job) for restored_job in accepted]}")
+        accepted = [restored for restored, submit in zip(restores, submits) if not submit.returncode]
+        findings.notes.append(f"once the sink had new rows: {[job.standing(restored) for restored in accepted]}")
 
         def survivors() -> list[str]:
-            return [restored_job for restored_job in accepted if job.status(restored_job).get("state") != "failed"]
+            return [restored for restored in accepted if job.status(restored).get("state") != "failed"]
 
         until(lambda: len(survivors()) < 2)
         findings.insist((37,), len(left := survivors()) == 1,
-                        f"not just one job goes on: {[job.standing(restored_job) for restored_job in accepted]}")
+                        f"not just one job goes on: {[job.standing(restored) for restored in accepted]}")
     winner = left[0]
     job.drain((37,), winner, 500)
     job.read_store()

@@ -22,7 +22,8 @@ def judge(folder: Path, timing_binds: bool) -> Verdict:
         for part in (pool.submit(_judge_kafka_job, folder), pool.submit(_judge_store_job, folder),
                      pool.submit(side_judge.judge_timed_job, folder), pool.submit(side_judge.judge_fit_job, folder),
                      pool.submit(_judge_leaders, folder), pool.submit(_judge_run, folder, timing_binds),
-                     pool.submit(side_judge.judge_tally_job, folder), pool.submit(recomputed_judge.judge_recomputed, folder),
+                     pool.submit(side_judge.judge_tally_job, folder),
+                     pool.submit(recomputed_judge.judge_recomputed, folder),
                      pool.submit(retention_judge.judge_brief_job, folder),
                      *(pool.submit(judge_gate, gate) for gate in folder.glob("gate"))):
             verdict.include(part.result())

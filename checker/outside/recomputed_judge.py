@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from .record import EXPORTED_JOBS, RESTORED_JOB_BATCHES, REPLAYED_JOBS, Entry, entries, lines
+from .record import EXPORTED_JOBS, RESTORE_BATCHES, REPLAYED_JOBS, Entry, entries, lines
 from .verdict import Verdict
 
 
@@ -11,19 +11,19 @@ def judge_recomputed(folder: Path) -> Verdict:
     originals = {job: _digests(folder / f"{job}.batches.final") for job in REPLAYED_JOBS}
     for job, original in originals.items():
         _compare(verdict, f"the replay of {job}", _digests(folder / f"{job}.replay"), original)
-    restored_jobs = list(entries(folder / "restoreds"))
-    for restored_job in restored_jobs:
-        _judge_restored_job(verdict, folder, restored_job, originals[restored_job["job"]])
-    for job in set(EXPORTED_JOBS) - {restored_job["job"] for restored_job in restored_jobs}:
+    restores = list(entries(folder / "restoreds"))
+    for restored in restores:
+        _judge_restored_job(verdict, folder, restored, originals[restored["job"]])
+    for job in set(EXPORTED_JOBS) - {restored["job"] for restored in restores}:
         verdict.breach(1, f"no export of {job} was tried out, so exports are not tested")
-    verdict.note(1, f"replayed {sum(map(len, originals.values())):,} batches; {len(restored_jobs)} jobs started from exports")
+    verdict.note(1, f"replayed {sum(map(len, originals.values())):,} batches; {len(restores)} jobs started from exports")
     return verdict
 
 
-def _judge_restored_job(verdict: Verdict, folder: Path, restored_job: Entry, original: list[list[bytes]]) -> None:
-    due = original[restored_job["first_batch"]:][:RESTORED_JOB_BATCHES]
-    _compare(verdict, f"the job from {restored_job['export']}", _digests(folder / f"{restored_job['export']}.batches"), due)
-    _compare(verdict, f"the replay from {restored_job['export']}", _digests(folder / f"{restored_job['export']}.replay"), due)
+def _judge_restored_job(verdict: Verdict, folder: Path, restored: Entry, original: list[list[bytes]]) -> None:
+    due = original[restored["first_batch"]:][:RESTORE_BATCHES]
+    _compare(verdict, f"the job from {restored['export']}", _digests(folder / f"{restored['export']}.batches"), due)
+    _compare(verdict, f"the replay from {restored['export']}", _digests(folder / f"{restored['export']}.replay"), due)
 
 
 def _digests(path: Path) -> list[list[bytes]]:

@@ -32,7 +32,7 @@ PAIR_TOPICS = {"counts": "check-counts", "tenths": "check-tenths"}
 
 REPLAYED_JOBS = (*JOBS, TIMED_JOB, FIT_JOB, TALLY_JOB)
 EXPORTED_JOBS = (TIMED_JOB, FIT_JOB)
-RESTORED_JOB_BATCHES = 300
+RESTORE_BATCHES = 300
 
 BRIEF_JOB = "check-brief"
 RETAIN_MS = 10_000

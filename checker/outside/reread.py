@@ -8,14 +8,14 @@ from dataclasses import replace
 from pathlib import Path
 
 from .cluster import Cluster
-from .record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, RESTORED_JOB_BATCHES, INPUT_TOPIC, JOBS, KAFKA_JOB,
+from .record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, RESTORE_BATCHES, INPUT_TOPIC, JOBS, KAFKA_JOB,
                      PAIR_JOB, PAIR_TOPICS, REPLAYED_JOBS, SHARDED_TOPICS, SIDE_VIEWS, SINK_TOPICS, STORE_JOB,
                      TALLY_JOB, TIMED_JOB, VIEWS, Entry, Ledger, begun_by_first_release, entries, job_of, log_of,
                      made_by)
 from .side_jobs import PATIENCE_SECONDS, REFIT, source_of
 
 CALM_JOB = "check-calm"
-RESTORED_JOBS_OF_EACH_JOB = 2
+RESTORE_OF_EACH_JOB = 2
 
 
 def reread(cluster: Cluster, folder: Path) -> None:
@@ -91,13 +91,13 @@ def _some_exports(folder: Path) -> list[Entry]:
     for job in EXPORTED_JOBS:
         made = [export for export in entries(folder / "exports")
                 if export["job"] == job and export["first_batch"] <= job_of(folder, job)["committed_batch"]]
-        chosen += made[::len(made) // RESTORED_JOBS_OF_EACH_JOB + 1]
+        chosen += made[::len(made) // RESTORE_OF_EACH_JOB + 1]
     return chosen
 
 
 def _try_out(cluster: Cluster, folder: Path, export: Entry) -> None:
     job, name, first = export["job"], export["export"], export["first_batch"]
-    last = min(first + RESTORED_JOB_BATCHES - 1, job_of(folder, job)["committed_batch"])
+    last = min(first + RESTORE_BATCHES - 1, job_of(folder, job)["committed_batch"])
     origin = ("--from", str(folder.resolve() / name))
     _run_through(cluster, name, last, folder / f"{name}.batches", *origin, "--source", source_of(folder, job),
                  *(REFIT[1:] if job == FIT_JOB else ()))

@@ -10,7 +10,7 @@ from typing import Iterable
 from outside import pair, refit, tally, timed
 from outside.fraud import BATCH_MS, Transaction, decode
 from outside.outputs import COLUMNS, Expected, Input, plain_loop
-from outside.record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, RESTORED_JOB_BATCHES, KAFKA_JOB, PAIR_JOB,
+from outside.record import (BACKFILL_JOB, BRIEF_JOB, EXPORTED_JOBS, FIT_JOB, RESTORE_BATCHES, KAFKA_JOB, PAIR_JOB,
                             REPLAYED_JOBS, STORE_JOB, TALLY_JOB, TIMED_JOB, Entry, times_of)
 from outside.traffic import Traffic
 
@@ -139,7 +139,7 @@ def _recomputed(folder: Path) -> None:
         rows = [",".join([*cells, str(int(cells[0]) // 150)]) for cells in batches]
         _text(folder / f"{job}.replay", ["header", *rows])
         for kind in ("batches", "replay"):
-            _text(folder / f"export-{job}.{kind}", ["header", *rows[10:10 + RESTORED_JOB_BATCHES]])
+            _text(folder / f"export-{job}.{kind}", ["header", *rows[10:10 + RESTORE_BATCHES]])
     _json(folder / "restoreds", ({"job": job, "export": f"export-{job}", "first_batch": 10} for job in EXPORTED_JOBS))
 
 

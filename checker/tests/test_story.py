@@ -26,7 +26,7 @@ def honest() -> Story:
 class DoctoredStories(unittest.TestCase):
     def setUp(self) -> None:
         self.story = honest()
-        self.store, self.sink, self.restored_job = (view.rows for view in self.story.views)
+        self.store, self.sink, self.restored = (view.rows for view in self.story.views)
 
     def expect(self, *promises: int) -> None:
         findings = Findings()
@@ -35,7 +35,7 @@ class DoctoredStories(unittest.TestCase):
         self.assertEqual(bool(promises), bool(findings.breaches), findings.breaches)
 
     def change_everywhere(self, index: int, row: Row) -> None:
-        self.store[index] = self.sink[index] = self.restored_job[index - 2] = row
+        self.store[index] = self.sink[index] = self.restored[index - 2] = row
 
     def test_the_honest_story_passes(self) -> None:
         self.expect()
@@ -65,7 +65,7 @@ class DoctoredStories(unittest.TestCase):
         self.expect(4)
 
     def test_a_record_without_a_row(self) -> None:
-        del self.store[3], self.sink[3], self.restored_job[1]
+        del self.store[3], self.sink[3], self.restored[1]
         self.expect(4, OWN)
 
     def test_history_that_was_read(self) -> None:
@@ -89,7 +89,7 @@ class DoctoredStories(unittest.TestCase):
         self.expect(17)
 
     def test_a_restored_job_with_other_rows(self) -> None:
-        self.restored_job[0] = ROWS[2]._replace(total=102)
+        self.restored[0] = ROWS[2]._replace(total=102)
         self.expect(37)
 
     def test_a_dropped_state_that_came_back(self) -> None:
@@ -117,7 +117,7 @@ class DoctoredStories(unittest.TestCase):
         self.expect(1, 15, 17, 37, OWN)
 
     def reject_the_record_of_account_8(self) -> None:
-        del self.store[3], self.sink[3], self.restored_job[1]
+        del self.store[3], self.sink[3], self.restored[1]
         self.story.rejects.append((5, 0, 3))
 
     def test_a_skipped_record_that_is_a_reject_passes(self) -> None:
@@ -138,7 +138,7 @@ class DoctoredStories(unittest.TestCase):
     def test_a_skip_that_a_job_from_an_export_forgot(self) -> None:
         self.reject_the_record_of_account_8()
         self.story.skipped.append((0, 3))
-        self.restored_job.insert(1, ROWS[3])
+        self.restored.insert(1, ROWS[3])
         self.expect(37)
 
     def test_two_jobs_that_both_filled_the_sink(self) -> None:

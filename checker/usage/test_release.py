@@ -135,11 +135,11 @@ class FirstRelease(ClusterTest):
                 self.require_sink(name, expected, last)
 
     def test_an_export_goes_on_in_its_jobs_sink(self) -> None:
-        restored_job = ["--name", "restored", "--from", str(self.scratch / "export"), "--source", SOURCE, "--sink"]
-        refused = takt("submit", "--cluster", self.folder, *restored_job, self.new.address("heirloom"))
+        restored = ["--name", "restored", "--from", str(self.scratch / "export"), "--source", SOURCE, "--sink"]
+        refused = takt("submit", "--cluster", self.folder, *restored, self.new.address("heirloom"))
         self.assertEqual(1, refused.returncode)
         self.assertIn("accept=unchecked_export", refused.stderr)
-        self.ok("submit", *restored_job, self.new.address("heirloom", accept="unchecked_export"))
+        self.ok("submit", *restored, self.new.address("heirloom", accept="unchecked_export"))
         self.require_sink("heirloom", self.expected("stopped"), self.finish("restored"))
 
     def test_a_job_on_a_topic_answers_each_record_once(self) -> None:

@@ -17,11 +17,11 @@ from .recorder import Gate, committed_through_ms, job_on, wait_until
 from .store import Store
 
 STORE_OUTAGE_SECONDS = 10
-RESTORED_JOBS_WORKERS = 3
+RESTORE_WORKERS = 3
 
 
 def lose_the_cluster_twice(gate: Gate, first: LocalFaults, store: Store) -> None:
-    """The first cluster freezes while its archive is behind, and wakes once its restored job decides otherwise than it would.
+    """The first cluster freezes while its archive is behind, and wakes once the restored job decides otherwise.
 
     The store is away then, so that it cannot learn of the restored job from there. The restored job's cluster is then
     killed for good, right after a change.
@@ -65,7 +65,7 @@ def lose_the_cluster_twice(gate: Gate, first: LocalFaults, store: Store) -> None
 
 
 def _new_site(stack: ExitStack, gate: Gate, first: LocalFaults, number: int) -> Site:
-    nodes = LocalFaults(first.takt, first.folder.with_name(f"cluster-{number}"), RESTORED_JOBS_WORKERS, 0, None, brokers=0)
+    nodes = LocalFaults(first.takt, first.folder.with_name(f"cluster-{number}"), RESTORE_WORKERS, 0, None, brokers=0)
     stack.callback(nodes.down)
     nodes.up()
     status = status_of(nodes.takt, nodes.folder)
