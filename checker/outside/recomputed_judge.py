@@ -16,7 +16,7 @@ def judge_recomputed(folder: Path) -> Verdict:
         _judge_restored_job(verdict, folder, restored, originals[restored["job"]])
     for job in set(EXPORTED_JOBS) - {restored["job"] for restored in restores}:
         verdict.breach(1, f"no export of {job} was tried out, so exports are not tested")
-    verdict.note(1, f"replayed {sum(map(len, originals.values())):,} batches; {len(restores)} jobs started from exports")
+    verdict.note(1, f"replayed {sum(map(len, originals.values())):,} batches; {len(restores)} jobs began from exports")
     return verdict
 
 
