@@ -204,7 +204,9 @@ function drawJob(job, overview) {
   show('job-name', name);
   const ofArchive = job.status.archive?.trouble ? ` Its archive is behind: ${job.status.archive.trouble}` : '';
   const silent = job.status.silent_source;
-  const ofSource = silent ? ` Its watermark waits for source '${silent}', which is silent while others replay history.` : '';
+  const ofSource = silent
+    ? ` Its watermark waits for source '${silent}', which is silent while others replay history.`
+    : '';
   show('job-trouble', failure || job.waiting_for, ofSource, ofArchive);
   drawTiles(job, seen.batches, overview);
   show(
