@@ -227,7 +227,7 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
     return cell.trimmed().isEmpty() && (!isString || field.mayBeAbsent()) ? null : cell.trimmed();
   }
 
-  static String asCsv(List<@Nullable String> values) throws IOException {
+  private static String asCsv(List<@Nullable String> values) throws IOException {
     StringWriter line = new StringWriter();
     try (CsvWriter csv =
         CsvWriter.builder().bufferSize(0).quoteStrategy(KEEP_PADDING).build(line)) {
@@ -278,7 +278,7 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
         : Json.text(text);
   }
 
-  static String jsonOf(String cell) {
+  private static String jsonOf(String cell) {
     String literal = literalOf(cell);
     if (literal != null) {
       return literal;

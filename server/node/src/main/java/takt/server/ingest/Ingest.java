@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import takt.client.Room;
 import takt.client.TaktClient;
 import takt.client.UnavailableException;
@@ -25,7 +26,6 @@ import takt.kafka.ingest.AppendedRecords;
 import takt.kafka.ingest.KeyedRequest;
 import takt.kafka.ingest.RequestAppender;
 import takt.kafka.source.TopicIngest;
-import takt.kafka.source.schemas.TopicLayout;
 import takt.server.http.HttpError;
 import takt.server.http.HttpRoutes;
 import takt.server.http.Request;
@@ -161,8 +161,7 @@ public final class Ingest implements AutoCloseable {
       }
       return appender.append(
           csv
-              ? keyedCsv(
-                  key.get(), records.size(), () -> records, body, backlog.layout, request.room())
+              ? keyedCsv(key.get(), records.size(), () -> records, body)
               : new KeyedRequest(key.get(), records)
                   .orAs(
                       () ->
@@ -229,23 +228,13 @@ public final class Ingest implements AutoCloseable {
               "an earlier try may have stored the first of these records, and the job as it is now takes no more of them;"
                   + " look for them in its output before you send them under a new key");
         };
-    return appender.append(keyedCsv(key, rows, none, body, backlog.layout, room), 0);
+    return appender.append(keyedCsv(key, rows, none, body), 0);
   }
 
   /** The records that are made of CSV change with the job's fields, so its body stands for them. */
   private static KeyedRequest keyedCsv(
-      String key,
-      int count,
-      Supplier<List<byte[]>> records,
-      byte[] body,
-      TopicLayout topic,
-      Room room) {
-    return new KeyedRequest(
-        key,
-        count,
-        records,
-        List.of(body),
-        () -> FormerCsvBody.everyWay(topic.format(), topic.fieldsAtSubmit(), body, room));
+      String key, int count, Supplier<List<byte[]>> records, byte[] body) {
+    return new KeyedRequest(key, count, records, List.of(body), Stream::empty);
   }
 
   /** Why the job takes no new request now. */
