@@ -7,7 +7,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -63,22 +62,6 @@ final class FileGuard {
     }
   }
 
-  /**
-   * Without a checksum, only the inode's change time can vouch for a file, since no program can set
-   * that.
-   *
-   * @param stamp what {@link #requireUnchanged} gave
-   * @param submittedAtMs of the job; 0 if nothing needs vouching for
-   */
-  void requireVouchedFor(Map<String, Object> stamp, long submittedAtMs) throws InputLostException {
-    if (pinned.checksum() == PinnedFile.NO_CHECKSUM
-        && submittedAtMs > 0
-        && stamp.get("ctime") instanceof FileTime changed
-        && changed.toMillis() > submittedAtMs) {
-      throw unproven();
-    }
-  }
-
   /** Unpacks a gzip file once to its end, where the checksum stands that covers all its text. */
   synchronized void requireUnpacks() throws IOException {
     if (!unpacks) {
@@ -105,23 +88,15 @@ final class FileGuard {
     if (!Objects.equals(now.get("size"), pinned.sizeBytes())) {
       throw lost("has " + now.get("size") + " bytes, and had " + pinned.sizeBytes() + " at submit");
     }
-    if (pinned.checksum() != PinnedFile.NO_CHECKSUM) {
-      if (PinnedFile.checksumOf(path) != pinned.checksum()) {
-        throw lost("has other content than at submit");
-      }
-    } else if (!(now.get("lastModifiedTime") instanceof FileTime modified)
-        || modified.toMillis() != pinned.modifiedMs()) {
-      throw lost("has another modification time than at submit");
-    } else if (trusted != null) {
-      throw unproven();
+    if (pinned.checksum() == PinnedFile.NO_CHECKSUM) {
+      throw lost(
+          "has no checksum, since the release that took the job kept none. If its content is as"
+              + " at submit, give 'takt reconnect' the source's address, which takes checksums,"
+              + " and resume the job");
     }
-  }
-
-  private InputLostException unproven() {
-    return lost(
-        "has been replaced, copied or changed since the submit, and the release that took the"
-            + " job kept no checksum of it. If its content is the same, give 'takt reconnect' the"
-            + " source's address, which takes checksums, and resume the job");
+    if (PinnedFile.checksumOf(path) != pinned.checksum()) {
+      throw lost("has other content than at submit");
+    }
   }
 
   private InputLostException missing() {

@@ -16,7 +16,6 @@ import takt.api.connector.SourceReader;
 final class FilesReader implements SourceReader {
   private final List<InputFile> files;
   private final int recordsPerBatch;
-  private final long submittedAtMs;
   private final RecordScanner.Buffer buffer = RecordScanner.Buffer.shared();
 
   /** By partition. Holds no scanner that is in use, so any thread may close them. */
@@ -24,8 +23,7 @@ final class FilesReader implements SourceReader {
 
   private volatile boolean closed;
 
-  FilesReader(List<InputFile> files, int recordsPerBatch, long submittedAtMs) {
-    this.submittedAtMs = submittedAtMs;
+  FilesReader(List<InputFile> files, int recordsPerBatch) {
     this.files = files;
     this.recordsPerBatch = recordsPerBatch;
   }
@@ -49,7 +47,6 @@ final class FilesReader implements SourceReader {
   private Cut cut(Position from, long count, long nextBatch, RecordSink into) throws IOException {
     InputFile file = files.get(from.partition());
     Map<String, Object> stamp = file.requireSound();
-    file.requireVouchedFor(stamp, submittedAtMs);
     RecordScanner scanner = scannerAt(file, from);
     boolean keep = false;
     try {

@@ -59,6 +59,6 @@ final class FilesSource implements Source {
 
   @Override
   public SourceReader open(List<Position> starts, ReaderContext context) {
-    return new FilesReader(files, recordsPerBatch, context.submittedAtMs());
+    return new FilesReader(files, recordsPerBatch);
   }
 }

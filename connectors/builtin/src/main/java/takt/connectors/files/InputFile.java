@@ -143,10 +143,6 @@ final class InputFile {
         : Channels.newInputStream(channel.position(mark));
   }
 
-  void requireVouchedFor(Map<String, Object> stamp, long submittedAtMs) throws IOException {
-    guard.requireVouchedFor(stamp, submittedAtMs);
-  }
-
   void requireStill(Map<String, Object> stamp) throws IOException {
     guard.requireStill(stamp);
   }

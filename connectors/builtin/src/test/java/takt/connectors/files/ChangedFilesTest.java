@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.InputLostException;
-import takt.api.connector.ReaderContext;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Source;
 import takt.api.connector.SourceReader;
@@ -68,15 +67,7 @@ class ChangedFilesTest {
   }
 
   private static void readFirstBatch(Source source) throws IOException {
-    readFirstBatch(source, 0);
-  }
-
-  private static void readFirstBatch(Source source, long submittedAtMs) throws IOException {
-    readFirstBatch(source, new ReaderContext(submittedAtMs, () -> 0, () -> {}, 0, submittedAtMs));
-  }
-
-  private static void readFirstBatch(Source source, ReaderContext context) throws IOException {
-    try (SourceReader reader = source.open(List.of(source.start(0)), context)) {
+    try (SourceReader reader = source.open(List.of(source.start(0)), SourceReading.READER)) {
       reader.read(0, source.start(0), (offset, bytes, start, length) -> {});
     }
   }
@@ -88,33 +79,17 @@ class ChangedFilesTest {
         .open(new FilesPin(folder.toString(), 1, ',', List.of(file)).write(), CONTEXT);
   }
 
+  /** Its times are as pinned, and prove nothing. */
   @Test
-  void aFileWithoutChecksumThatIsReplacedWhileItIsReadStopsTheJob() throws IOException {
-    Path file = writeLarge("a.csv", "old");
-    Source source = openWithoutChecksum();
-    readFirstBatch(source);
-    Files.move(writeLarge("copy", "new"), file, REPLACE_EXISTING);
-    assertThatThrownBy(() -> readFirstBatch(source)).hasMessageContaining("has been replaced");
-  }
-
-  @Test
-  void soDoesOneThatIsReplacedBeforeAWorkerOpensIt() throws IOException {
-    Path file = writeLarge("a.csv", "new");
-    long changedMs = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
-    readFirstBatch(openWithoutChecksum(), changedMs);
-    assertThatThrownBy(() -> readFirstBatch(openWithoutChecksum(), changedMs - 1))
+  void aFileWithoutChecksumGivesNoRecordUntilItIsPinnedAgain() throws IOException {
+    writeLarge("a.csv", "old");
+    assertThatThrownBy(() -> readFirstBatch(openWithoutChecksum()))
         .isInstanceOf(InputLostException.class)
-        .hasMessageContaining("takt reconnect");
-    readFirstBatch(open("?records=1"), changedMs - 1);
-  }
+        .hasMessageContainingAll("a.csv", "takt reconnect");
 
-  /** The origin is that of a topic which the job reads too, or of the job that was exported. */
-  @Test
-  void oneThatIsOlderThanTheSubmitIsReadThoughTheJobsOriginIsOlderStill() throws IOException {
-    Path file = writeLarge("a.csv", "old");
-    long changedMs = ((FileTime) Files.getAttribute(file, "unix:ctime")).toMillis();
-    var context = new ReaderContext(changedMs - 60_000, () -> 0, () -> {}, 0, changedMs + 1);
-    assertThatCode(() -> readFirstBatch(openWithoutChecksum(), context)).doesNotThrowAnyException();
+    Source repinned = open("?records=1");
+    readFirstBatch(repinned);
+    assertThat(repinned.identity()).containsAllEntriesOf(openWithoutChecksum().identity());
   }
 
   @Test
