@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
@@ -20,6 +21,8 @@ public final class CsvRows implements RowWriter {
   private static final byte[] TRUE = "true".getBytes(US_ASCII);
   private static final byte[] FALSE = "false".getBytes(US_ASCII);
   private static final byte[] EMPTY = {};
+  private static final byte[] NO_BREAK_SPACE = "\u00a0".getBytes(UTF_8);
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   /** What becomes of a null in an output of one text column, where {@code ""} is a value. */
   public enum LoneNull {
@@ -130,9 +133,14 @@ public final class CsvRows implements RowWriter {
     put('"');
   }
 
-  /** Padding is quoted too, since many parsers strip it. */
+  /** Padding and a byte order mark are quoted too, since many parsers strip them. */
   private static boolean needsQuotes(byte[] utf8) {
     if (utf8.length == 0 || isPadding(utf8[0]) || isPadding(utf8[utf8.length - 1])) {
+      return true;
+    }
+    if (hasAt(utf8, 0, NO_BREAK_SPACE)
+        || hasAt(utf8, utf8.length - NO_BREAK_SPACE.length, NO_BREAK_SPACE)
+        || hasAt(utf8, 0, BYTE_ORDER_MARK)) {
       return true;
     }
     for (byte next : utf8) {
@@ -141,6 +149,14 @@ public final class CsvRows implements RowWriter {
       }
     }
     return false;
+  }
+
+  private static boolean hasAt(byte[] utf8, int start, byte[] part) {
+    int end = start + part.length;
+    return start >= 0
+        && end <= utf8.length
+        && utf8[start] == part[0]
+        && Arrays.equals(utf8, start, end, part, 0, part.length);
   }
 
   private static boolean isPadding(byte next) {

@@ -47,13 +47,18 @@ final class JsonValues {
     return sequence((ValueType.Sequence) type, parser);
   }
 
+  private static @Nullable Object element(ValueType type, boolean takesNull, JsonParser parser)
+      throws IOException {
+    return takesNull && parser.hasToken(JsonToken.VALUE_NULL) ? null : value(type, parser);
+  }
+
   private static Object map(ValueType.Mapping type, JsonParser parser) throws IOException {
     expect(parser.isExpectedStartObjectToken(), "an object", parser);
-    TreeMap<Object, Object> map = new TreeMap<>();
+    TreeMap<Object, @Nullable Object> map = new TreeMap<>();
     while (parser.nextToken() != JsonToken.END_OBJECT) {
       Object key = type.key().parse(parser.currentName());
       parser.nextToken();
-      ValueType.Mapping.put(map, key, value(type.value(), parser));
+      ValueType.Mapping.put(map, key, element(type.value(), type.takesNulls(), parser));
     }
     return map;
   }
@@ -65,7 +70,8 @@ final class JsonValues {
           expect(token == JsonToken.VALUE_STRING || token.isNumeric(), "a number", parser);
       case STRING, ENUM, INSTANT -> expect(token == JsonToken.VALUE_STRING, "a string", parser);
       case BOOLEAN -> expect(token.isBoolean(), "true or false", parser);
-      default -> expect(token.isNumeric(), "a number", parser);
+      default ->
+          expect(token.isNumeric() || type.isNotFinite(parser.getText()), "a number", parser);
     }
     char[] text = parser.getTextCharacters();
     int start = parser.getTextOffset();
@@ -83,9 +89,9 @@ final class JsonValues {
 
   private static Object sequence(ValueType.Sequence type, JsonParser parser) throws IOException {
     expect(parser.isExpectedStartArrayToken(), "an array", parser);
-    List<Object> elements = new ArrayList<>();
+    List<@Nullable Object> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      elements.add(value(type.element(), parser));
+      elements.add(element(type.element(), type.takesNulls(), parser));
     }
     return type.make(elements);
   }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,15 @@ final class NullableMarks {
     return BY_CLASS.get(component.getDeclaringRecord()).contains(component.getName());
   }
 
+  /**
+   * Says which parts of a component's type are marked, by the class file's type path: {@code 0;} is
+   * the first type argument, and <code>[</code> an array's element.
+   */
+  static Predicate<String> partsOf(RecordComponent component) {
+    Set<String> marked = BY_CLASS.get(component.getDeclaringRecord());
+    return path -> marked.contains(component.getName() + "/" + path);
+  }
+
   /** The compiler copies an annotation to each place that its targets allow. */
   private static Set<String> read(Class<?> type) {
     ClassNode file = new ClassNode();
@@ -61,6 +71,11 @@ final class NullableMarks {
           || hasMark(part.visibleTypeAnnotations, part.invisibleTypeAnnotations)) {
         marked.add(part.name);
       }
+      Stream.concat(
+              orEmpty(part.visibleTypeAnnotations).stream(),
+              orEmpty(part.invisibleTypeAnnotations).stream())
+          .filter(mark -> mark.typePath != null && MARK.matcher(mark.desc).matches())
+          .forEach(mark -> marked.add(part.name + "/" + mark.typePath));
     }
     for (var field : file.fields) {
       if (hasMark(field.visibleAnnotations, field.invisibleAnnotations)) {

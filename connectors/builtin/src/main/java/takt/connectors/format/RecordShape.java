@@ -110,7 +110,13 @@ final class RecordShape implements ValueType {
     }
     // A lenient number that is refused would read as zero, which is further off than its nearest.
     ValueType read =
-        ValueType.of(component.getGenericType(), place, semantics, exact && !lenient, path);
+        ValueType.of(
+            component.getGenericType(),
+            place,
+            semantics,
+            exact && !lenient,
+            path,
+            semantics.atLeastV6() ? NullableMarks.partsOf(component) : part -> false);
     return new Field(
         name,
         read,

@@ -12,14 +12,21 @@ import java.time.format.ResolverStyle;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A type whose value is one piece of text. Parsing never wraps or guesses.
  *
  * @param isStrict whether it refuses {@link Rounding}
+ * @param readsOutput whether it takes the rare values that outputs hold, such as NaN
  */
-record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants, boolean isStrict)
+record Scalar(
+    Kind kind,
+    Class<?> javaClass,
+    Map<String, Object> constants,
+    boolean isStrict,
+    boolean readsOutput)
     implements ValueType {
   enum Kind {
     BYTE(Byte.SIZE),
@@ -53,6 +60,9 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants, bool
 
   /** Arithmetic on a number such as 1e999999999 would not end. */
   static final int MAX_DECIMAL_DIGITS = 1000;
+
+  /** As outputs spell them. JSON has no such numbers, so it holds them in strings. */
+  static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
 
   /** ISO-8601, also as databases write it: with a space, and an offset such as +01 or +0100. */
   private static final DateTimeFormatter TIME =
@@ -90,16 +100,16 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants, bool
           Kind.DECIMAL);
 
   /** Null if the class is not a scalar. */
-  static @Nullable Scalar of(Class<?> type, boolean isStrict) {
+  static @Nullable Scalar of(Class<?> type, boolean isStrict, boolean readsOutput) {
     if (type.isEnum()) {
       Map<String, Object> constants = new LinkedHashMap<>();
       for (Object constant : type.getEnumConstants()) {
         constants.put(((Enum<?>) constant).name(), constant);
       }
-      return new Scalar(Kind.ENUM, type, constants, isStrict);
+      return new Scalar(Kind.ENUM, type, constants, isStrict, readsOutput);
     }
     Kind kind = KINDS.get(MethodType.methodType(type).unwrap().returnType());
-    return kind == null ? null : new Scalar(kind, type, Map.of(), isStrict);
+    return kind == null ? null : new Scalar(kind, type, Map.of(), isStrict, readsOutput);
   }
 
   Object parse(char[] text, int start, int end) throws DecodeException {
@@ -165,8 +175,16 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants, bool
     return negative ? negated : -negated;
   }
 
+  /** Whether the text is a value of this type that has no digits. */
+  boolean isNotFinite(String text) {
+    return readsOutput && (kind == Kind.FLOAT || kind == Kind.DOUBLE) && NOT_FINITE.contains(text);
+  }
+
   private Object floating(char[] text, int start, int end) throws DecodeException {
     String digits = new String(text, start, end - start);
+    if (isNotFinite(digits)) {
+      return kind == Kind.FLOAT ? (Object) Float.valueOf(digits) : (Object) Double.valueOf(digits);
+    }
     if (!NumberInput.looksLikeValidNumber(digits)) {
       throw DecodeException.ofValue(text, start, end, "is not a number");
     }
@@ -185,20 +203,43 @@ record Scalar(Kind kind, Class<?> javaClass, Map<String, Object> constants, bool
     return value;
   }
 
-  private static Instant instant(char[] text, int start, int end) throws DecodeException {
+  private Instant instant(char[] text, int start, int end) throws DecodeException {
     try {
       return TIME.parse(CharBuffer.wrap(text, start, end - start), Instant::from);
     } catch (DateTimeException e) {
+      Instant outermost = readsOutput ? beyondDates(new String(text, start, end - start)) : null;
+      if (outermost != null) {
+        return outermost;
+      }
       throw DecodeException.ofValue(
           text, start, end, "is not a time with its zone, like 2025-01-31T23:59:00Z");
     }
   }
 
-  private static BigDecimal decimal(char[] text, int start, int end) throws DecodeException {
+  /** The years of {@link Instant#MIN} and {@link Instant#MAX} are no date's. */
+  private static @Nullable Instant beyondDates(String text) {
     try {
-      BigDecimal value =
-          end - start > MAX_DECIMAL_DIGITS ? null : new BigDecimal(text, start, end - start);
-      if (value == null || Math.abs((long) value.scale()) > MAX_DECIMAL_DIGITS) {
+      Instant time = Instant.parse(text);
+      return time.toString().equals(text) ? time : null;
+    } catch (DateTimeException e) {
+      return null;
+    }
+  }
+
+  private BigDecimal decimal(char[] text, int start, int end) throws DecodeException {
+    int length = end - start;
+    try {
+      BigDecimal value = null;
+      if (length <= MAX_DECIMAL_DIGITS) {
+        value = new BigDecimal(text, start, length);
+      } else if (readsOutput) {
+        // The JDK's parser takes quadratic time.
+        value = NumberInput.parseBigDecimal(text, start, length, true);
+      }
+      // Digits that are written out cost their sender as much as their reader.
+      long mostScale =
+          MAX_DECIMAL_DIGITS + (readsOutput && value != null ? value.precision() - 1L : 0);
+      if (value == null || Math.abs((long) value.scale()) > mostScale) {
         throw DecodeException.ofValue(
             text, start, end, "has over " + MAX_DECIMAL_DIGITS + " digits");
       }

@@ -3,10 +3,15 @@ package takt.connectors.format;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
 
 /** The Java types that input can be decoded to. */
@@ -18,29 +23,38 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, Valu
    *
    * @param exact whether its numbers, at any depth, refuse {@link Rounding}
    * @param enclosing the records being described, outermost first
+   * @param nullable the parts of the type that may be null; see {@link NullableMarks#partsOf}
    */
   static ValueType of(
-      Type type, String place, Semantics semantics, boolean exact, List<Class<?>> enclosing) {
+      Type type,
+      String place,
+      Semantics semantics,
+      boolean exact,
+      List<Class<?>> enclosing,
+      Predicate<String> nullable) {
+    BiFunction<Type, String, ValueType> part =
+        (inner, step) ->
+            of(inner, place, semantics, exact, enclosing, path -> nullable.test(step + path));
     if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
       return new Sequence(
-          List.class, of(generic.getActualTypeArguments()[0], place, semantics, exact, enclosing));
+          List.class, part.apply(generic.getActualTypeArguments()[0], "0;"), nullable.test("0;"));
     }
     if (type instanceof ParameterizedType generic
         && generic.getRawType().equals(Map.class)
-        && of(generic.getActualTypeArguments()[0], place, semantics, exact, enclosing)
-            instanceof Scalar key) {
+        && part.apply(generic.getActualTypeArguments()[0], "0;") instanceof Scalar key) {
       return new Mapping(
-          key, of(generic.getActualTypeArguments()[1], place, semantics, exact, enclosing));
+          key, part.apply(generic.getActualTypeArguments()[1], "1;"), nullable.test("1;"));
     }
     if (type instanceof Class<?> plain) {
       if (plain.isArray()) {
+        Class<?> element = plain.getComponentType();
         return new Sequence(
-            plain, of(plain.getComponentType(), place, semantics, exact, enclosing));
+            plain, part.apply(element, "["), nullable.test("[") && !element.isPrimitive());
       }
       if (plain.isRecord()) {
         return new RecordShape(plain, Set.of(), semantics, exact, enclosing);
       }
-      Scalar scalar = Scalar.of(plain, exact);
+      Scalar scalar = Scalar.of(plain, exact, semantics.atLeastV6());
       if (scalar != null) {
         return scalar;
       }
@@ -54,14 +68,17 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, Valu
   }
 
   /** A map, in the order of its keys. */
-  record Mapping(Scalar key, ValueType value) implements ValueType {
+  record Mapping(Scalar key, ValueType value, boolean takesNulls) implements ValueType {
     @Override
     public Class<?> javaClass() {
       return Map.class;
     }
 
-    static void put(TreeMap<Object, Object> map, Object key, Object value) throws DecodeException {
-      if (map.put(key, value) != null) {
+    static <V extends @Nullable Object> void put(TreeMap<Object, V> map, Object key, V value)
+        throws DecodeException {
+      int size = map.size();
+      map.put(key, value);
+      if (map.size() == size) {
         throw givenTwice(key);
       }
     }
@@ -73,10 +90,12 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, Valu
   }
 
   /** An array or a list. */
-  record Sequence(Class<?> javaClass, ValueType element) implements ValueType {
-    Object make(List<Object> elements) {
+  record Sequence(Class<?> javaClass, ValueType element, boolean takesNulls) implements ValueType {
+    Object make(List<? extends @Nullable Object> elements) {
       if (!javaClass.isArray()) {
-        return List.copyOf(elements);
+        return takesNulls
+            ? Collections.unmodifiableList(new ArrayList<>(elements))
+            : List.copyOf(elements);
       }
       Object array = Array.newInstance(javaClass.getComponentType(), elements.size());
       for (int i = 0; i < elements.size(); i++) {

@@ -51,7 +51,7 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
   private static final Pattern NUMBER =
       Pattern.compile("(?:\\+|(-))?(?=\\.?\\d)0*+(\\d*+)(?:\\.(\\d*+))?([eE][+-]?\\d++)?");
 
-  private static final Pattern PADDED = Pattern.compile("\\A[ \\t\\u00a0]|[ \\t\\u00a0]\\z");
+  private static final Pattern PADDED = Pattern.compile("\\A[ \\t\\u00a0\\uFEFF]|[ \\t\\u00a0]\\z");
 
   /** Jackson refuses a longer number, even where it is passed over. */
   private static final int MAX_OTHER_NUMBER_CHARS = 100;
