@@ -2,6 +2,8 @@ package takt.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -12,8 +14,11 @@ import java.util.zip.CRC32C;
 
 /** The stored form of a source: a record as a JSON object, with a {@code version} key first. */
 public final class Pins {
+  /** A method such as {@code isEmpty} is no component, and its key could not be read back. */
   private static final ObjectMapper JSON =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE);
 
   private Pins() {}
 
