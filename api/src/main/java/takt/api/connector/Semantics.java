@@ -27,7 +27,7 @@ public enum Semantics {
   @Added(5)
   V5_SIGNED_ZERO,
 
-  /** As {@link #V5}, for a jar that first ran under earlier rules; see {@link #isStrict}. */
+  /** As {@link #V5}, but not {@linkplain #isStrict strict}. No job gets it any more. */
   @Added(5)
   V5_TOLERANT,
 
@@ -80,19 +80,15 @@ public enum Semantics {
   /**
    * Whether the rules refuse what {@link #V4} took and a job may rely on: a number that is rounded,
    * a doubtful CSV row, a change of Debezium's unit, the key {@code x} for a component {@code _x},
-   * and the use of a node's libraries. A jar never goes from other rules to strict ones.
+   * and the use of a node's libraries. Only its user's upgrade takes a jar from other rules to
+   * these.
    */
   public boolean isStrict() {
     return this == V5 || this == V5_SIGNED_ZERO || atLeastV6();
   }
 
-  /** The same rules, but not {@linkplain #isStrict strict}. */
-  public Semantics tolerant() {
-    return !isStrict() ? this : hasSignedZeroKeys() ? V5_TOLERANT_SIGNED_ZERO : V5_TOLERANT;
-  }
-
   /** Whether an upgrade would leave a job's rules as they are. */
   public boolean isLatest() {
-    return atLeastV6() || (atLeastV5() && !isStrict());
+    return atLeastV6();
   }
 }

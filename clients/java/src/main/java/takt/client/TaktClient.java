@@ -33,6 +33,7 @@ import takt.engine.log.KeyReader;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Rosters;
 import takt.engine.meta.Scope;
+import takt.engine.meta.TolerantJobs;
 import takt.engine.pick.RowPicks;
 import takt.platform.Access;
 import takt.platform.RealWorld;
@@ -119,6 +120,14 @@ public final class TaktClient implements AutoCloseable {
   /** What the leader knows of load and progress; see {@code /v1/overview} in docs/http-api.md. */
   public JsonNode overview() {
     return LeaderLink.parse(requests.send("GET", "/v1/overview", "", Map.of()), JsonNode.class);
+  }
+
+  /** The names of the jobs whose jars have tolerant rules, and so need an {@link #upgrade}. */
+  public List<String> tolerantJobs() {
+    return catalog.jobs().stream()
+        .filter(TolerantJobs::needsUpgrade)
+        .map(job -> job.spec().name())
+        .toList();
   }
 
   /** Needs no coordinator, and so leaves {@link JobStatus#waitingFor} empty. */

@@ -45,6 +45,7 @@ public final class RollbackCommand extends JobCommand {
     try (JobHistory history = client.history(name, this::notice)) {
       seen = history.job();
       code = choose(seen, to);
+      requireStrict(seen, code);
       jar = history.jar(code);
     }
     Map<String, String> options = new TreeMap<>(code.options());
@@ -54,6 +55,15 @@ public final class RollbackCommand extends JobCommand {
     options.put(Drops.OPTION, String.join(",", dropped));
     JobStatus job = client.upgrade(seen, code.name(), jar, options);
     tell("%s: %s, with the code of revision %d".formatted(name, job.stateName(), code.revision()));
+  }
+
+  /** Its jar would get the strict rules, which is no way back. */
+  static void requireStrict(JobRecord job, Code code) {
+    if (code.isTolerant()) {
+      throw new TaktException(
+          "job '%s' ran revision %d under the tolerant rules of an earlier release, which no code gets any more. Rebuild %s with its libraries, and give it to 'takt upgrade'"
+              .formatted(job.spec().name(), code.revision(), code.name()));
+    }
   }
 
   /** Looks past the revisions that Takt has made of this code, since they are no way back. */

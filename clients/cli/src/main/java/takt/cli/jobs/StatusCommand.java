@@ -1,14 +1,17 @@
 package takt.cli.jobs;
 
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import takt.client.ClusterStatus;
 import takt.client.JobStatus;
 import takt.client.Json;
 import takt.client.TaktClient;
+import takt.client.UnavailableException;
 import takt.commands.TextTable;
 import takt.engine.job.JobState;
+import takt.engine.meta.TolerantJobs;
 import takt.platform.Access;
 
 /** {@code takt status}. It succeeds whatever is down, since that is what it is asked to tell. */
@@ -50,7 +53,11 @@ public final class StatusCommand extends ClientCommand {
     } else {
       print("\n" + jobs(status));
     }
+    List<String> tolerant = status.jobs().isEmpty() ? List.of() : tolerantJobs(client);
     for (JobStatus job : status.jobs()) {
+      if (tolerant.contains(job.name()) && job.waitingFor().isEmpty()) {
+        print("\n" + job.name() + " " + TolerantJobs.NOTICE + ".");
+      }
       if (job.state() == JobState.FAILED) {
         print("\n" + job.name() + " has failed: " + job.failure());
       } else if (!job.waitingFor().isEmpty()) {
@@ -72,6 +79,14 @@ public final class StatusCommand extends ClientCommand {
                     archive.lagMs() / 1000,
                     archive.trouble().isEmpty() ? "" : ": " + archive.trouble()));
       }
+    }
+  }
+
+  private static List<String> tolerantJobs(TaktClient client) {
+    try {
+      return client.tolerantJobs();
+    } catch (UnavailableException e) {
+      return List.of(); // The metastore has fallen silent since it listed the jobs.
     }
   }
 

@@ -97,6 +97,15 @@ class RollbackChoiceTest {
     assertThat(RollbackCommand.choose(after(good, accepted), null).revision()).isZero();
   }
 
+  @Test
+  void itPutsNoTolerantJarUnderStrictRules() {
+    JobRecord job = after(code(0, GOOD, Semantics.V5_TOLERANT), code(1, BAD, Semantics.LATEST));
+
+    assertThatThrownBy(() -> RollbackCommand.requireStrict(job, RollbackCommand.choose(job, null)))
+        .hasMessageContainingAll("'pay'", "revision 0", "pay.jar", "takt upgrade");
+    RollbackCommand.requireStrict(job, code(0, GOOD, Semantics.V5));
+  }
+
   private static JobRecord after(Code first, Code... upgrades) {
     JobSpec spec =
         new JobSpec(1, "pay", first, Endpoint.STORE, Endpoint.STORE, Settings.DEFAULT, null);

@@ -89,10 +89,6 @@ public record Code(
         : this;
   }
 
-  public Code tolerantIf(boolean wasTolerated) {
-    return wasTolerated ? with(semantics.tolerant()) : this;
-  }
-
   public Code with(Semantics next) {
     return new Code(
         name,
@@ -248,9 +244,12 @@ public record Code(
         && (jar != null || name.equals(untried.name));
   }
 
-  /** Whether it has run this jar by rules that are not {@linkplain Semantics#isStrict strict}. */
-  public boolean tolerates(byte[] aJar) {
-    return jar != null && !semantics.isStrict() && hasJar(aJar);
+  /**
+   * Whether it is a jar that may rely on rules that are not {@linkplain Semantics#isStrict strict}.
+   * A built-in job's code comes with the release, and so fits the latest rules.
+   */
+  public boolean isTolerant() {
+    return jar != null && !semantics.isStrict();
   }
 
   private boolean hasJar(byte[] itsJar) {

@@ -121,12 +121,12 @@ public record Export(
           hasStrictJar);
     }
 
-    /** See {@link Code#tolerates}. */
-    public boolean tolerates(byte[] jar) {
-      return jarBytes > 0 && !hasStrictJar && hasJar(jar);
+    /** See {@link Code#isTolerant}. */
+    public boolean isTolerant() {
+      return jarBytes > 0 && !hasStrictJar;
     }
 
-    private boolean hasJar(byte[] jar) {
+    public boolean hasJar(byte[] jar) {
       return jar.length == jarBytes && (jarBytes == 0 || checksum(jar) == jarChecksum);
     }
 

@@ -17,6 +17,7 @@ import takt.engine.job.JobSpec;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
+import takt.engine.meta.TolerantJobs;
 import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.Machine;
 import takt.engine.worker.Worker;
@@ -134,6 +135,7 @@ public final class Nodes {
                   || world.call(
                       ms < LEAST_REHEARSAL_MS ? worker::isReadyForAJob : worker::hasJobs));
     }
+    world.loop().execute(() -> TolerantJobs.log(new Scope(world)));
     Tidier.start(() -> world.isRehearsing() || world.call(worker::hasJobs));
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     world.onceJoined(() -> folder.noteIncarnation(worker.incarnation()));
@@ -204,6 +206,7 @@ public final class Nodes {
         place.access, disks -> world.loop().execute(() -> coordinator.metastoreDisksAre(disks)));
     world.loop().execute(() -> new Tunnels(world, coordinator.messenger()));
     http.start(coordinator.admin());
+    world.loop().execute(() -> TolerantJobs.log(new Scope(world)));
     // Beside a job, it could take the cores of a metastore member that every commit waits for.
     world
         .loop()

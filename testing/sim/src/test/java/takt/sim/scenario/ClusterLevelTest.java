@@ -19,6 +19,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
+import takt.engine.meta.TolerantJobs;
 import takt.engine.policy.Intervals;
 import takt.engine.protocol.ClusterClock.ClocksAre;
 import takt.engine.protocol.ClusterClock.ClocksAsked;
@@ -26,6 +27,7 @@ import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Machine;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimNode;
+import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -95,6 +97,28 @@ class ClusterLevelTest {
     protocol.set(Protocol.VERSION);
     assertThat(run.finish().ledger().record().spec().code().semantics()).isEqualTo(Semantics.V6);
     assertThat(stored(path).data()[0]).as("its version").isEqualTo((byte) 6);
+  }
+
+  @Test
+  void aTolerantJarIsNamedAtOnceAndRunsUntilTheLevelRises() {
+    goBackToLevelZero();
+    addOldCoordinator();
+    cluster.coordinators().forEach(SimNode::start);
+    trial.sim().runFor(10_000);
+    var log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(8, 900, 2), 100, 7);
+    Run run = Runs.submit(trial, new Fraud(500), log, Runs.ONE_ATTEMPT, 1000).until(30);
+    cluster.leader().machine().kill();
+    cluster.coordinators().forEach(SimNode::start);
+    run.until(200);
+    assertThat(events()).contains(TolerantJobs.NOTICE);
+
+    protocol.set(Protocol.VERSION);
+    trial.await(() -> cluster.roster().hasLevel(Protocol.VERSION), 5_000, () -> "it did not rise");
+    trial.sim().runFor(2_000);
+    long last = run.ledger().head().committed();
+    trial.sim().runFor(15_000);
+    assertThat(run.ledger().head().committed()).isEqualTo(last);
+    assertThat(Runs.clusterView(trial).jobs().get(0).waitingFor()).contains("takt upgrade");
   }
 
   private void risesOnlyOnceTheOldNodeIsUpgraded() {

@@ -75,6 +75,11 @@ final class ArchiveChoice {
           new Archiving.OriginalJob(source, growth.owner(), growth.terms());
       archiving =
           new Archiving(asked.isEmpty() ? source : asked, growth.generation() + 1, originalJob);
+    } else if (hasATolerantJar()) {
+      throw new IllegalArgumentException(
+          "the exported job ran this jar under the tolerant rules of an earlier release, and the"
+              + " strict ones may read its input otherwise. Rebuild the jar with its libraries, and"
+              + " name the new one; or give the exported job 'takt upgrade', and export it again");
     } else if (!asked.isEmpty()) {
       archiving = new Archiving(asked, 0, null);
     }
@@ -82,6 +87,11 @@ final class ArchiveChoice {
       ArchiveOwnership.checkFree(loader, archiving, job);
     }
     return archiving;
+  }
+
+  private boolean hasATolerantJar() {
+    Export from = submission.from();
+    return from != null && from.code().isTolerant() && from.code().hasJar(submission.jar());
   }
 
   /** Whether the job goes on in an exported job's sink, with no archive to say that it may. */

@@ -103,8 +103,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
         (importer == null
                 ? Code.untried(submission.code(), submission.options(), 0)
                 : Code.following(
-                        importer.from().code().shape(), submission.code(), submission.options(), 0)
-                    .tolerantIf(importer.from().code().tolerates(submission.jar())))
+                    importer.from().code().shape(), submission.code(), submission.options(), 0))
             .forLevelOf(term.roster());
     term.reserved().put(id, name);
     ArchiveChoice archive = new ArchiveChoice(submission);

@@ -79,7 +79,6 @@ public final class JobUpgrade {
         old.spec()
             .with(
                 Code.following(from.shape(), name, options, from.revision() + 1)
-                    .tolerantIf(old.listedCode().stream().anyMatch(had -> had.tolerates(jar)))
                     .forLevelOf(term.roster()));
     // A rollback gives an earlier revision's options as they were.
     Set<String> earlier = new TreeSet<>(from.options().keySet());

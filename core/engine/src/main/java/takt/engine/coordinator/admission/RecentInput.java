@@ -43,7 +43,8 @@ record RecentInput(List<Manifest> manifests) {
 
   /**
    * Looks further back the less input the last batches had. Code that the job has had gets none: it
-   * has been tried or has run, and could fail here only for the trial's machine.
+   * has been tried or has run, and could fail here only for the trial's machine. That does not hold
+   * for a jar which leaves its tolerant rules.
    */
   static void find(
       LeaderTerm term,
@@ -52,7 +53,7 @@ record RecentInput(List<Manifest> manifests) {
       Code next,
       byte[] jar,
       Consumer<RecentInput> done) {
-    if (job.listedCode().stream().anyMatch(had -> had.isSameAs(next, jar))) {
+    if (job.listedCode().stream().anyMatch(had -> !had.isTolerant() && had.isSameAs(next, jar))) {
       done.accept(new RecentInput(List.of()));
       return;
     }

@@ -14,7 +14,10 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
 import takt.runtime.Programs;
 
-/** Upgrades a job of an earlier release to its own code, so that it gets the latest semantics. */
+/**
+ * Upgrades a job of an earlier release to its own code, so that it gets the latest semantics. A
+ * tolerant jar is left to its user, since the strict rules may reject all of its input.
+ */
 public record SemanticsUpgrader(LeaderTerm term, JobSupervisor job) {
   /** Goes on until the job has them, or is deleted. */
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -24,7 +27,9 @@ public record SemanticsUpgrader(LeaderTerm term, JobSupervisor job) {
     if (code.semantics().isLatest() || !term.jobs().contains(job)) {
       return;
     }
-    if (job.record().state() != JobState.RUNNING || !term.roster().hasLevel(Protocol.VERSION)) {
+    if (code.isTolerant()
+        || job.record().state() != JobState.RUNNING
+        || !term.roster().hasLevel(Protocol.VERSION)) {
       scope.after(Intervals.SLOW_LOOK_MS, this::review);
       return;
     }

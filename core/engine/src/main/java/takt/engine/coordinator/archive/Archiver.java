@@ -101,6 +101,7 @@ public final class Archiver {
   private long calledAtMs;
   private @Nullable JobRecord seen;
   private boolean hasNews;
+  private boolean followsItsOriginal;
 
   /** The decisions for which an attempt was last wanted, and since when, by the loop. */
   private long decided;
@@ -126,6 +127,11 @@ public final class Archiver {
     scope.execute(this::beginRound);
     scope.after(ArchiveTuning.SWEEP_MS, this::sweep);
     scope.every(ArchiveTuning.ROUND_MS, this::maybeWithdraw);
+  }
+
+  /** Kept up only for a tolerant jar: whether it must make its original's batches again. */
+  public boolean followsItsOriginal() {
+    return followsItsOriginal;
   }
 
   public boolean allowsBatches() {
@@ -360,12 +366,17 @@ public final class Archiver {
 
   /** Gives why a restored job takes no change, or an empty text. */
   private void weighChanges(JobAtRoundStart now, Archived before, Consumer<String> refusal) {
-    if (changes.all().isEmpty()) {
+    boolean runsTolerantly =
+        now.job().state() == JobState.RUNNING && now.job().spec().code().isTolerant();
+    if (changes.all().isEmpty() && !runsTolerantly) {
       refusal.accept("");
       return;
     }
     Consumer<String> weighed =
-        why -> refusal.accept(why.isEmpty() && probation.lasts() ? Probation.REFUSAL : why);
+        why -> {
+          followsItsOriginal = !why.isEmpty() || probation.lasts();
+          refusal.accept(why.isEmpty() && probation.lasts() ? Probation.REFUSAL : why);
+        };
     new SharedBatches(
             scope, term.context(), now, before.fencedAt(), job.isStuck(), weighed, this::giveUp)
         .look();

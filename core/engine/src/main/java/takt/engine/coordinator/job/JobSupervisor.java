@@ -68,6 +68,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private final StandstillWatch standstill;
   private final HeldBatch held;
   private final JobLoading loading;
+  private final TolerantWait tolerantWait;
   private final RecordEdits edits = new RecordEdits();
   private final JobEntry entry;
   private final ParameterChanges parameters;
@@ -78,6 +79,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private boolean checking;
   private boolean deleting;
   private boolean onlyPublishes;
+
+  /** Whether the running attempt began during the {@link TolerantWait}. */
+  private boolean awaitsUpgrade;
 
   /** Why a new attempt is wanted; null if none is. */
   private @Nullable RestartRequest request;
@@ -104,12 +108,14 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     expiry = new InactiveJobExpiry(term, scope, this);
     archiver =
         stored.spec().archiving() == null ? null : new Archiver(term, scope, new ArchivedJob());
+    tolerantWait = new TolerantWait(term, scope, this::record, archiver);
   }
 
   /** Loads the job's code, and takes its attempt on. */
   void begin() {
     scope.run(this::fitToState);
     scope.execute(this::takeOn);
+    scope.run(tolerantWait::begin);
   }
 
   @Override
@@ -517,7 +523,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   @Override
   public boolean onlyPublishes() {
-    return onlyPublishes;
+    return onlyPublishes || awaitsUpgrade;
   }
 
   @Override
@@ -531,6 +537,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   private void review() {
+    if (attempts.first() != null && awaitsUpgrade != tolerantWait.lasts()) {
+      restart(tolerantWait.request());
+    }
     if (record().state().isActive()
         && (readyWorkers.maybeExclude() || slowWorkers.review(isCold(), attempts.first()))) {
       rosterChanged();
@@ -542,6 +551,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   private WaitCause cause() {
+    if (tolerantWait.lasts()) {
+      return tolerantWait.cause();
+    }
     AttemptSupervisor attempt = attempts.first();
     WaitCause own =
         attempt != null && !onlyPublishes
@@ -564,7 +576,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   private void takeOn() {
     boolean isIdle = !writing && attempts.first() == null;
-    if (isIdle && record().state().isActive()) {
+    if (isIdle && tolerantWait.lasts()) {
+      restart(tolerantWait.request());
+    } else if (isIdle && record().state().isActive()) {
       attempts.adopt();
     } else if (isIdle
         && scope.world().metastore().needsRewrite(MetastorePaths.job(record().spec().name()))) {
@@ -677,6 +691,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
           if (edits.isEmpty() && parameters.isEmpty() && why != null && mayStartAttempt()) {
             request = null;
             onlyPublishes = record().state() == JobState.RUNNING && awaitsArchive();
+            awaitsUpgrade = tolerantWait.lasts();
             attempts.start(
                 new FencedJob(
                     record(),

@@ -204,6 +204,7 @@ final class Twins {
     if (second != null
         || record.state() != JobState.RUNNING
         || term.room().pausesJobs()
+        || (record.spec().code().isTolerant() && owner.onlyPublishes())
         || scope.millis() < startAtMs
         || !readyWorkers.lag().allows(Remedy.START_TWIN)
         || !first.isInStep()
