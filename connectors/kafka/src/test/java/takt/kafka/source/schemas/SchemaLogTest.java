@@ -261,12 +261,17 @@ class SchemaLogTest {
     }
   }
 
+  private static String withId(int id) {
+    return "{\"id\":" + id + "," + SCHEMA.substring(1);
+  }
+
   @Test
   void newJobsReadAStoredSchemaThatTheRegistryHasDeleted() throws Exception {
     var registry = startRegistry();
     String topic = newTopic(1);
     String options =
         "start=latest&format=avro&registry=http://localhost:" + registry.getAddress().getPort();
+    byPath.put("/subjects/" + topic + "-value/versions/latest", withId(8));
     try {
       for (int answer : new int[] {200, 404, 404}) {
         status = answer;
