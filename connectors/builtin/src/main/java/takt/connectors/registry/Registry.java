@@ -85,6 +85,12 @@ public final class Registry {
     return schemaIn(call(versions(subject) + "/latest", null));
   }
 
+  /** The id of a subject's latest schema, or -1 if it has none. */
+  public int latestId(String subject) throws IOException {
+    Answer answer = call(versions(subject) + "/latest", null);
+    return answer.isAbsent() ? -1 : field(answer, "id").asInt();
+  }
+
   /** A subject's schemas, oldest first, with those that were deleted and can still be read. */
   public List<Schema> history(String subject) throws IOException {
     return versionsOf(subject).stream().map(Version::schema).toList();

@@ -69,7 +69,7 @@ final class KafkaSource implements Source {
     CutTopic.Pin read = pinned.range() == null ? pin : pinned.cuts();
     cuts = read == null ? null : new CutTopic(read);
     shared = cuts == null || pin == null ? null : new SharedCuts(cuts, topic, job.jobId());
-    schemas = new SchemaLog(topic);
+    schemas = new SchemaLog(topic, job.semantics());
     topic.activity.join(job.jobId());
   }
 

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
 import takt.connectors.Pins;
 import takt.connectors.registry.Registry;
 import takt.connectors.registry.SchemaRulings;
@@ -65,6 +66,9 @@ public final class SchemaLog implements SchemaRulings, Closeable {
   private final CutTopic.@Nullable Pin cuts;
   private final boolean stores;
 
+  /** See {@link #hasLaterId}. */
+  private final boolean doubtsAbsence;
+
   /** A range follows the answers that were stored at its submit, and stores none. */
   private final long endOffset;
 
@@ -83,9 +87,14 @@ public final class SchemaLog implements SchemaRulings, Closeable {
   /** The schemas of the topic's subject, as read since the last answer about an id. */
   private @Nullable List<Registry.Schema> history;
 
+  SchemaLog(InputTopic input) {
+    this(input, Semantics.LATEST);
+  }
+
   /** Connects to nothing yet. A job that stores no answers keeps them as long as this object. */
-  public SchemaLog(InputTopic input) {
+  public SchemaLog(InputTopic input, Semantics semantics) {
     this.input = input;
+    doubtsAbsence = semantics.atLeastV6();
     address = Objects.requireNonNullElse(input.pinned.registryAddress(), "");
     TopicRange range = input.pinned.range();
     stores = input.pinned.sharedCuts() != null;
@@ -201,18 +210,39 @@ public final class SchemaLog implements SchemaRulings, Closeable {
       // after the partition's end has been read, it counts as unknown for all records before that
       // end.
       unknownBefore.put(partition, Math.max(offset + 1, input.endOffset(partition)));
-      schema = registry.byId(id, input.pinned.subject()).or(() -> lastInAnySeries(id));
+      Optional<Registry.Schema> stored = lastInAnySeries(id);
+      boolean isDeleted = stored.isPresent() && (!doubtsAbsence || hasLaterId(registry, id));
+      schema = registry.byId(id, input.pinned.subject());
+      if (schema.isEmpty() && isDeleted) {
+        schema = stored;
+      }
     }
     return new Entry(address, id, schema.orElse(null), schema.isEmpty() ? unknownBefore : Map.of());
   }
 
   /** Producers cache an id, and go on writing with it after the registry has deleted its schema. */
   private Optional<Registry.Schema> lastInAnySeries(int id) {
-    String first = RegistryMoves.firstSeries(address);
-    return settled.stream()
-        .filter(entry -> entry.id == id && RegistryMoves.firstSeries(entry.registry).equals(first))
+    return ofAllSeries()
+        .filter(entry -> entry.id == id)
         .reduce((earlier, later) -> later)
         .map(Entry::schema);
+  }
+
+  /**
+   * A server learns of ids in their order. Unless it has a later one, it may lack this id only
+   * because it has not heard yet that the id was given out again.
+   */
+  private boolean hasLaterId(Registry registry, int id) throws IOException {
+    String subject = input.pinned.subject();
+    int highest = ofAllSeries().mapToInt(Entry::id).max().orElse(id);
+    return registry.latestId(subject) > id
+        || (highest > id && registry.byId(highest, subject).isPresent());
+  }
+
+  private Stream<Entry> ofAllSeries() {
+    String first = RegistryMoves.firstSeries(address);
+    return settled.stream()
+        .filter(entry -> RegistryMoves.firstSeries(entry.registry).equals(first));
   }
 
   /** So the order is the same again after the topic has been deleted. */

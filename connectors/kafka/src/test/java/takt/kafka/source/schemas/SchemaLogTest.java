@@ -261,6 +261,48 @@ class SchemaLogTest {
     }
   }
 
+  @Test
+  void aServerThatLagsBehindAReusedIdBringsNoOldSchemaBack() throws Exception {
+    var registry = startRegistry();
+    String topic = newTopic(1);
+    String options = "format=avro&registry=http://localhost:" + registry.getAddress().getPort();
+    status = 200;
+    try (ReaderRun old = new ReaderRun(topic, options)) {
+      assertThat(decode(old.source, 0).text()).isEqualTo("a");
+      status = 404;
+      try (ReaderRun next = new ReaderRun(topic, options + "&start=latest")) {
+        byPath.put("/subjects/" + topic + "-value/versions/latest", withId(6));
+        assertThatThrownBy(() -> decode(next.source, 1)).hasMessageContaining("had none");
+
+        byPath.put("/schemas/ids/7", SCHEMA.replace("text", "note"));
+        assertThatThrownBy(() -> decode(next.source, 2))
+            .hasMessageContaining("no column named text");
+      }
+    } finally {
+      registry.stop(0);
+    }
+  }
+
+  @Test
+  void aLaterIdOfAnySubjectShowsThatASchemaWasDeleted() throws Exception {
+    var registry = startRegistry();
+    String topic = newTopic(1);
+    String options = "format=avro&registry=http://localhost:" + registry.getAddress().getPort();
+    byte[] later = {0, 0, 0, 0, 8, 2, 'a'};
+    status = 200;
+    try (ReaderRun old = new ReaderRun(topic, options)) {
+      assertThat(decode(old.source, 0).text()).isEqualTo("a");
+      assertThat(old.source.decoder(0, ReaderRun.Word.class).decodeAt(1, later, 0, 7)).isNotNull();
+      status = 404;
+      byPath.put("/schemas/ids/8", SCHEMA);
+      try (ReaderRun next = new ReaderRun(topic, options + "&start=latest")) {
+        assertThat(decode(next.source, 2).text()).isEqualTo("a");
+      }
+    } finally {
+      registry.stop(0);
+    }
+  }
+
   private static String withId(int id) {
     return "{\"id\":" + id + "," + SCHEMA.substring(1);
   }
