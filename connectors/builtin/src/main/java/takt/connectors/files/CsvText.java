@@ -6,16 +6,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import takt.api.connector.InputLostException;
 import takt.api.connector.Semantics;
 import takt.connectors.format.CsvSplitter;
-import takt.connectors.format.CsvWidth;
 import takt.connectors.format.DecodeException;
-import takt.connectors.format.InputField;
 
 /** CSV that is held in memory, split into rows and cells by the rules of a file. For one thread. */
 public final class CsvText {
   private final byte[] text;
-  private final char delimiter;
   private final RecordScanner scanner;
   private final CsvSplitter splitter;
   private final Consumer<byte[]> beforeSplit;
@@ -28,7 +26,6 @@ public final class CsvText {
   public CsvText(byte[] text, char delimiter, Consumer<byte[]> beforeSplit) throws IOException {
     this.beforeSplit = beforeSplit;
     this.text = text;
-    this.delimiter = delimiter;
     scanner = scan(text, delimiter);
     splitter = new CsvSplitter(delimiter);
   }
@@ -41,25 +38,10 @@ public final class CsvText {
             0,
             FileLayout.separatedBy(delimiter),
             Semantics.LATEST,
+            CsvRules.DEFAULT,
             RecordScanner.Buffer.forAllOf(text.length));
     scanner.skipByteOrderMark();
     return scanner;
-  }
-
-  /** The judge of spare cells. It does not move on. */
-  public CsvWidth width(List<String> names, List<InputField> fields, int[] columnOf)
-      throws IOException {
-    RecordScanner rows = scan(text, delimiter);
-    rows.nextCopy();
-    CsvWidth.Rows announced =
-        () -> {
-          byte[] row = rows.nextCopy();
-          beforeSplit.accept(row);
-          return row;
-        };
-    // Without the job's classes, any field that is not required may be a lenient one.
-    return new CsvWidth(
-        names, fields, i -> !fields.get(i).mustBePresent(), columnOf, announced, splitter);
   }
 
   /**
@@ -73,7 +55,13 @@ public final class CsvText {
       return List.of();
     }
     rowStart = (int) scanner.position();
-    byte[] row = scanner.nextCopy();
+    byte[] row;
+    try {
+      row = scanner.nextCopy();
+    } catch (InputLostException mayBeRows) {
+      throw new DecodeException(
+          "a row with a quote that is closed only after lines that look like rows; remove a stray quote, or send such text as JSON");
+    }
     if (header.length == 0) {
       header = row;
     } else if (RecordScanner.isMarkedHeader(row, 0, row.length, header)) {

@@ -20,6 +20,8 @@ final class FileCheck implements RecordSink {
   /** A file that starts with so many bad records counts as having no good one. */
   private static final int MAX_RECORDS_TRIED = 100_000;
 
+  private static final int ROWS_COMPARED = 100;
+
   /** The first line of a JSON array, or of an object that takes several lines. */
   private static final Pattern OPENS_DOCUMENT =
       Pattern.compile("(?s)\\s*(\\{|\\[|\\[\\s*\\{.*[^]\\s])\\s*");
@@ -41,10 +43,15 @@ final class FileCheck implements RecordSink {
    * @throws IllegalArgumentException with the cause, if there is none
    */
   static PinnedFile check(
-      Path folder, PinnedFile file, boolean anyDelimiter, boolean unpack, SourceContext job)
+      Path folder,
+      PinnedFile file,
+      @Nullable CsvRules rules,
+      boolean anyDelimiter,
+      boolean unpack,
+      SourceContext job)
       throws IOException {
     FileGuard guard = FileGuard.trusting(folder.resolve(file.name()), file);
-    InputFile input = new InputFile(folder, file, job, guard);
+    InputFile input = new InputFile(folder, file, rules, job, guard);
     if (unpack) {
       input.requireSound();
     }
@@ -52,9 +59,14 @@ final class FileCheck implements RecordSink {
     boolean open = anyDelimiter && file.layout().isCsv();
     IllegalArgumentException refusal = null;
     for (FileLayout layout : open ? likeliestFirst(firstLine) : List.of(file.layout())) {
-      InputFile candidate = new InputFile(folder, file.as(layout), job, guard);
+      InputFile candidate = new InputFile(folder, file.as(layout), rules, job, guard);
       try {
-        new FileCheck(candidate.decoder(job.recordType())).tryRecords(candidate, firstLine);
+        Decoder<?> decoder = candidate.decoder(job.recordType());
+        if (rules != null && layout.isCsv()) {
+          InputFile byHabit = new InputFile(folder, file.as(layout), null, job, guard);
+          requireOneReading(candidate, decoder, byHabit.decoder(job.recordType()), rules);
+        }
+        new FileCheck(decoder).tryRecords(candidate, firstLine);
         return file.as(layout);
       } catch (DecodeException e) {
         String cause = "has a bad header: " + e.getMessage() + ". The first line must name the";
@@ -63,6 +75,37 @@ final class FileCheck implements RecordSink {
       }
     }
     throw Objects.requireNonNull(refusal);
+  }
+
+  /** Refuses a file whose first rows would be read if they all ended with a spare delimiter. */
+  private static void requireOneReading(
+      InputFile input, Decoder<?> declared, Decoder<?> byHabit, CsvRules rules) throws IOException {
+    int[] tried = {0};
+    input.readWhile(
+        () -> tried[0]++ < ROWS_COMPARED,
+        (offset, bytes, start, length) -> {
+          String cause = failureOf(declared, bytes, start, length);
+          if (cause != null && failureOf(byHabit, bytes, start, length) == null) {
+            throw new IllegalArgumentException(
+                ("%s can be read in two ways: its first rows have more cells than its header, as row %d has %s."
+                        + " If a value has a stray delimiter, as in 1,250, put it in quotes or take that out."
+                        + " If the rows only end with empty cells, add spare_cells=%d to the address, or as many as they have")
+                    .formatted(input.path(), offset + 1, cause, rules.spareCells() + 1));
+          }
+        });
+  }
+
+  /** Null if the text was read. The running job judges what its own code throws. */
+  private static @Nullable String failureOf(
+      Decoder<?> decoder, byte[] bytes, int start, int length) {
+    try {
+      decoder.decode(bytes, start, length);
+      return null;
+    } catch (DecodeException e) {
+      return e.getMessage();
+    } catch (IOException | RuntimeException | Error fromTheRecordsConstructor) {
+      return null;
+    }
   }
 
   private static List<FileLayout> likeliestFirst(String header) {
@@ -92,15 +135,10 @@ final class FileCheck implements RecordSink {
 
   @Override
   public void accept(long offset, byte[] bytes, int start, int length) {
-    try {
-      decoder.decode(bytes, start, length);
-      anyGood = true;
-    } catch (DecodeException e) {
-      failures++;
-      firstFailure = firstFailure != null ? firstFailure : e.getMessage();
-    } catch (IOException | RuntimeException | Error fromTheRecordsConstructor) {
-      anyGood = true; // The text was read. The running job judges what its own code throws.
-    }
+    String failure = failureOf(decoder, bytes, start, length);
+    anyGood |= failure == null;
+    failures += failure == null ? 0 : 1;
+    firstFailure = firstFailure != null ? firstFailure : failure;
   }
 
   /** UTF-8 text has no zero bytes, and what was made of another encoding would only confuse. */

@@ -1,7 +1,9 @@
 package takt.connectors.files;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,22 +16,31 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 
 /**
  * All that is fixed about a folder at submit, and its stored form.
  *
  * @param delimiter the address's option, or a comma
+ * @param rules null before version 3
  */
-record FilesPin(String folder, int records, char delimiter, List<PinnedFile> files) {
-  private static final int VERSION = 2;
+record FilesPin(
+    String folder, int records, char delimiter, List<PinnedFile> files, @Nullable CsvRules rules) {
+  private static final int VERSION = 3;
+  private static final int WITHOUT_RULES = 2;
 
   /** Earlier releases checksummed only so much, and their exports name the content by that. */
   private static final long FORMERLY_CHECKSUMMED_BYTES = 1L << 30;
 
   /** The list must fit in the job's record, so it is deflated. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Stored(String folder, int records, char delimiter, byte[] listing) {}
+  private record Stored(
+      String folder,
+      int records,
+      char delimiter,
+      byte[] listing,
+      @JsonInclude(NON_NULL) @Nullable CsvRules csv) {}
 
   /** Like values side by side deflate best. */
   private record Columns(
@@ -62,18 +73,24 @@ record FilesPin(String folder, int records, char delimiter, List<PinnedFile> fil
             files.stream().map(PinnedFile::modifiedMs).toList(),
             files.stream().map(PinnedFile::checksum).toList(),
             files.stream().map(PinnedFile::layout).toList());
+    int version = rules == null ? WITHOUT_RULES : VERSION;
     ByteArrayOutputStream listing = new ByteArrayOutputStream();
     try (OutputStream out = new DeflaterOutputStream(listing)) {
-      out.write(Pins.write(VERSION, columns).getBytes(UTF_8));
+      out.write(Pins.write(version, columns).getBytes(UTF_8));
     }
-    return Pins.write(VERSION, new Stored(folder, records, delimiter, listing.toByteArray()));
+    return Pins.write(
+        version, new Stored(folder, records, delimiter, listing.toByteArray(), rules));
   }
 
   static FilesPin read(String pinned) throws IOException {
     if (Pins.version(pinned) == 1) {
       Version1 old = Pins.read(pinned, 1, Version1.class);
       return new FilesPin(
-          old.folder, old.records, old.delimiter, old.files.stream().map(old::pinned).toList());
+          old.folder,
+          old.records,
+          old.delimiter,
+          old.files.stream().map(old::pinned).toList(),
+          null);
     }
     Stored stored = Pins.read(pinned, VERSION, Stored.class);
     if (stored.listing == null) {
@@ -83,7 +100,7 @@ record FilesPin(String folder, int records, char delimiter, List<PinnedFile> fil
       Columns columns = Pins.read(new String(in.readAllBytes(), UTF_8), VERSION, Columns.class);
       List<PinnedFile> files =
           IntStream.range(0, columns.names.size()).mapToObj(columns::file).toList();
-      return new FilesPin(stored.folder, stored.records, stored.delimiter, files);
+      return new FilesPin(stored.folder, stored.records, stored.delimiter, files, stored.csv);
     }
   }
 

@@ -22,7 +22,8 @@ import takt.connectors.format.DecodeException;
 
 /** Serves {@code files:DIR?OPTIONS}. The list of files is fixed at submit. */
 public final class FilesProvider implements SourceProvider {
-  private static final List<String> OPTIONS = List.of("records", "delimiter", "include", "format");
+  private static final List<String> OPTIONS =
+      List.of("records", "delimiter", "include", "format", "spare_cells", "rows_in_cells");
   private static final int USUAL_RECORDS_PER_BATCH = 10_000;
   private static final int MAX_RECORDS_PER_BATCH = 10_000_000;
 
@@ -42,6 +43,7 @@ public final class FilesProvider implements SourceProvider {
     char delimiter = delimiter(options.getOrDefault("delimiter", ","));
     boolean anyDelimiter = !options.containsKey("delimiter");
     FileLayout unnamed = format(options.get("format"));
+    CsvRules rules = rules(options, context.semantics());
     Path path = parsed.path();
     if (!Files.exists(path)) {
       throw new IllegalArgumentException("there is no folder at " + path);
@@ -68,12 +70,12 @@ public final class FilesProvider implements SourceProvider {
       try {
         files.add(
             FileCheck.check(
-                folder, file, anyDelimiter, packedBytes <= MAX_UNPACKED_BYTES, context));
+                folder, file, rules, anyDelimiter, packedBytes <= MAX_UNPACKED_BYTES, context));
       } catch (InputLostException e) {
         throw new IllegalArgumentException(e.getMessage(), e);
       }
     }
-    return new FilesPin(folder.toString(), records, delimiter, files).write();
+    return new FilesPin(folder.toString(), records, delimiter, files, rules).write();
   }
 
   @Override
@@ -81,7 +83,9 @@ public final class FilesProvider implements SourceProvider {
     FilesPin pin = FilesPin.read(pinned);
     Path folder = Path.of(pin.folder());
     List<InputFile> files =
-        pin.files().stream().map(file -> new InputFile(folder, file, context)).toList();
+        pin.files().stream()
+            .map(file -> new InputFile(folder, file, pin.rules(), context))
+            .toList();
     if (Pins.version(pinned) == 1 && context.semantics() != Semantics.V1) {
       requireHeaders(files, context);
     }
@@ -163,6 +167,23 @@ public final class FilesProvider implements SourceProvider {
       default ->
           throw new IllegalArgumentException("format is '" + text + "', but must be csv or json");
     };
+  }
+
+  /** Null while some node may be of a release that cannot read them. */
+  private static @Nullable CsvRules rules(Map<String, String> options, Semantics semantics) {
+    String spare = options.getOrDefault("spare_cells", "0");
+    String rows = options.getOrDefault("rows_in_cells", "false");
+    if (!spare.matches("[0-9]{1,3}")) {
+      throw new IllegalArgumentException(
+          "spare_cells is '" + spare + "', but must be from 0 to 999");
+    }
+    if (!rows.matches("true|false")) {
+      throw new IllegalArgumentException(
+          "rows_in_cells is '" + rows + "', but must be true or false");
+    }
+    return semantics.atLeastV6()
+        ? new CsvRules(Integer.parseInt(spare), Boolean.parseBoolean(rows))
+        : null;
   }
 
   private static int records(String text) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.Decoder;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
@@ -28,14 +29,21 @@ final class InputFile {
 
   private final Path path;
   private final PinnedFile pinned;
+  private final @Nullable CsvRules rules;
   private final SourceContext job;
   private final FileGuard guard;
 
-  InputFile(Path folder, PinnedFile pinned, SourceContext job) {
-    this(folder, pinned, job, new FileGuard(folder.resolve(pinned.name()), pinned));
+  InputFile(Path folder, PinnedFile pinned, @Nullable CsvRules rules, SourceContext job) {
+    this(folder, pinned, rules, job, new FileGuard(folder.resolve(pinned.name()), pinned));
   }
 
-  InputFile(Path folder, PinnedFile pinned, SourceContext job, FileGuard guard) {
+  InputFile(
+      Path folder,
+      PinnedFile pinned,
+      @Nullable CsvRules rules,
+      SourceContext job,
+      FileGuard guard) {
+    this.rules = rules;
     this.path = folder.resolve(pinned.name());
     this.pinned = pinned;
     this.job = job;
@@ -80,6 +88,9 @@ final class InputFile {
   }
 
   private <T> Decoder<T> csvDecoder(Class<T> type, byte[] header) throws IOException {
+    if (rules != null) {
+      return CsvDecoder.withHeader(type, job, header, layout().delimiter(), rules.spareCells());
+    }
     Map<String, Object> stamp = guard.requireUnchanged();
     try (RecordScanner rows = records(0, RecordScanner.Buffer.small())) {
       var decoder = CsvDecoder.withHeader(type, job, header, layout().delimiter(), rows::nextCopy);
@@ -133,7 +144,7 @@ final class InputFile {
 
   private RecordScanner scanner(long mark, RecordScanner.Buffer buffer) throws IOException {
     return new RecordScanner(
-        path.toString(), this::textFrom, mark, layout(), job.semantics(), buffer);
+        path.toString(), this::textFrom, mark, layout(), job.semantics(), rules, buffer);
   }
 
   private InputStream textFrom(long mark) throws IOException {

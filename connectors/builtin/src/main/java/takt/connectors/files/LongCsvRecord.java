@@ -6,7 +6,10 @@ import java.io.InputStream;
 import java.util.List;
 import takt.connectors.format.FieldNames;
 
-/** Measures a record that is too long to be held, by the rules of {@link RecordEnds#ofCsv}. */
+/**
+ * Measures a record that has several lines or is too long to be held, by the rules of {@link
+ * RecordEnds#ofCsv}.
+ */
 final class LongCsvRecord {
   /** A quote is not properly closed, so the record is only its first line. */
   static final long BROKEN = -1;
@@ -31,8 +34,12 @@ final class LongCsvRecord {
    * The length of the record with which the text starts, or {@link #BROKEN} or {@link #DOUBTFUL}.
    *
    * @param header the columns' names. A row may have one more value, and any number of empty cells.
+   *     With none, no record is doubtful.
+   * @param judgesAllLines false for the rule of earlier releases, which passes over the last line,
+   *     and takes a closing quote at its start for the end of pasted text
    */
-  static long lengthBytes(InputStream text, char delimiter, List<String> header)
+  static long lengthBytes(
+      InputStream text, char delimiter, List<String> header, boolean judgesAllLines)
       throws IOException {
     InputStream in = new BufferedInputStream(text);
     Place place = Place.BEFORE_CELL;
@@ -41,6 +48,8 @@ final class LongCsvRecord {
     long cell = 0;
     long lastFilled = 0;
     long rowsAhead = 0;
+    long cellAtQuote = -1;
+    boolean hasLines = false;
     boolean quoteBeginsLine = false;
     for (int next = in.read(), last = 0; next >= 0; last = next, next = in.read(), length++) {
       if (next == delimiter) {
@@ -55,6 +64,12 @@ final class LongCsvRecord {
           rowsAhead += cell + 1 >= named && lastFilled <= header.size() ? 1 : -1;
           cell = 0;
           lastFilled = 0;
+          cellAtQuote = -1;
+          hasLines = true;
+        } else if (judgesAllLines && next == '"' && cellAtQuote >= 0) {
+          // Quotes that close on their own line are no stray ones, so their delimiters are text.
+          cell = cellAtQuote;
+          lastFilled = Math.min(lastFilled, cell);
         }
       } else if (RecordEnds.isLineEnd((byte) next)) {
         break;
@@ -63,6 +78,7 @@ final class LongCsvRecord {
       } else if (RecordEnds.isPadding((byte) next, delimiter)) {
         place = place == Place.AFTER_QUOTE ? Place.AFTER_CELL : place;
       } else if (next == '"' && (place == Place.BEFORE_CELL || place == Place.AFTER_QUOTE)) {
+        cellAtQuote = place == Place.BEFORE_CELL ? cell : cellAtQuote;
         place = Place.IN_QUOTES;
       } else if (place == Place.AFTER_QUOTE || place == Place.AFTER_CELL) {
         return BROKEN;
@@ -70,9 +86,11 @@ final class LongCsvRecord {
         place = Place.IN_BARE_CELL;
       }
     }
-    boolean endsLikePastedText =
-        quoteBeginsLine && (cell + 1 < named || lastFilled > header.size());
-    boolean mayBeRows = named > 0 && rowsAhead > 1 && !endsLikePastedText;
-    return place == Place.IN_QUOTES ? BROKEN : mayBeRows ? DOUBTFUL : length;
+    boolean endsLikeARow = cell + 1 >= named && lastFilled <= header.size();
+    boolean mayBeRows =
+        judgesAllLines
+            ? hasLines && rowsAhead + (endsLikeARow ? 1 : -1) > 0
+            : rowsAhead > 1 && (endsLikeARow || !quoteBeginsLine);
+    return place == Place.IN_QUOTES ? BROKEN : named > 0 && mayBeRows ? DOUBTFUL : length;
   }
 }

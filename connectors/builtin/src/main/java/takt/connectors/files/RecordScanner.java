@@ -1,11 +1,13 @@
 package takt.connectors.files;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
@@ -63,7 +65,9 @@ final class RecordScanner implements Closeable {
   private final boolean csv;
   private final char delimiter;
   private final boolean skipsEmptyRows;
+  private final @Nullable CsvRules rules;
   private final Buffer buffer;
+  private @Nullable List<String> columnNames;
   private int readBytes = FIRST_READ_BYTES;
 
   /** The position in the file of the buffer's first byte. */
@@ -73,8 +77,15 @@ final class RecordScanner implements Closeable {
   private int limit;
 
   RecordScanner(
-      String name, Text text, long position, FileLayout layout, Semantics semantics, Buffer buffer)
+      String name,
+      Text text,
+      long position,
+      FileLayout layout,
+      Semantics semantics,
+      @Nullable CsvRules rules,
+      Buffer buffer)
       throws IOException {
+    this.rules = rules;
     this.name = name;
     this.text = text;
     this.file = text.from(position);
@@ -155,6 +166,9 @@ final class RecordScanner implements Closeable {
       }
       end = findEnd(true);
     }
+    if (csv && rules != null && RecordEnds.ofLine(buffer.bytes, start, end, true) < end) {
+      var unused = measure(new ByteArrayInputStream(buffer.bytes, start, end - start));
+    }
     boolean cut = end - start > buffer.maxRecordBytes;
     into.accept(offset, buffer.bytes, start, end - start);
     start = end;
@@ -169,13 +183,7 @@ final class RecordScanner implements Closeable {
   private boolean passLongRecord(long offset, RecordSink into) throws IOException {
     long length;
     try (InputStream ahead = text.from(position())) {
-      length = LongCsvRecord.lengthBytes(ahead, delimiter, columnNames());
-    }
-    if (length == LongCsvRecord.DOUBTFUL) {
-      throw new InputLostException(
-          ("%s has a quote in the row at byte %d that is closed only after over 1 MiB of lines that"
-                  + " look like rows. Remove it if it is a stray one, or else shorten the cell, and submit the file again")
-              .formatted(name, position()));
+      length = measure(ahead);
     }
     if (length == LongCsvRecord.BROKEN) {
       return false;
@@ -188,11 +196,28 @@ final class RecordScanner implements Closeable {
     return true;
   }
 
+  /**
+   * A record's length or {@link LongCsvRecord#BROKEN}. Throws if it may as well be several rows.
+   */
+  private long measure(InputStream record) throws IOException {
+    if (columnNames == null) {
+      columnNames = rules != null && rules.rowsInCells() ? List.of() : readColumnNames();
+    }
+    long length = LongCsvRecord.lengthBytes(record, delimiter, columnNames, rules != null);
+    if (length == LongCsvRecord.DOUBTFUL) {
+      throw new InputLostException(
+          ("%s has a quote in the row at byte %d that is closed only after lines that look like rows."
+                  + " If it is a stray one, remove it. If cells do hold such lines, add rows_in_cells=true to the address. Then submit the file again")
+              .formatted(name, position()));
+    }
+    return length;
+  }
+
   /** None if the header is not CSV. */
-  private List<String> columnNames() throws IOException {
+  private List<String> readColumnNames() throws IOException {
     FileLayout layout = FileLayout.separatedBy(delimiter);
     // V4 measures no long record, so an overlong header does not lead back here.
-    try (var head = new RecordScanner(name, text, 0, layout, Semantics.V4, Buffer.small())) {
+    try (var head = new RecordScanner(name, text, 0, layout, Semantics.V4, null, Buffer.small())) {
       head.skipByteOrderMark();
       return new CsvSplitter(delimiter)
           .cellsOf(head.nextCopy()).stream().map(CsvSplitter.Cell::trimmed).toList();

@@ -66,11 +66,33 @@ public final class CsvDecoder<T> implements Decoder<T> {
   /**
    * Makes a decoder that finds its columns by a header line, in any order.
    *
-   * @param rows those after the header, of which the first few are read at once
+   * @param spareCells how many empty cells the rows are declared to end with
    * @throws DecodeException if the header is not CSV, or lacks or repeats a needed column
    */
   public static <T> CsvDecoder<T> withHeader(
+      Class<T> type, SourceContext job, byte[] header, char delimiter, int spareCells)
+      throws IOException {
+    return withHeader(type, job, header, delimiter, spareCells, null);
+  }
+
+  /**
+   * The same, with the spare cells that the first rows show.
+   *
+   * @param rows those after the header, of which the first few are read at once
+   */
+  public static <T> CsvDecoder<T> withHeader(
       Class<T> type, SourceContext job, byte[] header, char delimiter, CsvWidth.Rows rows)
+      throws IOException {
+    return withHeader(type, job, header, delimiter, 0, rows);
+  }
+
+  private static <T> CsvDecoder<T> withHeader(
+      Class<T> type,
+      SourceContext job,
+      byte[] header,
+      char delimiter,
+      int spareCells,
+      CsvWidth.@Nullable Rows rows)
       throws IOException {
     RecordShape shape = new RecordShape(type, job.optionalFields(), job.semantics());
     List<String> names = new ArrayList<>();
@@ -91,8 +113,11 @@ public final class CsvDecoder<T> implements Decoder<T> {
           columnOf);
     }
     int[] columnOf = shape.names().columns(names);
+    List<InputField> fields = shape.names().fields();
     CsvWidth width =
-        new CsvWidth(names, shape.names().fields(), shape::isLenient, columnOf, rows, splitter);
+        rows == null
+            ? CsvWidth.declared(columns, fields, shape::isLenient, columnOf, spareCells)
+            : new CsvWidth(names, fields, shape::isLenient, columnOf, rows, splitter);
     return new CsvDecoder<>(
         type, shape, delimiter, columns, FieldNames.namedWidth(names), width, columnOf);
   }

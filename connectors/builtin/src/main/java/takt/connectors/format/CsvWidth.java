@@ -12,7 +12,7 @@ import takt.connectors.format.CsvSplitter.Cell;
 /**
  * Judges a CSV row that has spare cells at its end, all empty. Either its writer ends rows with a
  * delimiter, or a stray one, as in {@code 1,250}, has moved its values to the wrong columns. The
- * row is read if the columns' types rule out the latter, or if the first rows show that habit.
+ * row is read if the columns' types rule out the latter, or if the address declares that habit.
  */
 public final class CsvWidth {
   private static final int ROWS_SEEN = 100;
@@ -58,8 +58,16 @@ public final class CsvWidth {
     }
   }
 
-  /** For a text with a header. It reads the first rows. */
-  public CsvWidth(
+  /** For a text whose rows are declared to end with so many spare cells. */
+  public static CsvWidth declared(
+      int columns, List<InputField> read, IntPredicate isLenient, int[] columnOf, int spareCells) {
+    CsvWidth width = new CsvWidth(columns, read, isLenient, columnOf);
+    width.ofAll = columns + spareCells;
+    return width;
+  }
+
+  /** For a file that an earlier release pinned, which took the habit from the first rows. */
+  CsvWidth(
       List<String> header,
       List<InputField> read,
       IntPredicate isLenient,

@@ -76,7 +76,7 @@ class ChangedFilesTest {
   private Source openWithoutChecksum() throws IOException {
     var file = new PinnedFile("a.csv", LARGE_BYTES, 1000, NO_CHECKSUM, FileLayout.COMMAS);
     return new FilesProvider()
-        .open(new FilesPin(folder.toString(), 1, ',', List.of(file)).write(), CONTEXT);
+        .open(new FilesPin(folder.toString(), 1, ',', List.of(file), null).write(), CONTEXT);
   }
 
   /** Its times are as pinned, and prove nothing. */

@@ -38,7 +38,6 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.SourceReading;
 import takt.testsupport.Fuzzer;
-import takt.testsupport.KnownBug;
 
 class FilesTest {
   record Sale(long saleId, String item, byte label) {}
@@ -138,7 +137,7 @@ class FilesTest {
         folder.resolve(packed ? "a.csv.gz" : "a.csv"),
         packed ? gzip(text.toString()) : text.toString().getBytes(UTF_8));
     for (int size : new int[] {packed ? 401 : 3, 997, 50_000}) {
-      Source source = open("?records=" + size);
+      Source source = open("?rows_in_cells=true&records=" + size);
       Decoder<Sale> decoder = source.decoder(0, Sale.class);
       List<String> read = new ArrayList<>();
       List<String> again = new ArrayList<>();
@@ -190,8 +189,8 @@ class FilesTest {
             .replace("/data", folder.toString());
     assertThat(records(new FilesProvider().open(pinned, CONTEXT)))
         .containsExactly("0 0 0 1/tea", "1 0 1 2/jam");
-    assertThatThrownBy(() -> new FilesProvider().open("{\"version\":3}", CONTEXT))
-        .hasMessageContaining("version 3");
+    assertThatThrownBy(() -> new FilesProvider().open("{\"version\":4}", CONTEXT))
+        .hasMessageContaining("version 4");
   }
 
   @Test
@@ -356,7 +355,7 @@ class FilesTest {
   @Timeout(600)
   void aMangledListOfFilesIsReadOrRefused() throws IOException {
     var file = new PinnedFile("a.csv", 1, 2, 3, FileLayout.COMMAS);
-    byte[] whole = new FilesPin("/data", 1, ',', List.of(file)).write().getBytes(UTF_8);
+    byte[] whole = new FilesPin("/data", 1, ',', List.of(file), null).write().getBytes(UTF_8);
     Fuzzer fuzzer = new Fuzzer(Fuzzer.TEXT, 1 << 20, IOException.class);
     assertThat(
             fuzzer.refusals(whole, Fuzzer.ROUNDS, bytes -> FilesPin.read(new String(bytes, UTF_8))))
@@ -437,7 +436,7 @@ class FilesTest {
               random.nextLong(1L << 32),
               FileLayout.COMMAS));
     }
-    FilesPin pin = new FilesPin("/data", 1, ',', files);
+    FilesPin pin = new FilesPin("/data", 1, ',', files, null);
     assertThat(pin.write().length()).isLessThan(250_000);
     assertThat(FilesPin.read(pin.write())).isEqualTo(pin);
   }
@@ -458,16 +457,18 @@ class FilesTest {
     String text = "sale_id,item,note\n1,tea,\"%s\"\n2,jam,\n";
     String line = "9,pasted," + "x".repeat(100_000) + "\n";
     write("a.csv", text.formatted(line.repeat(9)));
-    assertThat(records(open(""))).hasSize(2);
+    assertThat(records(open("?rows_in_cells=true"))).hasSize(2);
 
     write("a.csv", text.formatted(line.repeat(12)));
-    assertThat(records(open(""))).as("records around a cell of 1.2 MB").hasSize(2);
+    assertThat(records(open("?rows_in_cells=true")))
+        .as("records around a cell of 1.2 MB")
+        .hasSize(2);
   }
 
   @Test
   void rowsMayAllEndInADelimiterThatTheHeaderLacks() throws IOException {
     write("a.csv", "sale_id,item,note\n1,251,jam,,\n2,tea,paid,\n3,jam,,\n");
-    List<String> read = records(open(""));
+    List<String> read = records(open("?spare_cells=1"));
 
     assertThat(read.get(0)).contains("5 values for 3 columns");
     assertThat(read.subList(1, 3)).noneMatch(each -> each.contains("columns"));
@@ -488,7 +489,9 @@ class FilesTest {
     String row = "1,tea,paid,\n";
     for (String rows : List.of(row.repeat(20) + "2,jam,\n", row + "\uFEFF" + header + row)) {
       write("a.csv", header + rows);
-      assertThat(records(open(""))).isNotEmpty().noneMatch(each -> each.contains("columns"));
+      assertThat(records(open("?spare_cells=1")))
+          .isNotEmpty()
+          .noneMatch(each -> each.contains("columns"));
     }
   }
 
@@ -507,13 +510,13 @@ class FilesTest {
 
   @Test
   void narrowRowsRejectNoRowThatHasOneReading() throws IOException {
-    for (String text :
-        List.of(
-            "item,sale_id,note\n" + "tea,1,paid,\njam,2,\n".repeat(5),
-            "sale_id,item,note\n" + "1,tea,paid,\n".repeat(8) + "2,jam,\n")) {
-      write("a.csv", text);
-      assertThat(records(open(""))).isNotEmpty().noneMatch(each -> each.contains("columns"));
-    }
+    write("a.csv", "item,sale_id,note\n" + "tea,1,paid,\njam,2,\n".repeat(5));
+    assertThat(records(open(""))).isNotEmpty().noneMatch(each -> each.contains("columns"));
+
+    write("a.csv", "sale_id,item,note\n" + "1,tea,paid,\n".repeat(8) + "2,jam,\n");
+    assertThat(records(open("?spare_cells=1")))
+        .isNotEmpty()
+        .noneMatch(each -> each.contains("columns"));
   }
 
   @ParameterizedTest
@@ -522,21 +525,41 @@ class FilesTest {
     String rows = ("9,tea," + "x".repeat(1000) + end).repeat(1200);
     write(
         "a.csv", "sale_id,item,note\n" + rows + "1,tea,\"cut off\n" + rows + "2,screen,27\"" + end);
-    Source source = open("");
+    Source source = open("?spare_cells=3");
 
     assertThatThrownBy(() -> records(source))
         .isInstanceOf(InputLostException.class)
         .hasMessageContainingAll("a.csv", "at byte " + (18 + rows.length()), "stray");
   }
 
-  @Test
-  @KnownBug(id = "R4-T41", failsWith = "[the row between the quotes]")
-  void norDoAFewRowsVanishInOneCell() throws IOException {
-    write("a.csv", "sale_id,item,note\n1,tea,\"cut off\n2,milk,fresh\n3,screen,27\"\n");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,tea,\"cut off\n2,milk,fresh\n3,screen,27\"",
+        "1,tea,\"cut off\r\n3,screen,27\"",
+        "1,\"tea,cut off\n3,screen 27\",new",
+        "1,\"tea, green, loose\",\"cut off\n3,screen,27\"",
+        "1,tea,\"cut off\n2,milk,fresh\n3,jam,sweet\n\""
+      })
+  void norDoAFewRowsVanishInOneCell(String rows) throws IOException {
+    write("a.csv", "sale_id,item,note\n" + rows + "\n");
 
-    assertThat(records(open("")))
-        .as("the row between the quotes")
-        .anyMatch(each -> each.endsWith("2/milk"));
+    assertThatThrownBy(() -> records(open("")))
+        .hasMessageContainingAll("at byte 18", "stray", "rows_in_cells");
+    assertThat(records(open("?rows_in_cells=true"))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,tea,\"two\nlines\"",
+        "1,\"two\nlines\",paid",
+        "1,tea,\"Ann Lee\n12 Main St, Apt 4\nSpringfield, IL\"",
+        "1,tea,\"Hello,\n\nit came late, cold, and spilt.\nYours\nAnn\""
+      })
+  void ordinaryTextOfSeveralLinesIsOneCell(String row) throws IOException {
+    write("a.csv", "sale_id,item,note\n" + row + "\n");
+    assertThat(records(open(""))).singleElement().asString().startsWith("0 0 0 1/t");
   }
 
   @Test
@@ -553,13 +576,42 @@ class FilesTest {
     assertThat(records(open("?include={_**,**}"))).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1,Smith,Jones,\n", "1,250,jam,\n"})
+  void aSpareCellInEveryRowIsRefusedUntilTheAddressDeclaresIt(String row) throws IOException {
+    write("a.csv", "sale_id,item,note\n" + row.repeat(2));
+
+    assertThatThrownBy(() -> open(""))
+        .hasMessageContainingAll("a.csv", "two ways", "spare_cells=1");
+    assertThat(records(open("?spare_cells=1")))
+        .hasSize(2)
+        .noneMatch(each -> each.contains("columns"));
+  }
+
   @Test
-  @KnownBug(id = "R4-A12", failsWith = "[the rows with a stray delimiter]")
-  void aStrayDelimiterInEveryRowIsNoticed() throws IOException {
-    write("a.csv", "sale_id,item,note\n" + "1,Smith,Jones,\n".repeat(2));
-    assertThat(records(open("")))
-        .as("the rows with a stray delimiter")
-        .allMatch(each -> each.contains("4 values"));
+  void aJobOfAnEarlierReleaseReadsSuchFilesAsItBegan() throws IOException {
+    write("a.csv", "sale_id,item,note\n1,tea,paid,\n2,jam,paid,\n3,tea,\"a\n4,jam,b\",\n");
+    FilesPin pin =
+        FilesPin.read(
+            new FilesProvider()
+                .pin("files:" + folder + "?spare_cells=1&rows_in_cells=true", CONTEXT));
+    String former = new FilesPin(pin.folder(), 9, ',', pin.files(), null).write();
+
+    assertThat(former).startsWith("{\"version\":2,").doesNotContain("spare_cells");
+    assertThat(records(new FilesProvider().open(former, CONTEXT)))
+        .containsExactly("0 0 0 1/tea", "0 0 1 2/jam", "0 0 2 3/tea");
+  }
+
+  @Test
+  void aStoredSourceOfVersionThreeStillOpens() throws IOException {
+    Files.write(folder.resolve("a.csv"), "sale_id;item\n1;tea\n2;jam\n".getBytes(UTF_8));
+    String pinned =
+        Files.readString(Path.of("src/test/resources/files-v3.json"))
+            .replace("/data", folder.toString());
+
+    assertThat(FilesPin.read(pinned).rules()).isEqualTo(new CsvRules(1, true));
+    assertThat(records(new FilesProvider().open(pinned, CONTEXT)))
+        .containsExactly("0 0 0 1/tea", "1 0 1 2/jam");
   }
 
   @ParameterizedTest
@@ -589,7 +641,7 @@ class FilesTest {
     String end = form.substring(header.length() + 2);
     String rows = ("9,8," + "x".repeat(1000) + end).repeat(1200);
     write("a.csv", header + rows + "1,8,\"cut off" + end + rows + "2,8,27\"" + end);
-    Source source = open("");
+    Source source = open("?spare_cells=3");
 
     assertThatThrownBy(() -> records(source)).hasMessageContaining("stray");
   }

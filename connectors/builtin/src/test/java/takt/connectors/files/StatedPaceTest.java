@@ -14,7 +14,7 @@ class StatedPaceTest {
   private static void check(Path dir, int records, String query) throws IOException {
     Files.writeString(dir.resolve("a.csv"), "id\r\n" + "1\r\n".repeat(records) + "\r\n");
     PinnedFile file = new PinnedFile("a.csv", 0, 0, 0, FileLayout.COMMAS);
-    String pinned = new FilesPin(dir.toString(), 10_000, ',', List.of(file)).write();
+    String pinned = new FilesPin(dir.toString(), 10_000, ',', List.of(file), null).write();
     FilesProvider.requireStatedPace("files:" + dir + query, pinned);
   }
 

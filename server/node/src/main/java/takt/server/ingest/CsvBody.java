@@ -138,7 +138,9 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
             .filter(i -> columns[i] != FieldNames.NONE)
             .findFirst()
             .orElseThrow();
-    CsvWidth width = text.width(header, fields, columns);
+    // Without the job's classes, any field that is not required may be a lenient one.
+    CsvWidth width =
+        CsvWidth.declared(header.size(), fields, i -> !fields.get(i).mustBePresent(), columns, 0);
     long sizeBytes = 0;
     while (records.size() < limit) {
       List<Cell> row = text.next();
@@ -202,7 +204,14 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
         || row.stream().skip(header.size()).anyMatch(cell -> !cell.trimmed().isEmpty())
         || !width.admits(row)) {
       throw refusal(
-          "line %d has %d values for %d columns".formatted(text.line(), row.size(), header.size()));
+          "line %d has %d values for %d columns%s"
+              .formatted(
+                  text.line(),
+                  row.size(),
+                  header.size(),
+                  row.size() > header.size() && row.get(row.size() - 1).trimmed().isEmpty()
+                      ? " (if all rows end with a delimiter, end the header with one too)"
+                      : ""));
     }
     if (header.size() > 1 && trimmed(row).equals(header)) {
       throw refusal("line " + text.line() + " repeats the header");
