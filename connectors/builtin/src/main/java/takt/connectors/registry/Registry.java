@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Registry {
   private static final int TIMEOUT_MS = 3000;
+
+  /**
+   * How often one request is sent again to a registry that limits its rate, and the longest pause.
+   */
+  private static final int MAX_REPEATS = 20;
+
+  private static final int MAX_PAUSE_SECONDS = 2;
+
   private static final int MAX_ANSWER_BYTES = 8 << 20;
   private static final int MAX_REFERENCES = 1000;
   private static final String CONTENT_TYPE = "application/vnd.schemaregistry.v1+json";
@@ -209,7 +219,26 @@ public final class Registry {
     throw new IOException("cannot use " + this + " (" + problem + ")");
   }
 
+  /** Waits out a limit on the rate here, so that a series of requests keeps its progress. */
   private Answer call(URI server, String path, byte @Nullable [] body) throws IOException {
+    for (int repeats = 0; ; repeats++) {
+      HttpURLConnection http = send(server, path, body);
+      Answer answer = answerOf(http);
+      if (answer.status != 429 || repeats == MAX_REPEATS) {
+        return answer;
+      }
+      try {
+        TimeUnit.SECONDS.sleep(
+            Math.min(MAX_PAUSE_SECONDS, http.getHeaderFieldInt("Retry-After", 1)));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while the registry limits its rate");
+      }
+    }
+  }
+
+  private HttpURLConnection send(URI server, String path, byte @Nullable [] body)
+      throws IOException {
     var http = (HttpURLConnection) URI.create(server + path).toURL().openConnection();
     http.setConnectTimeout(TIMEOUT_MS);
     http.setReadTimeout(TIMEOUT_MS);
@@ -228,6 +257,10 @@ public final class Registry {
         out.write(body);
       }
     }
+    return http;
+  }
+
+  private static Answer answerOf(HttpURLConnection http) throws IOException {
     int status = http.getResponseCode();
     try (InputStream in = status < 400 ? http.getInputStream() : http.getErrorStream()) {
       return new Answer(

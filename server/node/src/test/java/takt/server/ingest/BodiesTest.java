@@ -254,7 +254,9 @@ class BodiesTest {
     assertThat(peakReservedFor(false, "{\"title\":\"a\"}\n".repeat(1000))).isLessThan(500_000);
     assertThat(peakReservedFor(true, header + "x".repeat(5000) + "\na,,,,1".repeat(1000)))
         .isBetween(5_000_000L, 6_000_000L);
-    assertThat(peakReservedFor(true, header + "x" + ("\na" + ",".repeat(100_000)).repeat(2)))
+    assertThat(
+            peakReservedFor(
+                true, header + "x" + ",".repeat(99_996) + ("\na" + ",".repeat(100_000)).repeat(2)))
         .isGreaterThan(5_000_000);
   }
 }
