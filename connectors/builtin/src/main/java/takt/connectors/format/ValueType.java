@@ -74,7 +74,7 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, Valu
       return Map.class;
     }
 
-    static <V extends @Nullable Object> void put(TreeMap<Object, V> map, Object key, V value)
+    static void put(TreeMap<Object, @Nullable Object> map, Object key, @Nullable Object value)
         throws DecodeException {
       int size = map.size();
       map.put(key, value);
