@@ -23,7 +23,7 @@ class LimitedRegistryTest {
   private HttpServer server;
 
   private Registry refusing(IntPredicate isRefused) throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
