@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.avro.InvalidNumberEncodingException;
 import org.apache.avro.NameValidator;
@@ -30,6 +32,9 @@ import takt.connectors.registry.SchemaRulings.Ruling;
  * is fetched once. Thread-safe.
  */
 public final class FramedDecoders {
+  /** In place of a unit: milliseconds, or whichever is the only one of its kind. */
+  public static final String USUAL_UNIT = "";
+
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   /** At this bound all are forgotten, and fetched again when they are needed. */
@@ -38,11 +43,6 @@ public final class FramedDecoders {
   /** Reads what follows the header, for one schema. Returns a record or a complaint. */
   private interface Body {
     @Nullable Object read(byte[] bytes, int start, int length, AvroInput avro) throws IOException;
-  }
-
-  /** See {@link SchemaRulings#inOrder}. */
-  private interface Schemas {
-    List<Registry.Schema> inOrder() throws IOException;
   }
 
   private record Known(int edition, Ruling ruling, Body body) {}
@@ -54,7 +54,7 @@ public final class FramedDecoders {
   private final Map<Integer, Known> known = new ConcurrentHashMap<>();
 
   /**
-   * @param pinnedUnits what {@link #checkLatest} gave at submit
+   * @param pinnedUnits by field; see {@link #unitAt}
    */
   public FramedDecoders(
       Format format,
@@ -78,7 +78,7 @@ public final class FramedDecoders {
     Optional<Registry.Schema> latest = registry.latest(subject);
     try {
       if (latest.isPresent()) {
-        bind(latest.get(), () -> List.of(latest.get()));
+        bind(latest.get(), unitsOf(latest.get())::get);
       }
       return latest.map(this::unitsOf).orElse(Map.of());
     } catch (DecodeException e) {
@@ -110,9 +110,15 @@ public final class FramedDecoders {
     };
   }
 
+  /** The id that a record starts with. It is negative if there is none. */
+  public static int schemaIdOf(byte[] bytes, int start, int length) {
+    return length < HEADER_BYTES || bytes[start] != 0
+        ? -1
+        : ByteBuffer.wrap(bytes).getInt(start + 1);
+  }
+
   private static int schemaId(byte[] bytes, int start, int length) throws DecodeException {
-    int id =
-        length < HEADER_BYTES || bytes[start] != 0 ? -1 : ByteBuffer.wrap(bytes).getInt(start + 1);
+    int id = schemaIdOf(bytes, start, length);
     if (id < 0) {
       throw new DecodeException("it does not start with a zero byte and a schema's id");
     }
@@ -139,7 +145,7 @@ public final class FramedDecoders {
   private Body bindOrComplain(int id, Registry.Schema schema, SchemaRulings rulings)
       throws IOException {
     try {
-      return bind(schema, () -> rulings.inOrder(registry));
+      return bind(schema, path -> unitAt(path, rulings));
     } catch (DecodeException e) {
       return complain(id, e);
     }
@@ -155,14 +161,15 @@ public final class FramedDecoders {
     return (bytes, start, length, avro) -> complaint;
   }
 
-  private Body bind(Registry.Schema schema, Schemas met) throws IOException {
+  private Body bind(Registry.Schema schema, Function<String, @Nullable String> unitAt)
+      throws IOException {
     if (!schema.type().equals(format.name())) {
       throw new DecodeException(
           "it is %s, and the source has format=%s".formatted(schema.type(), format));
     }
     try {
       return format == Format.AVRO
-          ? avro(schema, met)
+          ? avro(schema, unitAt)
           : protobuf(ProtoFiles.parse(schema, shape.semantics()));
     } catch (UncheckedIOException fromTheRegistry) {
       throw fromTheRegistry.getCause();
@@ -178,7 +185,13 @@ public final class FramedDecoders {
     return parser.parse(schema.text());
   }
 
-  private Map<String, String> unitsOf(Registry.Schema schema) {
+  /** The fields that the job reads as plain numbers, and that therefore need a unit. */
+  public Set<String> numberFields() {
+    return TimeUnits.numbersOf(shape);
+  }
+
+  /** By field, the units of a schema's times. */
+  public Map<String, String> unitsOf(Registry.Schema schema) {
     try {
       return schema.type().equals(Format.AVRO.name())
           ? TimeUnits.of(parseAvro(schema), shape)
@@ -190,15 +203,22 @@ public final class FramedDecoders {
 
   private boolean bringsAUnit(Registry.Schema schema) {
     return shape.semantics().isStrict()
+        && !shape.semantics().atLeastV6()
         && !pinnedUnits.keySet().containsAll(unitsOf(schema).keySet());
   }
 
-  /** A time has the unit that it had at submit, or else in the first schema that gave it one. */
-  private @Nullable String unitAt(String path, Schemas met) {
+  /**
+   * The pinned unit, or null for the usual one. Before V6, the first schema that has one decides.
+   */
+  private @Nullable String unitAt(String path, SchemaRulings rulings) {
+    if (shape.semantics().atLeastV6()) {
+      String unit = pinnedUnits.getOrDefault(path, USUAL_UNIT);
+      return unit.equals(USUAL_UNIT) ? null : unit;
+    }
     try {
       return pinnedUnits.containsKey(path)
           ? pinnedUnits.get(path)
-          : met.inOrder().stream()
+          : rulings.inOrder(registry).stream()
               .map(each -> unitsOf(each).get(path))
               .filter(Objects::nonNull)
               .findFirst()
@@ -208,9 +228,10 @@ public final class FramedDecoders {
     }
   }
 
-  private Body avro(Registry.Schema schema, Schemas met) throws DecodeException {
+  private Body avro(Registry.Schema schema, Function<String, @Nullable String> unitAt)
+      throws DecodeException {
     AvroReaders.Reader reader =
-        new AvroReaders(shape.semantics(), path -> unitAt(path, met)).of(parseAvro(schema), shape);
+        new AvroReaders(shape.semantics(), unitAt).of(parseAvro(schema), shape);
     return (bytes, start, length, in) -> {
       in.open(bytes, start, length);
       try {

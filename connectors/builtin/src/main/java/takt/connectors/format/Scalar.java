@@ -149,6 +149,10 @@ record Scalar(
     return parse(text.toCharArray(), 0, text.length());
   }
 
+  boolean isNumber() {
+    return isWhole() || kind == Kind.FLOAT || kind == Kind.DOUBLE || kind == Kind.DECIMAL;
+  }
+
   boolean isWhole() {
     return kind.isWhole();
   }

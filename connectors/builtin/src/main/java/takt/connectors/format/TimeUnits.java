@@ -39,6 +39,8 @@ final class TimeUnits {
   /** The paths of the records that the job reads. Only there is a record followed into itself. */
   private final Set<String> read = new HashSet<>();
 
+  private final Set<String> numbers = new HashSet<>();
+
   private final Semantics semantics;
 
   private TimeUnits(Semantics semantics) {
@@ -51,6 +53,13 @@ final class TimeUnits {
     units.noteRecords(job, "");
     units.add(schema, "");
     return units.byPath;
+  }
+
+  /** The paths at which a job takes an Avro whole number as it is. */
+  static Set<String> numbersOf(RecordShape job) {
+    TimeUnits units = new TimeUnits(job.semantics());
+    units.noteRecords(job, "");
+    return units.numbers;
   }
 
   /** The same for every spelling of the fields' names. The whole record's path is empty. */
@@ -87,6 +96,8 @@ final class TimeUnits {
       noteRecords(sequence.element(), path);
     } else if (type instanceof ValueType.Mapping mapping) {
       noteRecords(mapping.value(), path);
+    } else if (type instanceof Scalar scalar && scalar.isNumber()) {
+      numbers.add(path);
     } else if (type instanceof RecordShape shape) {
       read.add(path);
       for (int i = 0; i < shape.size(); i++) {

@@ -38,6 +38,7 @@ public final class Registry {
 
   private static final int MAX_ANSWER_BYTES = 8 << 20;
   private static final int MAX_REFERENCES = 1000;
+  private static final String IDS = "/schemas/ids/";
   private static final String CONTENT_TYPE = "application/vnd.schemaregistry.v1+json";
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -86,9 +87,12 @@ public final class Registry {
    * under another subject only, so they are asked again without.
    */
   public Optional<Schema> byId(int id, String subject) throws IOException {
-    String path = "/schemas/ids/" + id;
-    Answer answer = call(path + "?subject=" + encoded(subject), null);
-    return schemaIn(answer.isAbsent() ? call(path, null) : answer);
+    Answer answer = call(IDS + id + "?subject=" + encoded(subject), null);
+    return answer.isAbsent() ? inDefaultContext(id) : schemaIn(answer);
+  }
+
+  public Optional<Schema> inDefaultContext(int id) throws IOException {
+    return schemaIn(call(IDS + id, null));
   }
 
   public Optional<Schema> latest(String subject) throws IOException {

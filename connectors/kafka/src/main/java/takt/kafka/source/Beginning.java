@@ -139,6 +139,7 @@ public final class Beginning implements Fetches.Subject {
         range,
         Map.of(),
         null,
+        null,
         null);
   }
 
@@ -167,7 +168,8 @@ public final class Beginning implements Fetches.Subject {
           range,
           old.timeUnits(),
           null,
-          null);
+          null,
+          old.units());
     }
     return new TopicFacts(
         id,
@@ -178,6 +180,7 @@ public final class Beginning implements Fetches.Subject {
         origin.firstSubmitMs(),
         range,
         Map.of(),
+        null,
         null,
         null);
   }

@@ -59,7 +59,13 @@ final class KafkaSource implements Source {
     this.job = job;
     decoders =
         new Decoders(
-            pinned.connection(), pinned.format(), pinned.decoder(), job, pinned.timeUnits());
+            pinned.connection(),
+            pinned.format(),
+            pinned.decoder(),
+            job,
+            job.semantics().atLeastV6() && pinned.units() != null
+                ? pinned.units()
+                : pinned.timeUnits());
     topic = new InputTopic(pinned);
     if (job.readsMessages()) {
       topic.keepMetadata();

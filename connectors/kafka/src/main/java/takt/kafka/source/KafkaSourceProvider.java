@@ -41,6 +41,7 @@ import takt.kafka.source.retention.InputHold;
 import takt.kafka.source.retention.JobProgress;
 import takt.kafka.source.schemas.Decoders;
 import takt.kafka.source.schemas.DecodingSettings;
+import takt.kafka.source.schemas.FieldUnits;
 import takt.kafka.source.schemas.RegistryMoves;
 
 /** Serves {@code kafka://HOST:PORT/TOPIC} as a source. See docs/kafka-options.md. */
@@ -212,11 +213,15 @@ public final class KafkaSourceProvider implements MirroredLogs, RestorableCuts.P
               exported == null ? timeUnits : facts.timeUnits(),
               null,
               address.accepted().contains(TopicIngest.KEYLESS),
-              address.accepted().stream().sorted().toList());
+              address.accepted().stream().sorted().toList(),
+              facts.units());
       String followed = RegistryMoves.followed(pinned.write(), facts.registryAddress());
       return exported != null
           ? followed
-          : RegistryMoves.ofNewJob(followed, address.option("start").equals(Optional.of("latest")));
+          : FieldUnits.ofNewJob(
+              RegistryMoves.ofNewJob(
+                  followed, address.option("start").equals(Optional.of("latest"))),
+              job);
     }
   }
 

@@ -47,6 +47,7 @@ import takt.kafka.source.retention.JobProgress;
  * @param firstRegistry the address under which the registry's answers are stored, if it has moved
  * @param takesKeyless see {@link TopicIngest#KEYLESS}; false before version 4
  * @param accepted the address's accepted risks; null before version 5
+ * @param units take the place of {@code timeUnits} from semantics V6 on; null unless it is Avro
  */
 public record PinnedTopic(
     KafkaConnection connection,
@@ -72,7 +73,8 @@ public record PinnedTopic(
     @Nullable Map<String, String> timeUnits,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String firstRegistry,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takesKeyless,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> accepted) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> accepted,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> units) {
   public static final int VERSION = 6;
 
   public PinnedTopic {
@@ -93,7 +95,7 @@ public record PinnedTopic(
 
   public String write() throws IOException {
     boolean pinsCuts = cuts != null && cuts.topicId() != null;
-    return Pins.write(pinsCuts ? VERSION : accepted == null ? 4 : 5, this);
+    return Pins.write(pinsCuts || units != null ? VERSION : accepted == null ? 4 : 5, this);
   }
 
   public boolean usesRegistry() {

@@ -24,7 +24,8 @@ public record TopicFacts(
     @Nullable TopicRange range,
     @Nullable Map<String, String> timeUnits,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String registryAddress,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> units) {
 
   private static final int VERSION = 3;
 
@@ -40,7 +41,8 @@ public record TopicFacts(
         pinned.range(),
         pinned.timeUnits(),
         pinned.registryAddress(),
-        TopicReading.of(pinned));
+        TopicReading.of(pinned),
+        pinned.units());
   }
 
   public static TopicFacts read(String text) throws IOException {
@@ -74,11 +76,13 @@ public record TopicFacts(
             asked,
             timeUnits,
             registryAddress,
-            reading);
+            reading,
+            units);
   }
 
   /** In the oldest version that holds it. */
   public String write() throws IOException {
-    return Pins.write(reading != null && reading.needsVersion3() ? VERSION : 2, this);
+    return Pins.write(
+        units != null || (reading != null && reading.needsVersion3()) ? VERSION : 2, this);
   }
 }

@@ -169,6 +169,7 @@ public abstract class ScriptedPartition {
             Map.of(),
             null,
             false,
+            null,
             null)
         .write();
   }

@@ -45,6 +45,18 @@ public interface JobLoader {
     throw new IllegalArgumentException("this job's connectors have no logins");
   }
 
+  /**
+   * Adds to the pinned sources what a job's next code needs. Earlier code reads them as before.
+   *
+   * @param before the rules of the code that it replaces
+   * @param reached where the job stands; empty if that is not known
+   * @throws MisreadInputException if the job has been misreading a source
+   */
+  default Endpoint fitSources(JobSpec next, byte[] jar, Semantics before, List<Position> reached)
+      throws IOException {
+    return next.source();
+  }
+
   /** Whether a sink is of {@link TendedSinks}. This call does not block. */
   default boolean isTended(SinkRoute sink) {
     return false;

@@ -104,6 +104,12 @@ public final class FileLoader implements JobLoader {
   }
 
   @Override
+  public Endpoint fitSources(JobSpec next, byte[] jar, Semantics before, List<Position> reached)
+      throws IOException {
+    return loader.fitSources(next, jar, before, reached);
+  }
+
+  @Override
   public SinkTopics sinkTopics() {
     return loader.sinkTopics();
   }

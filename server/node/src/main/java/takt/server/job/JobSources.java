@@ -19,6 +19,7 @@ import takt.engine.job.Export;
 import takt.engine.job.JobSpec;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
+import takt.kafka.source.KafkaSourceProvider;
 import takt.runtime.input.CombinedSource;
 import takt.runtime.input.EachPart;
 import takt.runtime.input.InputSchema;
@@ -54,6 +55,9 @@ final class JobSources {
       try {
         String pinned = pin(index, address, context, from);
         boolean isNew = from == null || index >= from.sourceCount();
+        if (from != null && !isNew && provider(address) instanceof KafkaSourceProvider) {
+          pinned = SourceSchemas.afterExport(pinned, context, from, index);
+        }
         if (isNew && isOfFiles(address) && !addresses.stream().allMatch(this::isOfFiles)) {
           FilesProvider.requireStatedPace(address, pinned);
         }

@@ -157,6 +157,18 @@ public final class Loader implements JobLoader {
   }
 
   @Override
+  public Endpoint fitSources(JobSpec next, byte[] jar, Semantics before, List<Position> reached)
+      throws IOException {
+    if (!SourceSchemas.areUsedBy(next.source())) {
+      return next.source();
+    }
+    try (CompiledJob code = open(next, jar)) {
+      return SourceSchemas.fitted(
+          next.source(), new JobSources(code).contexts(next), before, reached);
+    }
+  }
+
+  @Override
   public SinkTopics sinkTopics() {
     return new KafkaSinkTopics();
   }

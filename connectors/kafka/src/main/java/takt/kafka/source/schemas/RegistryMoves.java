@@ -2,8 +2,12 @@ package takt.kafka.source.schemas;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 import takt.connectors.registry.Registry;
@@ -65,6 +69,7 @@ public final class RegistryMoves {
     try (InputTopic topic = new InputTopic(given);
         SchemaLog log = new SchemaLog(topic)) {
       String series = first;
+      Map<Integer, Registry.Schema> reused = new TreeMap<>();
       for (int number = 2; log.storedAs(series) != null; number++) {
         OptionalInt id =
             reusedId(registry, given.subject(), log.schemasOf(series), readsOnlyNewRecords);
@@ -77,14 +82,57 @@ public final class RegistryMoves {
                       + " still read have the registry's present schemas")
                   .formatted(registry, id.getAsInt(), log.name()));
         }
+        for (SchemaLog.Entry entry : log.schemasOf(series)) {
+          registry
+              .byId(entry.id(), given.subject())
+              .filter(now -> !now.equals(entry.schema()))
+              .ifPresent(now -> reused.put(entry.id(), now));
+        }
         series = first + "#" + number;
       }
       if (series.equals(first)) {
         return pinned;
       }
       log.note(new SchemaLog.Move(series, series));
+      // A server that lags would lack such an id later, and the old schema would stand in for it.
+      Set<Integer> settled =
+          log.schemasOf(series).stream().map(SchemaLog.Entry::id).collect(Collectors.toSet());
+      for (Map.Entry<Integer, Registry.Schema> now : reused.entrySet()) {
+        if (!settled.contains(now.getKey())) {
+          log.note(new SchemaLog.Entry(series, now.getKey(), now.getValue(), Map.of()));
+        }
+      }
       return Pins.with(pinned, "", "first_registry", series);
     }
+  }
+
+  /**
+   * Releases that asked for an id without its subject got the default context's schema.
+   *
+   * @return a message for the user, if the job follows such an answer and its subject has another
+   */
+  public static Optional<String> foreignSchema(String pinned) throws IOException {
+    PinnedTopic given = PinnedTopic.read(pinned);
+    if (!given.usesRegistry()) {
+      return Optional.empty();
+    }
+    Registry registry = new RegistrySettings(given.connection()).registry();
+    try (InputTopic topic = new InputTopic(given);
+        SchemaLog log = new SchemaLog(topic)) {
+      for (SchemaLog.Entry entry : log.schemas()) {
+        Optional<Registry.Schema> stored = Optional.ofNullable(entry.schema());
+        Optional<Registry.Schema> own = registry.byId(entry.id(), given.subject());
+        if (own.isPresent()
+            && !own.equals(stored)
+            && registry.inDefaultContext(entry.id()).equals(stored)) {
+          return Optional.of(
+              ("an earlier release has read %s with another context's schema for the id %d, so the job's rows and state"
+                      + " may be wrong. Delete the topic '%s', and submit the job anew")
+                  .formatted(given, entry.id(), log.name()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** The address of a series of answers, without the number that {@link #ofNewJob} gave it. */

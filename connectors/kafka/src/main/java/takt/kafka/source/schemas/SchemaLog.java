@@ -283,6 +283,18 @@ public final class SchemaLog implements SchemaRulings, Closeable {
     return standsFor.get(registry);
   }
 
+  /** The stored schemas that this job follows, oldest first. */
+  synchronized List<Entry> schemas() throws IOException {
+    return storedAs(address) == null ? List.of() : schemasOf(address);
+  }
+
+  /** Stores an answer before any record asks for it. */
+  synchronized void note(Entry answer) throws IOException {
+    if (cuts != null && stores) {
+      append(cuts, Pins.write(VERSION, answer));
+    }
+  }
+
   /** The schemas that are stored under an address, oldest first. */
   synchronized List<Entry> schemasOf(String registry) {
     return settled.stream().filter(entry -> entry.registry.equals(registry)).toList();

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
 import takt.engine.coordinator.JobStates;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.StoreWaits;
@@ -18,12 +19,14 @@ import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
 import takt.engine.job.CodeArchive;
+import takt.engine.job.Endpoint;
 import takt.engine.job.Fingerprint;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.JobState;
 import takt.engine.job.LoadedJob;
+import takt.engine.job.MisreadInputException;
 import takt.engine.job.Parameter;
 import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
@@ -127,18 +130,23 @@ public final class JobUpgrade {
           input -> {
             UpgradeTrial onInput = new UpgradeTrial(term, old, input);
             onInput.fetchFiles(
-                job.scope(), term.context().blocks(), () -> tryOut(next, jar, head, onInput));
+                job.scope(),
+                term.context().blocks(),
+                () -> tryOut(next, jar, head, onInput, input.reached()));
           });
     }
   }
 
-  private void tryOut(JobSpec next, byte[] jar, Head head, UpgradeTrial onInput) {
+  private void tryOut(
+      JobSpec next, byte[] jar, Head head, UpgradeTrial onInput, List<Position> reached) {
     CodeTrial trial = new CodeTrial(term, jar);
     trial.run(
         () -> {
+          Endpoint source =
+              term.context().loader().fitSources(next, jar, from.semantics(), reached);
           Tried tried =
               trial.tryOut(
-                  next,
+                  next.with(new JobLoader.Pinned(source, next.sink())),
                   old.traits().token(),
                   loaded -> {
                     check(loaded, next.code(), head);
@@ -155,7 +163,24 @@ public final class JobUpgrade {
                     old.spec(),
                     tried.spec(),
                     () -> maybeArchive(tried.spec().code(), () -> preload(tried))),
-        done::completeExceptionally);
+        this::refuse);
+  }
+
+  /** A job that is found to misread its input must not go on with its old code either. */
+  private void refuse(IllegalArgumentException refusal) {
+    if (!(refusal.getCause() instanceof MisreadInputException misread)) {
+      done.completeExceptionally(refusal);
+      return;
+    }
+    CompletableFuture<Void> failed = new CompletableFuture<>();
+    var unused = failed.whenComplete((nothing, why) -> done.completeExceptionally(refusal));
+    job.change(
+        ChangeToken.NONE,
+        now ->
+            now.state() == JobState.RUNNING
+                ? now.withState(JobState.FAILED, String.valueOf(misread.getMessage()))
+                : now,
+        failed);
   }
 
   /** Blocks. */
@@ -229,7 +254,10 @@ public final class JobUpgrade {
     Code code = tried.spec().code();
     Runnable withAStop = () -> job.change(token, now -> replaced(now, tried), done);
     // An archive has one revision, which must run every batch after its checkpoint.
-    if (sharesState && keepsSink(tried) && old.spec().archiving() == null) {
+    if (sharesState
+        && keepsSink(tried)
+        && tried.spec().source().equals(old.spec().source())
+        && old.spec().archiving() == null) {
       job.upgrades()
           .begin(
               new LiveUpgrade.Request(
@@ -261,7 +289,7 @@ public final class JobUpgrade {
         token
             .addedTo(withArchive(now), code.revision())
             .withSpec(
-                now.spec().with(new JobLoader.Pinned(old.spec().source(), tried.spec().sink())))
+                now.spec().with(new JobLoader.Pinned(tried.spec().source(), tried.spec().sink())))
             .withOutputs(tried.traits().outputs())
             .withParameters(parameters);
     // Unless it is settled, the old code still has batches to replay and a checkpoint to take.

@@ -98,6 +98,11 @@ record RecentInput(List<Manifest> manifests) {
         / Math.max(1, records());
   }
 
+  /** Where the partitions stood after the last batch. */
+  List<Position> reached() {
+    return manifests.isEmpty() ? List.of() : manifests.get(manifests.size() - 1).cuts();
+  }
+
   /** What the batch before has handed on. Empty for the job's first. */
   Optional<byte[]> carryInto(long batch) {
     return manifests.stream()
