@@ -24,7 +24,6 @@ import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
-import takt.testsupport.KnownBug;
 
 /** A value that disagrees with its schema is a reject, and is never read as another value. */
 class MisfitsTest {
@@ -243,6 +242,7 @@ class MisfitsTest {
 
   @Test
   void withoutASchemaAtSubmitTheFirstUnitHolds() throws IOException {
+    semantics = Semantics.V5;
     assertThat(avro("\"long\"", One.class, "02")).isEqualTo(new One(1));
     assertThat(avro(timeIn("micros"), One.class, "0202")).isEqualTo(new One(1));
     assertThatThrownBy(() -> avro(timeIn("nanos"), One.class, "0202"))
@@ -484,15 +484,12 @@ class MisfitsTest {
   }
 
   @Test
-  @KnownBug(id = "R4-A13", failsWith = "[the reject by the next jar]")
-  void theNextJarKeepsTheUnitThatItsJobHasRead() throws IOException {
-    met.add(new Registry.Schema("AVRO", avroOf(MICROS.replace("Micro", "")), Map.of()));
-    semantics = Semantics.V5_TOLERANT;
-    assertThat(avro(MICROS, One.class, "02").n()).isOne();
+  void onlyThePinGivesAUnit() throws IOException {
+    assertThatThrownBy(() -> avro(MICROS, One.class, "02"))
+        .hasMessageContaining("as timestamp-millis");
 
-    semantics = Semantics.V5;
-    assertThat(catchThrowable(() -> avro(MICROS, One.class, "02")))
-        .as("the reject by the next jar")
-        .isNull();
+    met.add(0, new Registry.Schema("AVRO", avroOf(MICROS.replace("Micro", "")), Map.of()));
+    pinnedUnits = Map.of("n", "timestamp-micros");
+    assertThat(avro(MICROS, One.class, "02").n()).isOne();
   }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import takt.api.connector.Semantics;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.connectors.Pins;
@@ -27,7 +28,6 @@ import takt.kafka.SharedBroker;
 import takt.kafka.source.KafkaSourceProvider;
 import takt.kafka.source.PinnedTopic;
 import takt.kafka.source.ReaderRun;
-import takt.testsupport.KnownBug;
 
 @Timeout(60)
 class SchemaLogTest {
@@ -326,21 +326,42 @@ class SchemaLogTest {
     }
   }
 
+  @Test
+  void aServerThatLagsBringsNoOldSchemaBackToAJobThatWasSubmittedAfterTheReuse() throws Exception {
+    var registry = startRegistry();
+    String topic = newTopic(1);
+    String options = "format=avro&registry=http://localhost:" + registry.getAddress().getPort();
+    status = 200;
+    try (ReaderRun old = new ReaderRun(topic, options)) {
+      assertThat(decode(old.source, 0).text()).isEqualTo("a");
+      byPath.put("/schemas/ids/7", SCHEMA.replace("text", "note"));
+      try (ReaderRun next = new ReaderRun(topic, options + "&start=latest")) {
+        byPath.clear();
+        status = 404;
+        assertThatThrownBy(() -> decode(next.source, 1))
+            .hasMessageContaining("no column named text");
+      }
+    } finally {
+      registry.stop(0);
+    }
+  }
+
   record Timed(long text) {}
 
   /** That is how a topic of schemas fills again after it was deleted. */
   @Test
   void aUnitDoesNotDependOnWhichRecordComesFirst() throws Exception {
-    assertTheFirstVersionsUnitHolds("-value");
+    assertTheFirstVersionsUnitHolds("-value", Semantics.V5);
+    assertTheFirstVersionsUnitHolds("-value", Semantics.LATEST);
   }
 
   @Test
-  @KnownBug(id = "R4-A13", failsWith = "Expecting code to raise a throwable")
   void norIfTheSubjectHasAnotherName() throws Exception {
-    assertTheFirstVersionsUnitHolds("-Payment");
+    assertTheFirstVersionsUnitHolds("-Payment", Semantics.LATEST);
   }
 
-  private void assertTheFirstVersionsUnitHolds(String endOfSubject) throws Exception {
+  private void assertTheFirstVersionsUnitHolds(String endOfSubject, Semantics rules)
+      throws Exception {
     var registry = startRegistry();
     String topic = newTopic(1);
     try (ReaderRun run =
@@ -350,7 +371,8 @@ class SchemaLogTest {
             new KafkaSourceProvider()
                 .open(
                     run.pinned,
-                    new SourceContext("timed", 1, run.job.intervalMs(), Timed.class, Set.of()))) {
+                    new SourceContext(
+                        "timed", 1, run.job.intervalMs(), Timed.class, Set.of(), rules))) {
       for (int id = 1; id <= 2; id++) {
         String type =
             "{'type':'long','logicalType':'timestamp-%s'}".formatted(id == 1 ? "millis" : "micros");

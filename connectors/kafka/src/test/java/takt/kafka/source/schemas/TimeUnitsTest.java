@@ -20,18 +20,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.connector.Semantics;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.connectors.format.DecodeException;
 import takt.kafka.SharedBroker;
 import takt.kafka.source.KafkaSourceProvider;
 
-/** All workers read an Avro time in one unit, though the topic had no schema at submit. */
+/**
+ * Before semantics V6, all workers read an Avro time in one unit, though the topic had no schema at
+ * submit.
+ */
 @Timeout(120)
 class TimeUnitsTest {
   record Moment(long at) {}
 
-  private static final SourceContext JOB = new SourceContext("t", 1, 100, Moment.class, Set.of());
+  private static final SourceContext JOB =
+      new SourceContext("t", 1, 100, Moment.class, Set.of(), Semantics.V5);
 
   private final Map<String, Map<String, Object>> answers = new ConcurrentHashMap<>();
   private final String topic = SharedBroker.newTopic(1);
