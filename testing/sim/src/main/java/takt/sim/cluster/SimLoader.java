@@ -14,6 +14,8 @@ import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
+import takt.api.connector.Position;
+import takt.api.connector.Semantics;
 import takt.api.connector.Source;
 import takt.api.connector.TendedSinks.Amendment;
 import takt.api.connector.TendedSinks.Standing;
@@ -26,6 +28,7 @@ import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
+import takt.engine.job.MisreadInputException;
 import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
 import takt.runtime.Program;
@@ -54,6 +57,7 @@ public final class SimLoader implements JobLoader {
   private BiFunction<JobSpec, List<LongFunction<Record>>, List<LongFunction<Record>>> decoding =
       (spec, usual) -> usual;
   private byte @Nullable [] otherJar;
+  private @Nullable String misreading;
 
   /** Has each sink want so many changes that give its rows other logs. */
   public void wantShifts(IntSupplier count) {
@@ -160,6 +164,20 @@ public final class SimLoader implements JobLoader {
   @Override
   public Export.Connectors facts(JobRecord job, byte[] jar, Map<Integer, LogSink.Opening> reached) {
     return new Export.Connectors(List.of(), List.of());
+  }
+
+  /** Has upgrades find that their job misreads its input. */
+  public void findMisreading(String message) {
+    misreading = message;
+  }
+
+  @Override
+  public Endpoint fitSources(JobSpec next, byte[] jar, Semantics before, List<Position> reached)
+      throws IOException {
+    if (misreading != null) {
+      throw new MisreadInputException(misreading);
+    }
+    return next.source();
   }
 
   /** Lets an upgrade bring this jar, with the same program. */

@@ -1,6 +1,7 @@
 package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static takt.sim.scenario.ArchivedRun.NAME;
 
 import java.util.ArrayList;
@@ -37,6 +38,14 @@ class SemanticsUpgradeTest {
 
     assertThat(code.revision()).isEqualTo(stored.atLeastV6() ? 0 : 1);
     assertThat(code.semantics()).isEqualTo(stored.atLeastV6() ? stored : Semantics.LATEST);
+  }
+
+  @Test
+  void aJobThatItsOwnUpgradeFindsToMisreadItsInputFails() {
+    Run run = jarUnder(Semantics.V5, 2);
+    run.trial().cluster().loader().findMisreading("another schema");
+
+    assertThatThrownBy(run::finish).hasMessageContaining("failed: another schema");
   }
 
   @Test
