@@ -65,9 +65,9 @@ final class SourceSchemas {
             .anyMatch(value -> value.contains(topic.topicId()));
     Map<Integer, Long> reached =
         isSameTopic ? offsets(from.cuts(), index, from.sourceCount()) : Map.of();
-    boolean wasStrict = from.code().hasStrictJar() || from.code().jarBytes() == 0;
+
     return FieldUnits.added(
-        pinned, next, wasStrict ? Semantics.V5 : Semantics.V5_TOLERANT, reached);
+        pinned, next, from.code().isTolerant() ? Semantics.V5_TOLERANT : Semantics.V5, reached);
   }
 
   /** Those of one source, by its own numbers of partitions. */
