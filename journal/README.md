@@ -73,6 +73,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [Rows ahead of their commit](decisions/rows-ahead.md)
 - [Saying why a job stands still](decisions/standstills.md)
 - [Several sources and sinks](decisions/several-sources.md)
+- [Six folders, and the field's words](decisions/folders-and-words.md)
 - [Small parcels](decisions/small-parcels.md)
 - [Stage 0 without the watermark](decisions/running-ahead.md)
 - [Starting nodes](decisions/start-up.md)

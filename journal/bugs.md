@@ -636,3 +636,44 @@ These rows replace the state that the tables above give. U names what only its j
 | N442, N676 | Ten frozen of 100 simulated workers once cost 10.4 s. | suspected; not tried again |
 | U32 | An old cluster that wakes takes its pause for silent brokers, and moves the leads of its heir's sink. | suspected; not tried again |
 | U33 | Never run: `checker/check --together` to its end; `--made-by` on the last builds; the outside check on stock Kafka since 653a308b; AWS's S3; Redpanda; Kafka 4.5; a real kubelet; an interrupted import from an archive; a full disk under spilled state from outside. | suspected; not tried again |
+
+# Bugs found in 2b5a7ad3
+
+X is lost data or a wrong answer, and Y a stop. The other ids are those above, whose state these rows replace. A fix's tests are in its file.
+[The limits that are no bugs](decisions/R5-what-is-no-bug.md) are K6, R4-A2, W16, N242, N840, R4-D9, U2, E4, E9, N4, K4, E10, N370, R4-D11, R4-A18, N751 and K5. R4-A4, N125, N120 and N221 are harm that earlier releases have done, and are in the changelog.
+
+| id | bug | file | state |
+| --- | --- | --- | --- |
+| X1, X5 | two jobs filled one topic, or a cutover lost or repeated rows | [jobs on one sink](bugs/R5-X1-jobs-on-one-sink.md) | refused; open across clusters and for jobs of earlier releases |
+| X2, N214, X4 | `delete` dropped rows that no sink had, and `rollback` erased state | [delete drops unpublished rows](bugs/R5-X2-delete-drops-unpublished-rows.md) | refused |
+| X3 | grown brokers kept one replica | [grown brokers keep one replica](bugs/R5-X3-grown-brokers-keep-one-replica.md) | fixed; added brokers do not vote |
+| X6 | Takt rejected values that it wrote | [values that takt writes](bugs/R5-X6-values-that-takt-writes.md) | fixed |
+| X7 | the watermark passed a silent source; a topic overtook a file of history; the manual advised long batches | [silent source beside history](bugs/R5-X7-silent-source-beside-history.md) | fixed |
+| X8, U4, R4-D4 | rows or outputs had nowhere to go | [rows with nowhere to go](bugs/R5-U4-rows-with-nowhere-to-go.md) | fixed or refused |
+| X9, R4-T41 | CSV with two readings | [csv with two readings](bugs/R5-X9-csv-with-two-readings.md) | refused; open for a torn row beside a stray quote |
+| X10, Y2, Y5 | a jar's version, its native libraries, and a chosen collector | [jars libraries and the launcher](bugs/R5-Y2-jars-libraries-and-the-launcher.md) | fixed |
+| Y1 | an added output halted the sink | [added output halts the sink](bugs/R5-Y1-added-output-halts-the-sink.md) | fixed |
+| Y3 | a registry's limit stopped a job | [a registry limits its rate](bugs/R5-Y3-a-registry-limits-its-rate.md) | fixed |
+| Y4 | an idle job listed every producer | [idle job lists every producer](bugs/R5-Y4-idle-job-lists-every-producer.md) | fixed while the job is idle |
+| R4-T59, R4-T15, U6, E1, N811, R4-T36 | cuts were treated as a cache | [cuts are input](bugs/R5-T59-cuts-are-input.md) | refused; open if their records are deleted by hand |
+| E3 | a range ended in uncut records | [a range seals its end](bugs/R5-E3-a-range-seals-its-end.md) | fixed |
+| R4-T39 | a partition was added beside a capped one | [capped batches wait for a count](bugs/R5-T39-capped-batches-wait-for-a-count.md) | fixed |
+| R4-A2 | a wait for a quiet leader named no remedy | [quiet leader](bugs/R5-A2-quiet-leader.md) | fixed |
+| U3, R4-T27, R4-T42, R4-A19 | a sink took what it had not checked for safe | [what a sink did not check](bugs/R5-U3-what-a-sink-did-not-check.md) | fixed or refused |
+| R4-D8 | settings could be weakened | [settings cannot be weakened](bugs/R5-D8-settings-cannot-be-weakened.md) | refused on Takt's brokers |
+| R4-D10 | brokers served without their note | [no note no service](bugs/R5-D10-no-note-no-service.md) | refused |
+| L7 | rot passed for a tear | [rot is no tear](bugs/R5-L7-rot-is-no-tear.md) | refused |
+| N187, N189, R4-A6, R4-T72 | copies in doubt were served | [copies in doubt are not served](bugs/R5-N187-copies-in-doubt-are-not-served.md) | refused; open if all later copies are damaged |
+| R4-A17, R4-T12, N821, N972 | restores promised more than they could prove | [restores prove or refuse](bugs/R5-A17-restores-prove-or-refuse.md) | refused; open for a topic's first key |
+| R4-T18, R4-A19 | unknown keys counted as absent | [keys unknown is not absent](bugs/R5-T18-keys-unknown-is-not-absent.md) | fixed; open for an ACL that denies one name |
+| R4-T1, N203 | new code was tried on untrue state, and an upgrade ended a skip | [trial of the first stage](bugs/R5-T1-trial-of-the-first-stage.md) | fixed; the stops stay open |
+| K10, K2 | a cluster's copies both filled a `Sink`, and shards kept no order | [copies and turns](bugs/R5-K10-copies-and-turns.md) | fixed; open with several shards |
+| R4-T40, R4-A13, R4-A18 | a time's unit could change | [units in the pin](bugs/R5-T40-units-in-the-pin.md) | fixed |
+| R4-A12, R4-A13 | old jars kept tolerant rules | [tolerant jars](bugs/R5-A12-tolerant-jars.md) | fixed |
+| W13 | files without checksums were trusted | [values that takt writes](bugs/R5-X6-values-that-takt-writes.md) | refused |
+| U8 | a store that failed in a change stopped the job | [withdrawing a change](bugs/R5-U8-withdrawing-a-change.md) | fixed for values and skips; the fix lets a copy have a withdrawn value, which is open |
+| R4-T55 | regular updates were refused | [old values move to blocks](bugs/R5-T55-old-values-move-to-blocks.md) | fixed |
+| N900 | a catch-up failed for memory | [one batch at a time](bugs/R5-N900-one-batch-at-a-time.md) | fixed for paced jobs |
+|  | checkpoints piled up | [checkpoints piled up](bugs/R5-checkpoints-piled-up.md) | fixed |
+|  | records were logged | [records in logs](bugs/R5-records-in-logs.md) | fixed |
+|  | a test of S3 failed by chance | [s3 test failed by chance](bugs/R5-s3-test-failed-by-chance.md) | fixed |

@@ -1,19 +1,19 @@
 # The formats and the protocol after 2b5a7ad3
 
 **The problem.** Pairs, dry runs, a gate in the brokers and the promotion of a shadow all change what nodes send or store, and are built side by side. Each format may rise only once, and a cluster of 2b5a7ad3
-must upgrade one node at a time. So this entry fixes their shares before the work splits. It is a design: nothing here is measured.
+must upgrade one node at a time. So this entry fixes their shares before the work splits. It is a design, mended after an independent review: nothing here is measured.
 
 The rules of [version 5](protocol-5.md) stand. The protocol is version 6, and its new facts are made only at the roster's level 6. Each format gets one new version, which may grow until the release.
 
-## An attempt has one wire
+## Two wires during the upgrade
 
 Frames by range cannot meet frames by vote in one attempt. Yet workers of both releases share attempts during an upgrade.
 
 | option | why, or why not |
 | --- | --- |
-| Both shuffles in the new release, chosen by the attempt's start | Two exchanges, receipt trees and windows for a whole release, with the old one hardly tested. |
+| **Both exchanges, chosen by the attempt's start** | Chosen. `Exchange` and `Shuffle.exchange` are frozen behind the station's interface, about 200 lines, and go once `OLDEST` is 6. Receipts and the window are shared, and below level 6 the news keeps its counter. |
 | Jobs run only on the workers of one release, and move when most are upgraded | Half a cluster must carry the job, and its state moves twice. |
-| **One shuffle, with the old one as its strictest setting** | Chosen. Below level 6 a member has one range under way, and forwards all that it has got. A frame's `after` is its key's batch less one, and its `through` is in its note, as today. One small class translates, and goes once `OLDEST` is 6. |
+| One shuffle, with the old one as its strictest setting | The first choice, and wrong. An old frame has buffers beyond its `through` that are never sent again, and the vote needs frames that a mark would ignore. |
 
 `AttemptStart` says which it is. When the level rises, each job gets one new attempt, which its own upgrade to V6 needs anyway. A leader of this release ends a second twin as it takes over, and the status says that the job is not protected until the last node is upgraded.
 A worker of this release refuses the start of a second twin from an older leader, and ends no first one.
@@ -22,14 +22,15 @@ A worker of this release refuses the start of a second twin from an older leader
 
 | format | version | for pairs ([invariants](pairs.md)) | for the gate | for shadows and backtests |
 | --- | --- | --- | --- | --- |
-| job record, code archive | 6 | `twin` is read and never written | | `shadowOf`, `seeds`; a revision's `promotedAfter` and `clockShift` |
-| members, a new entry | 1 | the fence, and the seat and number of each place's members | | |
-| log head | 5 | `limit`, `order`, `basis` | | a checkpoint's `isFirst`: nothing is replayed across it |
+| job record, code archive | 6 | `twin` is read and never written | | `shadowOf` with `joinsAt`, `seeds`; a revision's `promotedAfter` and `clockShift` |
+| members, a new entry | 1 | the fence, and the seats of each place's members | | |
+| log head | 5 | `limit`, `order`, `basis` | | `incoming`; a checkpoint's `isFirst`, with its carry: nothing is replayed across it |
 | log segment | stays 4 | `Owners` names places where it named seats | | |
-| a block's index | | the bits 01, 14 bits of the member's number, and 16 of the place. An index that begins with 00 is a seat, which was its own place. | | |
-| export | 5 | | | a finished job's; the revision's two components |
+| a block's index | | the bits 01, 15 bits of the place, and 15 of the seat, which readers and gatherers need. An index that begins with 00 is a seat, which was its own place. | | |
+| export | 5 | | | a finished job's; the revision's two components; a first checkpoint's carry |
 | a sink's plan | 4 | | `gated` | |
 | a record batch in Kafka | | | 6 spare bits of its attributes | |
+| Kafka's metadata | | | released (topic id, producer id) | |
 
 | tags | for |
 | --- | --- |
@@ -70,22 +71,29 @@ A leader serves consumers only up to the point that is open. The question for th
 
 - Bits 10 to 15 of a record batch's attributes are a number h. If it is 0, all of this producer's rows up to the batch's end are open. Otherwise all are open but the last 2^(h-1) rows, at most.
   It counts rows, and not record batches, since two publishers of a partition may pack them differently. Too large a number only closes more.
-- The publisher's openings, by sequence, are in a leader's memory alone. They only rise, and are repeated.
+- Kafka 4.4's `LogValidator` zeroes those bits when it recompresses, stamps or mends a batch, as the review found by running it. So a broker reads h first, and restores it and the checksum afterwards.
+- A record batch never spans two batches. Cleaning and retention stop at the open point, and neither followers nor share fetches serve a held row.
+- The publisher's openings, by topic id and 64-bit offset since sequences wrap, are in a leader's memory alone. They only rise, and are repeated.
 - **A row is held only if its publisher has a later committed row for that partition.** The last rows go unmarked, in their turn. So a sink that has all committed batches holds nothing, and no opening has to be stored. That costs a round for each partition that falls silent in a backlog.
-- A job that is cancelled or has failed goes on publishing until nothing is held. A restored job has the same producer id, and opens what its original has left. `delete` with consent to drop batches opens them, and says that the last are not whole.
+- A job that is cancelled or has failed goes on publishing until nothing is held. A restored job has the same producer id. Held rows outrun `TOPIC._batches`, so it takes no change, and opens nothing, until it has made them again and compared them with the log's.
+- `delete` with consent to drop batches, or a command where the job is lost, stores the producer as released in Kafka's metadata. An opening in memory would close again with the next leader.
 - Only the holder's own rows open anything. Another producer's rows wait behind held ones. A topic that two jobs share has no gate.
-- The plan says `gated` once every broker has answered that it knows the gate. Takt's own reads pass it.
+- The plan says `gated` once every assigned replica has answered that it knows the gate, also one that was down. Only the sink's own audits pass it.
 
 Copies that sit out need no format: the in-sync set and the order of replicas are Kafka's own metadata.
 
 ## Promotion
 
-A shadow runs a batch only once the live job has committed it, with that manifest's cuts and parameters. So it cannot delay the live job, and needs no cuts of its own.
+A shadow runs a batch only once the live job has committed it, with that manifest's cuts and parameters. So it cannot delay the live job.
+History has no manifests, so before the batch `joinsAt` it cuts for itself, and ends exactly at that manifest's positions. It holds the input but not the live log, and fails if that overtakes it.
 State keeps times as batches since batch 0, and history can begin before the live job did. So a shadow has its own numbers, and a revision's `clockShift` is added to a batch's number wherever state reads the clock. Rows and users' functions see the live job's numbers.
 
-1. The shadow's checkpoint is copied into the live job's blocks, on both sides, while both run.
-2. The live job is fenced after some batch s. The shadow runs through s, and its last layer is copied. If the job has an archive, that gets the checkpoint and the code.
-3. **One write** of the metastore stores the record with the new revision, and the head with that checkpoint. Before it, any failure resumes the old code. After it, the shadow is not needed.
+1. The shadow's checkpoint is copied into the live job's blocks, on both sides, while both run. The head's `incoming` reserves a fence and layer numbers for it, so that it is neither trimmed nor confused with the live job's. That orders no checkpoint meanwhile, and abandons the promotion if it needs one.
+2. The live job is fenced after some batch s. The shadow runs through s, and its last layer is copied. An archive gets only the packs.
+3. **One write** of the metastore stores the record with the new revision, and the head with that checkpoint. Before it, any failure resumes the old code. After it, the shadow is not needed, and workers discard their state.
+4. With an archive, the job runs no batch until its sinks have all rows through s, the description is written, and the change is noted in the topic of cuts.
+
+Both jobs need the same key groups and interval. A promotion is refused while their watermarks at s differ, since windows between them would fire twice or never. The checkpoint has the shadow's carry, and later revisions inherit `clockShift`.
 
 The job keeps its id, so its sinks, keys, tokens and archive are untouched. No replay of the old revision's state gives the new state, so a fallback or a recomputation never crosses a promotion.
 Output from before it is recomputed from the older checkpoints, which stay for the retention. A rollback is an ordinary upgrade to the old code, with the same `--drop`.
