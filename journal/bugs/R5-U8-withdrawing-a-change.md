@@ -28,3 +28,7 @@ A slow upload of a large file is no failure, and is not withdrawn.
 A copy, or a restore into a mirror, reads no ownership records.
 
 **Tests.** `WithdrawnChangesTest`, whose last case draws the times of failures from a seed (`-Dsim.seeds`), and `ArchivedChangesTest`.
+
+**The fix brought in a wrong answer.** A copy, or a restore into a mirror, can have the withdrawn value (`soDoesOneThatCannotReadTheOwnershipRecords`). No order of writes to the store alone can end that,
+since the job cannot know whether its last write arrived. Not yet tried: a description with a change says that it may be withdrawn, and the job writes another without that mark before it answers.
+A submit from a marked one then asks the ownership records, and without them is refused until the operator says which it was. Without the second write, that refusal would hit every mirror's restore just after a `set`.

@@ -38,6 +38,7 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.SourceReading;
 import takt.testsupport.Fuzzer;
+import takt.testsupport.KnownBug;
 
 class FilesTest {
   record Sale(long saleId, String item, byte label) {}
@@ -560,6 +561,13 @@ class FilesTest {
   void ordinaryTextOfSeveralLinesIsOneCell(String row) throws IOException {
     write("a.csv", "sale_id,item,note\n" + row + "\n");
     assertThat(records(open(""))).singleElement().asString().startsWith("0 0 0 1/t");
+  }
+
+  @Test
+  @KnownBug(id = "R4-T41", failsWith = "Expecting code to raise a throwable")
+  void twoStrayQuotesAreNoticedAlsoIfARowIsCutShort() throws IOException {
+    write("a.csv", "sale_id,item,note\n1,tea,\"cut off\n3,screen 27\"\n");
+    assertThatThrownBy(() -> records(open(""))).hasMessageContaining("stray");
   }
 
   @Test

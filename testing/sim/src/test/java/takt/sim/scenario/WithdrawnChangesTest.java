@@ -19,6 +19,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.Parameter;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimCuts;
+import takt.testsupport.KnownBug;
 
 /** A job runs on without a change that its store has failed to confirm, and so does its restore. */
 class WithdrawnChangesTest {
@@ -57,6 +58,19 @@ class WithdrawnChangesTest {
 
     assertThatThrownBy(run::restoredJob).hasMessageContaining(UNDONE);
     assertARestoreIsExact(run.restoredJob());
+  }
+
+  @Test
+  @KnownBug(id = "U8", failsWith = "[the values in a mirror]")
+  void soDoesOneThatCannotReadTheOwnershipRecords() {
+    var unused = withdrawOneThatTheStoreHas();
+    run.trial.cluster().nodes().forEach(node -> node.machine().kill());
+
+    Trial restored =
+        run.restoredJobFrom(run.bucket.description(), log -> log.setCuts(new SimCuts()));
+    assertThat(restored.cluster().job(ArchivedRun.NAME).parameters())
+        .as("the values in a mirror")
+        .isEmpty();
   }
 
   @Test
