@@ -40,6 +40,18 @@ The end is known only while the cluster has that job, and the sink lists just it
 
 **Cost.** A submit reads `TOPIC._claims` and appends one record. Right after another job's stop it waits up to 3 s. A topic whose last job was of an earlier release, and is deleted, takes an unrelated export only with `accept=shared_topic`.
 
-**Not covered.** A job that was replaced by another job's export can be resumed once that one has stopped, and then repeats rows, as any second submit on the same input does.
+## The resume of a replaced job
+
+At first a replaced job could be resumed once its successor had stopped, and repeated that one's rows. A resume now makes the seam's check against each job that has claimed the topic since, on the same input.
+Equal offsets pass, so a successor that never read a record bars no way back.
+
+| option | verdict |
+| --- | --- |
+| Mark the replaced job's record at the submit | A new stored field, which misses another cluster, and is wrong if the successor never writes. |
+| Read the sink's claims at the resume | Taken. They outlast a deleted successor. |
+
+A resume did not need the sink's brokers before, and should not fail with them. So it gives them 5 s, unless the cluster has another job with that topic's name: then they must answer.
+
+**Not covered.** A successor that an earlier release submitted, since such jobs could not say that they share. And one that is deleted or in another cluster, while the sink's brokers are silent.
 
 **Tests.** `SinkTurnsTest`.

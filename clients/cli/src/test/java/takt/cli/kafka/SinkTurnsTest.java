@@ -146,6 +146,58 @@ class SinkTurnsTest {
   }
 
   @Test
+  void aJobWhosePlaceWasTakenIsResumedOnlyIfItRepeatsNothing() {
+    submit("former", "h-in", "h");
+    takt("submit", "next", jar, source("h-in"));
+    send("h-in", 0, 5);
+    exportAfter("former", 5);
+    exportAfter("next", 5);
+    goOn("next", "h-in", "h");
+    awaitABatch("after-next");
+    takt("stop", "after-next");
+    takt("resume", "former");
+    awaitABatch("former");
+    takt("stop", "former");
+
+    takt("resume", "after-next");
+    send("h-in", 5, 10);
+    cluster.consume("h", 10);
+    takt("stop", "after-next");
+    assertThatThrownBy(() -> takt("resume", "former"))
+        .hasMessageContainingAll("job 'after-next' has taken", "accept=shared_topic");
+    takt("delete", "after-next");
+    assertThatThrownBy(() -> takt("resume", "former")).hasMessageContaining("job 'after-next'");
+    assertThat(cluster.consume("h", 10)).containsExactlyElementsOf(rows(0, 10));
+
+    takt("reconnect", "former", sink("h" + SHARED));
+    takt("resume", "former");
+    assertThat(cluster.consume("h", 15)).hasSize(15);
+    cancel("former");
+  }
+
+  @Test
+  void aJobOnOtherInputTakesNoPlace() {
+    submit("day", "i-in", "i");
+    send("i-in", 0, 5);
+    cluster.consume("i", 5);
+    takt("stop", "day");
+    submit("night", "i-other", "i");
+    send("i-other", 5, 10);
+    cluster.consume("i", 10);
+    takt("stop", "night");
+
+    takt("resume", "day");
+    send("i-in", 10, 15);
+    assertThat(cluster.consume("i", 15)).containsExactlyElementsOf(rows(0, 15));
+    cancel("day");
+  }
+
+  private static void awaitABatch(String job) {
+    long seen = cluster.client.job(job).committedBatch();
+    BenchCluster.await("a batch", () -> cluster.client.job(job).committedBatch() > seen);
+  }
+
+  @Test
   void andNotEvenThereIfTimeGivesItRows() throws IOException {
     String body =
         "pipeline.source(In.class).watermarks(In::id, java.time.Duration.ZERO).output(\"main\");";

@@ -70,4 +70,10 @@ public interface SinkTopics {
    * the sinks, for those that come after it. Blocks.
    */
   default void takeTurn(Newcomer job, List<Neighbour> neighbours) throws IOException {}
+
+  /**
+   * Refuses a resume if another job has since filled the job's topics from the same input, unless
+   * that one ended where this one goes on. Blocks.
+   */
+  default void requireOwnPlace(Neighbour resumed, List<Neighbour> neighbours) throws IOException {}
 }

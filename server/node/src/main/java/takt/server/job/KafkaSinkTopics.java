@@ -1,10 +1,14 @@
 package takt.server.job;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import takt.api.connector.Position;
 import takt.engine.job.Endpoint;
+import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
 import takt.engine.job.SinkTopics;
 import takt.kafka.KafkaAddress;
@@ -52,6 +56,16 @@ final class KafkaSinkTopics implements SinkTopics {
     }
     for (SinkTurn turn : turns) {
       turn.note();
+    }
+  }
+
+  @Override
+  public void requireOwnPlace(Neighbour resumed, List<Neighbour> neighbours) throws IOException {
+    JobRecord job = resumed.job();
+    List<Position> cuts = requireNonNullElse(resumed.cuts(), List.of());
+    var returning = new Newcomer(job.spec(), job.traits(), null, cuts, false);
+    for (Endpoint.Member sink : job.spec().sink().partsOf(KafkaAddress.SCHEME)) {
+      new SinkTurn(returning, sink, historyOf(sink), neighbours).checkResume();
     }
   }
 

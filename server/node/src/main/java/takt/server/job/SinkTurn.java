@@ -22,8 +22,8 @@ import takt.kafka.sink.SinkHistory.Filler;
 import takt.runtime.OutputSchema;
 
 /**
- * Checks that it is a new job's turn in one Kafka sink. {@link SinkSeam} covers the jobs that it
- * descends from, and this all others. Blocks.
+ * Checks that it is a new or resumed job's turn in one Kafka sink. {@link SinkSeam} covers the jobs
+ * that it descends from, and this all others. Blocks.
  */
 record SinkTurn(
     Newcomer job, Endpoint.Member sink, SinkHistory history, List<Neighbour> neighbours) {
@@ -32,8 +32,7 @@ record SinkTurn(
     if (history.isShared()) {
       return;
     }
-    List<Filler> fillers =
-        history.fillers().stream().filter(one -> one.hasATopic() || fillsATopic(one)).toList();
+    List<Filler> fillers = fillers();
     for (Filler filler : fillers) {
       if (!isOwn(filler) && history.isAtWork(filler)) {
         throw new IllegalArgumentException(
@@ -53,6 +52,33 @@ record SinkTurn(
         return;
       }
     }
+  }
+
+  /**
+   * A job that has written nothing has no place to lose. One of an earlier release may have shared
+   * the topic without saying so, and takes none.
+   */
+  void checkResume() throws IOException {
+    List<Filler> fillers = history.isShared() ? List.of() : fillers();
+    if (fillers.stream().noneMatch(this::isOwn)) {
+      return;
+    }
+    for (Filler later : fillers.stream().takeWhile(one -> !isOwn(one)).toList()) {
+      if (later.note() != null
+          && !shares(later)
+          && mayHaveTheInput(later)
+          && !doubtAbout(later).isEmpty()) {
+        throw new IllegalArgumentException(
+            ("job '%s' has taken this job's place in %s, on the same input, so a resume could repeat its rows."
+                    + " Go on with that job, or submit this job's export with another sink."
+                    + " To have the rows of both, give 'takt reconnect' the sink's address with %s")
+                .formatted(later.job(), sink.label(), SinkTopics.SHARED));
+      }
+    }
+  }
+
+  private List<Filler> fillers() throws IOException {
+    return history.fillers().stream().filter(one -> one.hasATopic() || fillsATopic(one)).toList();
   }
 
   void note() throws IOException {

@@ -22,6 +22,8 @@ import takt.engine.log.LogReader;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.meta.Scope;
+import takt.engine.policy.Intervals;
 
 /**
  * Lets jobs fill one topic only in turn, unless they share it on purpose. It checks each request by
@@ -72,9 +74,9 @@ public final class SinkTurns {
       resume.run();
       return;
     }
-    requireAlone(
-        job.spec(),
-        (other, name) -> name.weShare() || name.theyShare() || (isEarlier(job) && isEarlier(other)),
+    BiPredicate<JobRecord, Namesake> isAllowed =
+        (other, name) -> name.weShare() || name.theyShare() || (isEarlier(job) && isEarlier(other));
+    Runnable admit =
         () -> {
           // It counts as running while its record is being stored.
           JobRecord running = job.withState(JobState.RUNNING, "");
@@ -84,7 +86,44 @@ public final class SinkTurns {
                   (result, failure) ->
                       term.scope().execute(() -> term.admitted().remove(job.id(), running)));
           resume.run();
-        });
+        };
+    Consumer<Runnable> alone = then -> requireAlone(job.spec(), isAllowed, then);
+    Consumer<List<Neighbour>> checkPlace =
+        others -> readEnd(job, own -> requireOwnPlace(own, others, () -> alone.accept(admit)));
+    alone.accept(() -> readNeighbours(job.spec(), true, checkPlace));
+  }
+
+  /** Silent brokers hold the resume up only if the cluster has another job with such a topic. */
+  private void requireOwnPlace(Neighbour own, List<Neighbour> others, Runnable passed) {
+    Scope asking = term.scope().child();
+    Consumer<Runnable> end =
+        answer -> {
+          if (asking.isOpen()) {
+            asking.close();
+            answer.run();
+          }
+        };
+    if (others.isEmpty()) {
+      asking.after(Intervals.SINK_REVIEW_MS, () -> end.accept(passed));
+    }
+    UserCodeCall.run(
+        term,
+        () -> {
+          try {
+            topics.requireOwnPlace(own, others);
+          } catch (IOException e) {
+            if (!others.isEmpty()) {
+              throw new IllegalArgumentException(
+                  "the sink's brokers do not tell whether job '%s' has taken this job's place (%s); try again once they answer"
+                      .formatted(others.get(0).job().spec().name(), e.getMessage()),
+                  e);
+            }
+          }
+          return true;
+        },
+        () -> null,
+        checked -> end.accept(passed),
+        refusal -> end.accept(() -> refused.accept(refusal)));
   }
 
   /** Checks the topics of the outputs that an upgrade adds. */
