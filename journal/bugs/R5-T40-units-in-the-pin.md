@@ -19,6 +19,7 @@ Where a tolerant job's records are gone and its schemas disagree, it gets millis
 
 **Another context's schema.** The first upgrade to V6 compares the stored schemas with the registry. To refuse the upgrade would leave the old code writing wrong rows, so the job fails.
 Any difference would also stop a sound job whose id was given out again. So it fails only if the default context still has the stored schema, and the subject has another.
+A test across a real upgrade then resumed such a job. It committed 402 more records, since a refused upgrade waits a minute to try again. To try sooner would still let some through, so `resume` is refused (`SemanticsUpgradeTest.norCanSuchAJobBeResumed`).
 
 **A lagging server.** A job that is submitted after an id's reuse begins a new series. If the registry then lacked the id for a moment, the old schema stood in for good.
 The submit has just seen the new schema, so it now stores it.

@@ -27,6 +27,7 @@ import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
+import takt.engine.job.MisreadInputException;
 import takt.engine.job.StoredFile;
 import takt.engine.job.Submission;
 import takt.runtime.ParameterFiles;
@@ -177,6 +178,9 @@ public final class AdminRequests implements Admin {
     }
     JobStates.requireState(
         record, JobState.STOPPING, JobState.STOPPED, JobState.FAILED, JobState.CANCELLED);
+    if (MisreadInputException.holdsUp(record)) {
+      throw new IllegalArgumentException("the job cannot be resumed after " + record.failure());
+    }
     JobRecord next = change.apply(record);
     return next.withState(next.upgrade() == null ? JobState.RUNNING : JobState.STOPPING, "");
   }

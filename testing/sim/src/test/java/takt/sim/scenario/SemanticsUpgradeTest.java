@@ -45,7 +45,24 @@ class SemanticsUpgradeTest {
     Run run = jarUnder(Semantics.V5, 2);
     run.trial().cluster().loader().findMisreading("another schema");
 
-    assertThatThrownBy(run::finish).hasMessageContaining("failed: another schema");
+    assertThatThrownBy(run::finish).hasMessageContaining("failed: misread input: another schema");
+  }
+
+  @Test
+  void norCanSuchAJobBeResumed() {
+    Run run = jarUnder(Semantics.V5, 2);
+    var cluster = run.trial().cluster();
+    cluster.loader().findMisreading("another schema");
+    assertThatThrownBy(run::finish).hasMessageContaining("another schema");
+    run.owner().leave();
+    List<String> answers = new ArrayList<>();
+
+    cluster.ask(
+        admin -> admin.resume(run.owner().job().name()),
+        (none, refusal) -> answers.add(String.valueOf(refusal)));
+    run.trial().await(() -> !answers.isEmpty(), Trial.PATIENCE_MS, () -> "no answer");
+
+    assertThat(answers.get(0)).contains("cannot be resumed", "another schema");
   }
 
   @Test
