@@ -51,6 +51,15 @@ class FilesTest {
     return SourceReading.open("files:" + folder + options, CONTEXT);
   }
 
+  /** As a release without these options pinned the folder, which then reads the same. */
+  private List<String> recordsAlsoOfAnEarlierPin(String options) throws IOException {
+    FilesPin pin = FilesPin.read(new FilesProvider().pin("files:" + folder + options, CONTEXT));
+    String former = new FilesPin(pin.folder(), pin.records(), ',', pin.files(), null).write();
+    List<String> read = records(open(options));
+    assertThat(records(new FilesProvider().open(former, CONTEXT))).isEqualTo(read);
+    return read;
+  }
+
   private Path write(String name, String text) throws IOException {
     return Files.writeString(folder.resolve(name), text);
   }
@@ -458,10 +467,10 @@ class FilesTest {
     String text = "sale_id,item,note\n1,tea,\"%s\"\n2,jam,\n";
     String line = "9,pasted," + "x".repeat(100_000) + "\n";
     write("a.csv", text.formatted(line.repeat(9)));
-    assertThat(records(open("?rows_in_cells=true"))).hasSize(2);
+    assertThat(recordsAlsoOfAnEarlierPin("?rows_in_cells=true")).hasSize(2);
 
     write("a.csv", text.formatted(line.repeat(12)));
-    assertThat(records(open("?rows_in_cells=true")))
+    assertThat(recordsAlsoOfAnEarlierPin("?rows_in_cells=true"))
         .as("records around a cell of 1.2 MB")
         .hasSize(2);
   }
@@ -469,7 +478,7 @@ class FilesTest {
   @Test
   void rowsMayAllEndInADelimiterThatTheHeaderLacks() throws IOException {
     write("a.csv", "sale_id,item,note\n1,251,jam,,\n2,tea,paid,\n3,jam,,\n");
-    List<String> read = records(open("?spare_cells=1"));
+    List<String> read = recordsAlsoOfAnEarlierPin("?spare_cells=1");
 
     assertThat(read.get(0)).contains("5 values for 3 columns");
     assertThat(read.subList(1, 3)).noneMatch(each -> each.contains("columns"));
@@ -490,7 +499,7 @@ class FilesTest {
     String row = "1,tea,paid,\n";
     for (String rows : List.of(row.repeat(20) + "2,jam,\n", row + "\uFEFF" + header + row)) {
       write("a.csv", header + rows);
-      assertThat(records(open("?spare_cells=1")))
+      assertThat(recordsAlsoOfAnEarlierPin("?spare_cells=1"))
           .isNotEmpty()
           .noneMatch(each -> each.contains("columns"));
     }
@@ -512,10 +521,12 @@ class FilesTest {
   @Test
   void narrowRowsRejectNoRowThatHasOneReading() throws IOException {
     write("a.csv", "item,sale_id,note\n" + "tea,1,paid,\njam,2,\n".repeat(5));
-    assertThat(records(open(""))).isNotEmpty().noneMatch(each -> each.contains("columns"));
+    assertThat(recordsAlsoOfAnEarlierPin(""))
+        .isNotEmpty()
+        .noneMatch(each -> each.contains("columns"));
 
     write("a.csv", "sale_id,item,note\n" + "1,tea,paid,\n".repeat(8) + "2,jam,\n");
-    assertThat(records(open("?spare_cells=1")))
+    assertThat(recordsAlsoOfAnEarlierPin("?spare_cells=1"))
         .isNotEmpty()
         .noneMatch(each -> each.contains("columns"));
   }

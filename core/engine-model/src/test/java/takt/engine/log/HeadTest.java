@@ -3,8 +3,12 @@ package takt.engine.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.base.Fence;
+import takt.store.BlockId;
+import takt.store.BlockRef;
+import takt.store.TrimMarks;
 
 /** After a refusal, a committer learns from the head whether an earlier try was applied. */
 class HeadTest {
@@ -28,6 +32,32 @@ class HeadTest {
     Head stored = head(0, 3, 4);
     assertThat(stored.continues(stored.counting(LAST, Checkpoint.NONE, false))).isFalse();
     assertThat(stored.continues(stored.counting(LAST, null, false))).isTrue();
+  }
+
+  @Test
+  void theOlderCheckpointIsKeptButNotThoseThatWereReplacedSince() {
+    Head head =
+        new Head(
+            Fence.NONE,
+            99,
+            false,
+            -1,
+            Totals.ZERO,
+            whole(90),
+            whole(10),
+            List.of(),
+            new long[] {99});
+
+    assertThat(LongStream.rangeClosed(0, 90).filter(head::keepsLayer)).containsExactly(10L, 90L);
+    TrimMarks marks = head.trimMarks(1, List.of());
+    assertThat(marks.checkpoint()).isEqualTo(90);
+    assertThat(marks.anchors()).containsExactly(new TrimMarks.Layer(10));
+  }
+
+  private static Checkpoint whole(long batch) {
+    var index =
+        new BlockRef(new BlockId(1, Fence.NONE, BlockId.Kind.CHECKPOINT, batch, 0, -1), 1, 0);
+    return new Checkpoint(batch, 0, 0, List.of(new Checkpoint.Layer(index, 1)), 0);
   }
 
   private static Head head(long... tail) {

@@ -235,13 +235,16 @@ class BodiesTest {
     assertThatThrownBy(() -> read(csv, Format.JSON, body)).hasMessageContaining(why);
   }
 
+  private static Room noting(long[] nowAndPeak) {
+    return bytes -> {
+      nowAndPeak[0] += bytes;
+      nowAndPeak[1] = Math.max(nowAndPeak[0], nowAndPeak[1]);
+    };
+  }
+
   private static long peakReservedFor(boolean csv, String body) {
     long[] nowAndPeak = {0, 0};
-    Room room =
-        bytes -> {
-          nowAndPeak[0] += bytes;
-          nowAndPeak[1] = Math.max(nowAndPeak[0], nowAndPeak[1]);
-        };
+    Room room = noting(nowAndPeak);
     List<byte[]> records =
         Bodies.split(csv, body.getBytes(UTF_8), Format.JSON, fields(Note.class), room);
     assertThat(nowAndPeak[0]).isGreaterThan(records.stream().mapToLong(each -> each.length).sum());
@@ -254,9 +257,40 @@ class BodiesTest {
     assertThat(peakReservedFor(false, "{\"title\":\"a\"}\n".repeat(1000))).isLessThan(500_000);
     assertThat(peakReservedFor(true, header + "x".repeat(5000) + "\na,,,,1".repeat(1000)))
         .isBetween(5_000_000L, 6_000_000L);
-    assertThat(
-            peakReservedFor(
-                true, header + "x" + ",".repeat(99_996) + ("\na" + ",".repeat(100_000)).repeat(2)))
-        .isGreaterThan(5_000_000);
+  }
+
+  @Test
+  void soIsARowOfManyCellsBeforeItIsSplit() {
+    long[] nowAndPeak = {0, 0};
+    String body = "title,text,size,isNew,x" + ("\na" + ",".repeat(100_000)).repeat(2);
+
+    assertThatThrownBy(
+            () ->
+                Bodies.split(
+                    true,
+                    body.getBytes(UTF_8),
+                    Format.JSON,
+                    fields(Note.class),
+                    noting(nowAndPeak)))
+        .hasMessageContaining("100001 values for 5 columns");
+    assertThat(nowAndPeak[1]).isGreaterThan(5_000_000);
+  }
+
+  private static List<byte[]> notes(String csv) {
+    return Bodies.split(true, csv.getBytes(UTF_8), Format.JSON, fields(Note.class), Room.UNBOUNDED);
+  }
+
+  @Test
+  void rowsThatAllEndWithADelimiterNeedAHeaderThatDoes() {
+    String rows = "\nSmith,Jones,".repeat(3);
+    assertThatThrownBy(() -> notes("title,text" + rows))
+        .hasMessageContaining("end the header with one too");
+    assertThat(notes("title,text," + rows)).hasSize(3);
+  }
+
+  @Test
+  void rowsBetweenTwoStrayQuotesAreRefused() {
+    assertThatThrownBy(() -> notes("title,text\na,\"cut off\nb,27\""))
+        .hasMessageContaining("line 2 is a row with a quote");
   }
 }

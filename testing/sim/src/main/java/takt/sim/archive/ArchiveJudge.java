@@ -71,7 +71,11 @@ public final class ArchiveJudge {
 
   private void requireWhole() {
     Export description = bucket.isCutShort(ArchiveStore.DESCRIPTION) ? null : bucket.description();
-    for (Pack pack : description == null ? List.<Pack>of() : description.packs()) {
+    List<Pack> packs = new ArrayList<>(description == null ? List.of() : description.packs());
+    if (description != null && isWithdrawn()) {
+      packs.addAll(requireNonNull(bucket.beforeChange()).packs());
+    }
+    for (Pack pack : packs) {
       ArchiveStore.Versioned found = bucket.objects().get(pack.name());
       Violation.unless(
           bucket.isCutShort(pack.name())
@@ -91,7 +95,10 @@ public final class ArchiveJudge {
   private boolean isWithdrawn() {
     Export description = bucket.description();
     Export before = bucket.beforeChange();
-    if (cuts == null || description == null || before == null) {
+    if (cuts == null
+        || description == null
+        || before == null
+        || before.jobId() != description.jobId()) {
       return false;
     }
     Growth growth = requireNonNull(description.growth());

@@ -41,6 +41,15 @@ class AnsweredBatchesTest {
     run.saysOriginalStopped = false;
     assertThatThrownBy(() -> changeTheRestoredJobBesideItsOriginalJob(run))
         .hasStackTraceContaining("--original-stopped");
+    assertThat(run.bucket.description().growth().owner())
+        .isEqualTo(run.trial.cluster().job(ArchivedRun.NAME).id());
+
+    run.trial.cluster().nodes().forEach(node -> node.machine().kill());
+    run.sink.holdBackListing(false);
+    run.saysOriginalStopped = true;
+    Trial restored = run.restoredJob();
+    assertThat(run.awaitEnd(restored)).isEmpty();
+    run.assertSinkIsExact(restored);
   }
 
   private static void changeTheRestoredJobBesideItsOriginalJob(ArchivedRun run) {

@@ -25,6 +25,10 @@ class CheckpointRoomTest {
 
     assertThat(run.ledger().head().older()).isEqualTo(older);
     assertThat(checkpointBytes()).isLessThan(earlyBytes * 3 / 2);
+    trial.sim().runFor(3_000);
+    run.owner().request(Owner.Wish.STOP);
+    trial.await(() -> !run.ledger().record().state().isActive(), 60_000, () -> "it runs");
+    trial.audit();
   }
 
   private void loseWorkers(int count) {

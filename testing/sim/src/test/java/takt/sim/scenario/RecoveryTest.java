@@ -342,6 +342,18 @@ class RecoveryTest {
   }
 
   @Test
+  void oneThatComesOnlyOnceDuringARecoveryFailsNothing() {
+    AtomicInteger recordsLeft = new AtomicInteger(Integer.MAX_VALUE);
+    Run run =
+        Runs.paced(Runs.cluster(1, 3), new Greedy(recordsLeft, 1), TRAFFIC, Runs.ONE_ATTEMPT)
+            .until(30);
+    worker(run, 1).kill();
+    recordsLeft.set(1);
+    run.finish();
+    assertThat(recordsLeft).hasNegativeValue();
+  }
+
+  @Test
   void aFullHeapStopsAJobButNotWhileAnotherIsLettingGoOfItsMemory() {
     Trial trial = Runs.cluster(1, 3);
     List<Runnable> alarm = new ArrayList<>();

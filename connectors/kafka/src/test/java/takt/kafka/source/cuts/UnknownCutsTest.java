@@ -63,10 +63,24 @@ class UnknownCutsTest {
       assertThat(live.source.partitions()).as("while its cuts are whole").isOne();
       deleteCuts(pinned);
 
+      assertThatThrownBy(live.source::partitions).hasMessageContaining("cuts are lost");
       for (String options : List.of("", "end=latest")) {
         assertThatThrownBy(() -> new ReaderRun(topic, options).close())
             .hasMessageContaining(THE_ACL);
       }
+    }
+  }
+
+  @Test
+  void anOpenReaderCutsNothingInATopicOfCutsThatIsMadeAnew() throws Exception {
+    String topic = newTopic(1);
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
+      deleteCuts(PinnedTopic.read(live.pinned));
+      new ReaderRun(topic, "start=latest").close();
+      SharedBroker.send(topic, 0, System.currentTimeMillis(), "after");
+
+      assertThatThrownBy(() -> live.until(1)).hasStackTraceContaining("made anew");
+      assertThat(live.records).isEmpty();
     }
   }
 

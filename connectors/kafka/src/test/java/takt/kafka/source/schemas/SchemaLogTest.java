@@ -327,6 +327,35 @@ class SchemaLogTest {
   }
 
   @Test
+  void underEarlierRulesTheyNeedNoLaterIdThere() throws Exception {
+    var registry = startRegistry();
+    String topic = newTopic(1);
+    String options =
+        "start=latest&format=avro&registry=http://localhost:" + registry.getAddress().getPort();
+    try {
+      for (int answer : new int[] {200, 404, 404}) {
+        status = answer;
+        try (ReaderRun job = new ReaderRun(topic, options);
+            Source source =
+                new KafkaSourceProvider()
+                    .open(
+                        job.pinned,
+                        new SourceContext(
+                            "old",
+                            1,
+                            job.job.intervalMs(),
+                            ReaderRun.Word.class,
+                            Set.of(),
+                            Semantics.V5))) {
+          assertThat(decode(source, 0).text()).isEqualTo("a");
+        }
+      }
+    } finally {
+      registry.stop(0);
+    }
+  }
+
+  @Test
   void aServerThatLagsBringsNoOldSchemaBackToAJobThatWasSubmittedAfterTheReuse() throws Exception {
     var registry = startRegistry();
     String topic = newTopic(1);
