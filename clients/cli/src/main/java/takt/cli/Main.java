@@ -39,6 +39,7 @@ import takt.cli.jobs.SubmitCommand;
 import takt.cli.jobs.TokenCommand;
 import takt.cli.jobs.WeightsCommand;
 import takt.cli.log.LogCommand;
+import takt.cli.rights.KafkaClientCommand;
 import takt.client.TaktException;
 import takt.commands.Subcommand;
 import takt.connectors.LocalPaths;
@@ -84,6 +85,7 @@ public final class Main implements Subcommand.Root {
           ExplainCommand.class,
           RetireCommand.class,
           TokenCommand.class,
+          KafkaClientCommand.class,
           LogCommand.class,
           LoadCommand.class,
           CallsCommand.class,

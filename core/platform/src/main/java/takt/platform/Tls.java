@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -85,17 +86,31 @@ public final class Tls {
   public SSLContext jdkContext() {
     try {
       SSLContext context = SSLContext.getInstance(PROTOCOL);
-      X509TrustManager signed =
-          X509Util.createTrustManager(
-              authority.toString(), "", "PEM", false, false, false, false, false, true);
       context.init(
           new KeyManager[] {X509Util.createKeyManager(identity.toString(), "", "PEM")},
-          new TrustManager[] {new AnyHost(signed)},
+          new TrustManager[] {new AnyHost(signed())},
           null);
       return context;
     } catch (GeneralSecurityException | X509Exception e) {
       throw unusable(e);
     }
+  }
+
+  /** Whether a peer that shows these certificates is let in as a node. */
+  boolean takesForNode(List<X509Certificate> chain) {
+    try {
+      signed().checkClientTrusted(chain.toArray(X509Certificate[]::new), "EC");
+      return true;
+    } catch (CertificateException refused) {
+      return false;
+    } catch (X509Exception e) {
+      throw unusable(e);
+    }
+  }
+
+  private X509TrustManager signed() throws X509Exception {
+    return X509Util.createTrustManager(
+        authority.toString(), "", "PEM", false, false, false, false, false, true);
   }
 
   /** For Netty, on the side that accepts. The peer must show a certificate too. */

@@ -65,6 +65,9 @@ final class BrokerSettings {
     if (options.tls().isPresent()) {
       settings.putAll(options.tls().get().settings());
       set("ssl.client.auth", "required");
+      set("listener.name.client.ssl.engine.factory.class", ClientTrust.class.getName());
+      set("principal.builder.class", ClientPrincipals.class.getName());
+      set("authorizer.class.name", ClientAuthorizer.class.getName());
     }
   }
 

@@ -122,7 +122,7 @@ final class CatchUpServer implements Closeable {
         Socket socket = secured(accepted)) {
       socket.setSoTimeout(REQUEST_TIMEOUT_MS);
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      if (in.readByte() != VERSION) {
+      if (in.readByte() != VERSION || isClients(socket)) {
         return;
       }
       String named = in.readUTF();
@@ -148,6 +148,12 @@ final class CatchUpServer implements Closeable {
     } finally {
       lobby.leave(accepted);
     }
+  }
+
+  /** A resumed session shows no certificate, and a JDK may resume one that another port began. */
+  private static boolean isClients(Socket socket) throws IOException {
+    return socket instanceof SSLSocket secured
+        && ClientPrincipals.isClient(secured.getSession().getPeerPrincipal().getName());
   }
 
   /** TLS lies over a plain socket, which the lobby can close without waiting for its peer. */

@@ -16,16 +16,22 @@ import scala.jdk.javaapi.CollectionConverters;
 public final class TopicQuotas {
   private static final String USER_PREFIX = "takt-topic-";
 
+  /** The id of Takt's own producers, which no quota slows. Only a node is believed to be one. */
+  private static final String EXEMPT_ID = "takt";
+
   private TopicQuotas() {}
 
   /** Replaces {@link ClientQuotaManager#maybeRecordAndGetThrottleTimeMs} for a write. */
   public static int throttleMs(
       ClientQuotaManager quotas,
       Session session,
-      String client,
+      String claimed,
       double bytes,
       long nowMs,
       scala.collection.Map<TopicIdPartition, ?> written) {
+    boolean poses =
+        EXEMPT_ID.equals(claimed) && ClientPrincipals.isClient(session.principal.getName());
+    String client = poses ? "not-" + EXEMPT_ID : claimed;
     int longestMs = quotas.maybeRecordAndGetThrottleTimeMs(session, client, bytes, nowMs);
     if (!quotas.quotasEnabled()) {
       return longestMs;
