@@ -14,7 +14,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.config.ConfigResource;
-import takt.broker.ClientAuthorizer;
 import takt.broker.ClientPrincipals;
 import takt.kafka.KafkaConnection;
 import takt.platform.Tls;
@@ -22,6 +21,9 @@ import takt.platform.Tls;
 /** The clients' rights, which Takt's brokers keep as ACLs in Kafka's metadata. */
 final class BrokerAcls implements AutoCloseable {
   private static final String USER = "User:";
+
+  /** By name, since commands run without the jars of Kafka's server. */
+  private static final String AUTHORIZER = "takt.broker.ClientAuthorizer";
 
   private final KafkaConnection connection;
   private final Admin admin;
@@ -52,7 +54,7 @@ final class BrokerAcls implements AutoCloseable {
       var answer = admin.describeConfigs(List.of(broker)).values().get(broker);
       var authorizer =
           connection.await("read a broker's settings", answer).get("authorizer.class.name");
-      if (authorizer == null || !ClientAuthorizer.class.getName().equals(authorizer.value())) {
+      if (authorizer == null || !AUTHORIZER.equals(authorizer.value())) {
         throw new IOException(
             "the broker at %s:%d does not know clients' certificates; upgrade all brokers first"
                 .formatted(node.host(), node.port()));
