@@ -46,3 +46,13 @@ They are ACLs of Kafka's `StandardAuthorizer`. Those lie in the metadata log, wh
 ## Tests
 
 `ClientRightsTest` (Java's client and kcat), `NoNodeTest` and `RightsThroughFaultsTest`.
+
+By hand, on one machine with four cores, with three brokers and the nodes of 2b5a7ad3:
+
+- The brokers were upgraded one at a time under a producer with `node.pem`. All 171,200 records were stored once. `create` refused until the last broker was new.
+- With `openssl s_client`, the client's certificate was refused at all three ports of an old broker, at a new one's controller and catch-up ports, and by an old worker,
+  coordinator and metastore, the last also at its ports for members. The nodes' certificate was accepted at each.
+- With two brokers taken back to 2b5a7ad3, a client's deletion of a topic went through the new one to an old controller, which refused it.
+- `takt load --listen` ran with a client's `java.properties` at 20,000 records a second while a broker was killed. All 400,000 answers equalled the plain loop's.
+
+The authorizer's cost was not measured. For a node it is one comparison of a string's end.
