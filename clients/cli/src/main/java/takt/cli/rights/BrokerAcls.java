@@ -1,5 +1,7 @@
 package takt.cli.rights;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +53,7 @@ final class BrokerAcls implements AutoCloseable {
   void requireAuthorizers() throws IOException {
     for (Node node : connection.await("list the brokers", admin.describeCluster().nodes())) {
       var broker = new ConfigResource(ConfigResource.Type.BROKER, node.idString());
-      var answer = admin.describeConfigs(List.of(broker)).values().get(broker);
+      var answer = requireNonNull(admin.describeConfigs(List.of(broker)).values().get(broker));
       var authorizer =
           connection.await("read a broker's settings", answer).get("authorizer.class.name");
       if (authorizer == null || !AUTHORIZER.equals(authorizer.value())) {

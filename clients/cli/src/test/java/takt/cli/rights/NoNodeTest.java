@@ -113,7 +113,7 @@ class NoNodeTest {
         ServerSocket impostor =
             context(certificate(brokers.tls))
                 .getServerSocketFactory()
-                .createServerSocket(0, 50, InetAddress.getByName(HOST))) {
+                .createServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       KafkaConnection.daemon("impostor", () -> greetAll(impostor)).start();
       assertThat(letsIn(brokers.tls.jdkContext(), impostor.getLocalPort(), 200)).isFalse();
       Properties asABroker = brokers.node();
@@ -142,7 +142,7 @@ class NoNodeTest {
       throws IOException {
     Ensemble.Member broker = ensemble.members().get(0);
     assertThat(letsIn(context, broker.clientPort(), 500)).isTrue();
-    try (Socket plain = new Socket(HOST, broker.controllerPort() + 1);
+    try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), broker.controllerPort() + 1);
         Socket socket =
             context.getSocketFactory().createSocket(plain, HOST, broker.clientPort(), true)) {
       var out = new DataOutputStream(socket.getOutputStream());
