@@ -118,10 +118,12 @@ class RestoreTest {
     takt("upgrade", "--name=swapped", jar, "--option=outputs=b,a").ok();
     export();
     forgetOrderOfOutputs(folder.resolve("export").resolve(ExportStore.DESCRIPTION));
+    String rebuilt = rebuiltJar();
 
-    restore("--option=outputs=b,a", "--sink=" + sink).failsWith("--output-order");
-    restore("--option=outputs=b,a", "--sink=" + sink, "--output-order=a").failsWith("does not fit");
-    restore("--option=outputs=b,a", "--sink=" + sink, "--output-order=a,b").ok();
+    restore(rebuilt, "--option=outputs=b,a", "--sink=" + sink).failsWith("--output-order");
+    restore(rebuilt, "--option=outputs=b,a", "--sink=" + sink, "--output-order=a")
+        .failsWith("does not fit");
+    restore(rebuilt, "--option=outputs=b,a", "--sink=" + sink, "--output-order=a,b").ok();
     Shared.awaitBatches("swapped-2", 1);
     takt("stop", "--name=swapped-2").ok();
     Path notes = folder.resolve("" + client().catalog().jobOrThrow(job).id());
@@ -134,13 +136,19 @@ class RestoreTest {
     takt("upgrade", "--name=dropped", jar, "--option=outputs=b", "--drop=a").ok();
     export();
     forgetOrderOfOutputs(folder.resolve("export").resolve(ExportStore.DESCRIPTION));
+    String rebuilt = rebuiltJar();
 
-    restore("--option=outputs=b", "--sink=" + sink).failsWith("--output-order");
-    restore("--option=outputs=b", "--sink=" + sink, "--output-order=a,b").ok();
+    restore(rebuilt, "--option=outputs=b", "--sink=" + sink).failsWith("--output-order");
+    restore(rebuilt, "--option=outputs=b", "--sink=" + sink, "--output-order=a,b").ok();
     Shared.awaitBatches("dropped-2", 1);
     takt("stop", "--name=dropped-2").ok();
     Path notes = folder.resolve("" + client().catalog().jobOrThrow(job).id());
     assertThat(Files.readString(notes)).endsWith("[a, b, rejects]");
+  }
+
+  /** The jar of such an export ran under tolerant rules, so a job from it needs another. */
+  private String rebuiltJar() throws IOException {
+    return jarWith("rebuilt", BODY + "options.text(\"more\", \"\");");
   }
 
   /** Leaves what version 3 of an export has. */
