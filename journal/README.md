@@ -42,6 +42,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [Checkpoints on a budget](decisions/checkpoint-budget.md)
 - [Checkpoints that follow the changes](decisions/checkpoint-pieces.md)
 - [Clients' certificates](decisions/client-certificates.md)
+- [Clients' certificates](decisions/client-certificates.md)
 - [Decoding records](decisions/decoding.md)
 - [Encoding a sink's rows ahead of their commit](decisions/encoding-ahead.md)
 - [Export, import and replay](decisions/export-and-replay.md)

@@ -677,3 +677,5 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | checkpoints piled up | [checkpoints piled up](bugs/R5-checkpoints-piled-up.md) | fixed |
 |  | records were logged | [records in logs](bugs/R5-records-in-logs.md) | fixed |
 |  | a test of S3 failed by chance | [s3 test failed by chance](bugs/R5-s3-test-failed-by-chance.md) | fixed |
+| R4-A18 | a lagging registry brought a reused id's old schema back | [lagging registry](bugs/R5-lagging-registry-and-reused-id.md) | fixed; open behind a balancer |
+| U14 | Kafka clients held a node's key | [client certificates](decisions/client-certificates.md) | fixed; rotation still stops all nodes |
