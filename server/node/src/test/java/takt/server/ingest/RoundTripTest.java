@@ -62,7 +62,7 @@ class RoundTripTest {
     Double.MAX_VALUE,
     Float.MIN_VALUE,
     Float.MAX_VALUE,
-    2e23,
+    Double.parseDouble("2e23"),
     250000.01
   };
 
@@ -277,7 +277,8 @@ class RoundTripTest {
   private Instant time() {
     return random.nextInt(20) == 0
         ? (random.nextBoolean() ? Instant.MIN : Instant.MAX)
-        : Instant.ofEpochSecond(whole() >> 9, random.nextInt(3) * random.nextInt(500_000_000));
+        : Instant.ofEpochSecond(
+            whole() >> 9, (long) random.nextInt(3) * random.nextInt(500_000_000));
   }
 
   private BigDecimal exact() {
