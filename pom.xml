@@ -26,7 +26,7 @@
     <module>clients/commands</module>
     <module>clients/tools</module>
     <module>clients/cli</module>
-    <module>testing/testkit</module>
+    <module>testkit</module>
     <module>testing/sim</module>
     <module>testing/simworld</module>
     <module>testing/reference</module>

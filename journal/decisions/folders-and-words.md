@@ -8,7 +8,7 @@ another package used: 616 became public.
 | question | chosen | the other way |
 | --- | --- | --- |
 | `model` held `takt.engine.*` | The module is now `engine-model`. | To rename the packages would break every program that uses the Java client. |
-| `api` | It stays at the top, as one module. | A folder around one module says nothing. |
+| `api` and `testkit` | They stay at the top, as the two modules that a job's author uses. | Under `testing`, the kit looked like one of Takt's own tests, and programs that copy its examples lost their path. |
 | *sheet* and *cohort* | *buffer segment* and *checkpoint shard*, always in two words | A bare *segment* or *shard* already means a file of blocks, or a part of a `Sink`. |
 | *stretch* | *batch range* in the engine; *period*, *log range* or *origin range* elsewhere | It had four meanings, so one new word would have kept the clash. |
 | The journal | Its entries keep their words, and the index has a table of them. | |

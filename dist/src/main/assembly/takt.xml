@@ -33,13 +33,13 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <!-- The walk through the code links to these. -->
-        <include>api/src/main/java/**</include>
+        <include>*/src/main/java/**</include>
         <include>*/*/src/main/java/**</include>
         <include>server/jobs/src/main/**</include>
         <include>journal/**</include>
         <include>profiles/**</include>
         <include>starter/**</include>
-        <include>testing/testkit/src/test/java/takt/examples/*</include>
+        <include>testkit/src/test/java/takt/examples/*</include>
       </includes>
       <excludes>
         <exclude>**/__pycache__/**</exclude>
@@ -59,7 +59,7 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>../testing/testkit/src/test/java/takt/examples</directory>
+      <directory>../testkit/src/test/java/takt/examples</directory>
       <outputDirectory>examples</outputDirectory>
       <fileMode>0644</fileMode>
       <includes>

@@ -5,7 +5,6 @@
     <groupId>dev.takt</groupId>
     <artifactId>takt</artifactId>
     <version>0.1.0</version>
-    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>takt-testkit</artifactId>
   <dependencies>

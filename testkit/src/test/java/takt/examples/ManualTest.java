@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ManualTest {
-  private static final Path ROOT = Path.of("../..");
+  private static final Path ROOT = Path.of("..");
   private static final Pattern EXAMPLE = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
 
   /** White space may differ, and a line {@code // ...} stands for code that is left out. */
