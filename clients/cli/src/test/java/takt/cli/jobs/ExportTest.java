@@ -198,15 +198,15 @@ class ExportTest {
       submitFrom(source).failsWith(name);
       Files.write(file, whole);
     }
-    assertThat(client().catalog().latestJob("restored")).isEmpty();
+    assertThat(client().catalog().latestJob("from-export")).isEmpty();
 
     submitFrom(source).ok();
-    Shared.awaitBatches("restored", 2);
+    Shared.awaitBatches("from-export", 2);
   }
 
   private Shared.Result submitFrom(String source, String... more) {
     Stream<String> usual =
-        Stream.of("--name", "restored", "--from", path("export"), "--source", source);
+        Stream.of("--name", "from-export", "--from", path("export"), "--source", source);
     return takt("submit", Stream.concat(usual, Stream.of(more)).toArray(String[]::new));
   }
 }
