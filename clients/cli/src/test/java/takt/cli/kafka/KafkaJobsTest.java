@@ -303,7 +303,7 @@ class KafkaJobsTest {
             "fraud",
             new byte[0],
             Map.of(),
-            cluster.address("far"),
+            cluster.address("far?accept=lost_skips"),
             "store",
             Settings.DEFAULT);
     cluster.client.submit(far, ExportFolder.open(dir.resolve("near")), notices::add);
