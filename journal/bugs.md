@@ -647,10 +647,10 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 | X1, X5 | two jobs filled one topic, or a cutover lost or repeated rows | [jobs on one sink](bugs/R5-X1-jobs-on-one-sink.md) | refused; open across clusters and for jobs of earlier releases |
 | X2, N214, X4 | `delete` dropped rows that no sink had, and `rollback` erased state | [delete drops unpublished rows](bugs/R5-X2-delete-drops-unpublished-rows.md) | refused |
 | X3 | grown brokers kept one replica | [grown brokers keep one replica](bugs/R5-X3-grown-brokers-keep-one-replica.md) | fixed; added brokers do not vote |
-| X6 | Takt rejected values that it wrote | [values that takt writes](bugs/R5-X6-values-that-takt-writes.md) | fixed |
+| X6 | Takt rejected values that it wrote | [values that takt writes](bugs/R5-X6-values-that-takt-writes.md) | fixed; open for a CSV row of only nulls |
 | X7 | the watermark passed a silent source; a topic overtook a file of history; the manual advised long batches | [silent source beside history](bugs/R5-X7-silent-source-beside-history.md) | fixed |
 | X8, U4, R4-D4 | rows or outputs had nowhere to go | [rows with nowhere to go](bugs/R5-U4-rows-with-nowhere-to-go.md) | fixed or refused |
-| X9, R4-T41 | CSV with two readings | [csv with two readings](bugs/R5-X9-csv-with-two-readings.md) | refused; open for a torn row beside a stray quote |
+| X9, R4-T41 | CSV with two readings | [csv with two readings](bugs/R5-X9-csv-with-two-readings.md) | refused; open for a torn row beside a stray quote, and for `12.000` among decimal commas |
 | X10, Y2, Y5 | a jar's version, its native libraries, and a chosen collector | [jars libraries and the launcher](bugs/R5-Y2-jars-libraries-and-the-launcher.md) | fixed |
 | Y1 | an added output halted the sink | [added output halts the sink](bugs/R5-Y1-added-output-halts-the-sink.md) | fixed |
 | Y3 | a registry's limit stopped a job | [a registry limits its rate](bugs/R5-Y3-a-registry-limits-its-rate.md) | fixed |

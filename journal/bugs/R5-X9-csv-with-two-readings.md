@@ -22,5 +22,6 @@ no longer excuses the rows before it. Delimiters inside quotes that close on the
 The random cells of `recordsAreTheSameWhereverCutsAndBuffersEnd` did so at once.
 
 **Left.** Two stray quotes in adjacent rows of which one is also cut short look like a cell of two lines, and are read so. Nothing in the bytes says otherwise.
+And in a file with decimal commas, `12.000` is read as 12.0. Not yet tried: refusing a file in whose first rows a number has a decimal comma.
 
 **Tests.** `FilesTest`. Seven tests whose files relied on the guess now declare the option, and expect the same rows.
