@@ -40,4 +40,7 @@ Ten changes were weaker than they had to be. The reviewer's additions are in for
 | `AnsweredBatchesTest` | A refusal that comes after the takeover, or has no way on |
 | `CheckpointRoomTest`, `HeadTest` | The audit is back. The storm runs with no older checkpoint: in two tries with one, the sides kept changing, so the case did not arise. `HeadTest` checks the marks for that case instead. |
 
+Changed after that reading, and not checked independently: two tests of `RestoreTest` name a rebuilt jar, one of `KafkaJobsTest` accepts a lost skip,
+and the earlier exports of `IngestUpgradesTest` claim a strict jar, with a new test for a tolerant one. Each had met a new refusal.
+
 The tenth is an outside script for lost cuts under two jobs. Its replacement lets rows move after an accepted loss, and its load ends before two of the three deletions.

@@ -36,17 +36,24 @@ final class EarlierRelease {
 
   static ExportFolder export(KafkaCluster cluster, String job, Path folder) throws IOException {
     stop(cluster, List.of(job));
-    return withoutFields(cluster, job, folder, false);
+    return withoutFields(cluster, job, folder, false, true);
   }
 
   /** As this release exports a stopped job that only an earlier one has run. */
   static ExportFolder exportOfItsJob(KafkaCluster cluster, String job, Path folder)
       throws IOException {
-    return withoutFields(cluster, job, folder, true);
+    return withoutFields(cluster, job, folder, true, true);
+  }
+
+  /** As {@link #export}, of a stopped job whose jar ran under tolerant rules. */
+  static ExportFolder tolerantExport(KafkaCluster cluster, String job, Path folder)
+      throws IOException {
+    return withoutFields(cluster, job, folder, false, false);
   }
 
   private static ExportFolder withoutFields(
-      KafkaCluster cluster, String job, Path folder, boolean hasFacts) throws IOException {
+      KafkaCluster cluster, String job, Path folder, boolean hasFacts, boolean hasStrictJar)
+      throws IOException {
     Export it = Exporter.export(cluster.client, job, folder, notice -> {});
     Export.CodeNote code = it.code();
     return new ExportFolder(
@@ -64,7 +71,10 @@ final class EarlierRelease {
                 code.options(),
                 code.shape(),
                 List.of(),
-                List.of()),
+                List.of(),
+                List.of(),
+                "",
+                hasStrictJar),
             it.source(),
             it.sink(),
             it.intervalMs(),

@@ -41,6 +41,7 @@ class IngestUpgradesTest {
 
   private static KafkaCluster cluster;
   private static byte[] jar;
+  private static byte[] rebuiltJar;
 
   @BeforeAll
   static void start() throws IOException {
@@ -76,6 +77,9 @@ class IngestUpgradesTest {
         }).output("out");
         """;
     jar = Files.readAllBytes(Jars.build(dir, "transfers", records, body));
+    rebuiltJar =
+        Files.readAllBytes(
+            Jars.build(dir, "rebuilt", records, body + "options.text(\"more\", \"\");"));
   }
 
   @AfterAll
@@ -192,6 +196,23 @@ class IngestUpgradesTest {
     submitFrom(export, "restored", Map.of());
     assertThatThrownBy(() -> upgrade("restored", "swapped"))
         .hasMessageContaining("moves the input");
+  }
+
+  @Test
+  void oneOfAJarThatRanUnderTolerantRulesGoesOnWithARebuiltOne() throws IOException {
+    var unused = earlierExport("lax", Map.of());
+    ExportFolder export = EarlierRelease.tolerantExport(cluster, "lax", dir.resolve("tolerant"));
+    assertThatThrownBy(() -> submitFrom(export, "strict", Map.of()))
+        .hasMessageContaining("Rebuild the jar");
+
+    String source = cluster.address("lax?format=csv&accept=unchecked_export");
+    Map<String, String> sworn = Map.of(Drops.OPTION, Drops.LAYOUT);
+    var rebuilt =
+        new Submission("strict", "t.jar", rebuiltJar, sworn, source, "store", Settings.DEFAULT);
+    cluster.client.submit(rebuilt, export, any -> {});
+    send("strict", "b", "payer,payee\n3,4\n");
+    awaitRecords("strict", 1);
+    assertThat(cluster.stored("strict", "out")).singleElement().asString().contains("3>4");
   }
 
   /** An export has no value of an option. */
