@@ -663,7 +663,7 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 | R4-D8 | settings could be weakened | [settings cannot be weakened](bugs/R5-D8-settings-cannot-be-weakened.md) | refused on Takt's brokers |
 | R4-D10 | brokers served without their note | [no note no service](bugs/R5-D10-no-note-no-service.md) | refused |
 | L7 | rot passed for a tear | [rot is no tear](bugs/R5-L7-rot-is-no-tear.md) | refused |
-| N187, N189, R4-A6, R4-T72 | copies in doubt were served | [copies in doubt are not served](bugs/R5-N187-copies-in-doubt-are-not-served.md) | refused; open if all later copies are damaged |
+| N187, N189, R4-A6, R4-T72 | copies in doubt were served | [copies in doubt are not served](bugs/R5-N187-copies-in-doubt-are-not-served.md), [seams in a compacted log](bugs/R6-A6-seams-in-a-compacted-log.md) | refused |
 | R4-A17, R4-T12, N821, N972 | restores promised more than they could prove | [restores prove or refuse](bugs/R5-A17-restores-prove-or-refuse.md) | refused; open for a topic's first key |
 | R4-T18, R4-A19 | unknown keys counted as absent | [keys unknown is not absent](bugs/R5-T18-keys-unknown-is-not-absent.md) | fixed; open for an ACL that denies one name |
 | R4-T1, N203 | new code was tried on untrue state, and an upgrade ended a skip | [trial of the first stage](bugs/R5-T1-trial-of-the-first-stage.md) | fixed; the stops stay open |

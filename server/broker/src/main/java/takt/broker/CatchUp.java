@@ -1,5 +1,6 @@
 package takt.broker;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
@@ -104,11 +105,15 @@ final class CatchUp {
               .toList());
     }
 
-    /** Whether only damaged copies go on beyond one that has records. */
-    boolean hideWhatFollows(long end) {
-      return end > 0
-          && end < choice.best().end()
-          && copies.stream().noneMatch(each -> each.copy().end() > end);
+    /** How far a log can be compared. Only damaged copies go on beyond that. */
+    long wholeTo() {
+      return copies.stream().mapToLong(each -> each.copy().end()).max().orElse(0);
+    }
+
+    /** Whether Kafka may continue a copy, since it is on the best branch and can be compared. */
+    boolean canContinue(Copy own) {
+      Copy best = choice.best();
+      return own.agreement(best) >= own.end() && (own.end() == 0 || wholeTo() >= best.end());
     }
   }
 
@@ -263,14 +268,9 @@ final class CatchUp {
       }
       losses.requireAccepted();
       new FoundingNote(options).requireWritable();
-      requireComparable(plans);
 
       leftovers.setAsideAllBut(ours);
-      Map<String, RecordedLogEnd> reaches = new HashMap<>();
-      for (var each : plans.entrySet()) {
-        boolean isCompacted = partitions.isCompacted(each.getValue().partition);
-        reaches.put(each.getKey(), carryOut(each.getKey(), each.getValue(), isCompacted));
-      }
+      Map<String, RecordedLogEnd> reaches = carryOutAll(plans, partitions);
       // The metadata goes last, so that a crash before it does not make an old disk look new.
       storeMetadata();
       Span last = newest.last();
@@ -334,40 +334,48 @@ final class CatchUp {
               ? Optional.of(Others.among(sources, choice))
               : Optional.empty();
       // A dead branch is cut first, or its records would count as a difference.
-      if (isLeftToKafka && (others.isEmpty() || ours.agreement(choice.best()) >= ours.end())) {
+      if (isLeftToKafka && (others.isEmpty() || others.get().canContinue(ours))) {
         return new Plan(partition, survey, Optional.empty(), ours.reach().matched(), others);
       }
       choice.loss().ifPresent(loss -> losses.add(log, loss));
+      if (thinned) {
+        // The further a donor reaches, the fewer deletions it can have missed.
+        sources.subList(1, sources.size()).sort(comparingLong(each -> -each.copy().end()));
+      }
       Rebuild rebuild = new Rebuild(folder, log, survey, sources, choice.best());
       return new Plan(
           partition, survey, Optional.of(rebuild).filter(Rebuild::isNeeded), choice.rank(), others);
     }
 
     /**
-     * A copy that is behind may have missed deletions, which only a whole one shows. A broker with
-     * damage of its own does not wait for that, or two could wait for each other.
+     * A log in doubt holds up no other. A broker that waits thus mends all else first, so two never
+     * wait for each other's repairs of different logs.
      */
-    private void requireComparable(Map<String, Plan> plans) throws IOException {
-      if (!plans.values().stream().allMatch(plan -> plan.survey.isWhole())) {
-        return;
-      }
+    private Map<String, RecordedLogEnd> carryOutAll(
+        Map<String, Plan> plans, PartitionStates partitions) throws IOException {
+      Map<String, RecordedLogEnd> reaches = new HashMap<>();
+      List<StartupRetry.Costly> doubts = new ArrayList<>();
       for (var each : plans.entrySet()) {
-        long ownEnd = each.getValue().survey.copy().end();
-        if (each.getValue().others.filter(others -> others.hideWhatFollows(ownEnd)).isPresent()
-            && rulings.brokerOf(each.getKey()).isEmpty()) {
-          throw new IOException(
-              ("%s is behind, and cannot be compared until a damaged copy on another broker is"
-                      + " repaired. Restart that broker, or say that this one's is right: %s")
-                  .formatted(each.getKey(), rulings.howToGive(each.getKey())));
+        boolean isCompacted = partitions.isCompacted(each.getValue().partition);
+        try {
+          reaches.put(each.getKey(), carryOut(each.getKey(), each.getValue(), isCompacted));
+        } catch (StartupRetry.Costly doubt) {
+          doubts.add(doubt);
         }
       }
+      if (!doubts.isEmpty()) {
+        throw doubts.get(0);
+      }
+      return reaches;
     }
 
     private RecordedLogEnd carryOut(String log, Plan plan, boolean isCompacted) throws IOException {
       Uuid topicId = plan.partition.topicId();
       Copy copy = plan.survey.copy();
       if (plan.rebuild.isPresent()) {
-        copy = plan.rebuild.get().run(PartitionStates.idFile(topicId));
+        boolean needsComparing = plan.others.isPresent() && rulings.brokerOf(log).isEmpty();
+        long comparableTo = needsComparing ? plan.others.get().wholeTo() : Long.MAX_VALUE;
+        copy = plan.rebuild.get().run(PartitionStates.idFile(topicId), comparableTo);
       } else if (Files.exists(folder.path(log))) {
         plan.survey.prepare(PartitionStates.idFile(topicId), copy.start());
       }

@@ -123,10 +123,14 @@ final class CopyComparison {
         folder.stage();
       }
       long end = other.copy().end();
+      // It may have missed what compaction has taken after its end, and so proves nothing.
+      if (!ours.startingAt(end).isDense()) {
+        continue;
+      }
       long common = Math.max(firstOf(other.copy()), Math.min(end, followedTo));
       LogRange tail = fetch(other, common, end);
       boolean mayHaveMissed = !tail.isDense();
-      if (!mayHaveMissed && (wasRight || !ours.startingAt(end).isDense())) {
+      if (!mayHaveMissed && wasRight) {
         continue;
       }
       LogRange theirs = fetch(other, firstOf(other.copy()), common).continuedBy(tail);

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.broker.FolderSurvey.Sound;
@@ -58,6 +59,10 @@ final class Rebuild {
 
   private final long start;
   private long lastBase = -1;
+  private @Nullable Donor firstDonor;
+
+  /** Where the new log first goes on with another donor's records. */
+  private long firstSeam = Long.MAX_VALUE;
 
   /** The first source is this broker's own copy. */
   Rebuild(LogFolder folder, String log, FolderSurvey survey, List<Source> sources, Copy best)
@@ -89,14 +94,35 @@ final class Rebuild {
 
   /** Returns the new copy, which leaves out what no donor has. */
   Copy run(String topic) throws IOException {
-    Copy made = build(topic, folder.stage());
+    return run(topic, Long.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #run(String)}, for a log that may be compacted. One donor's records may have been
+   * deleted or aborted by a later one that the next donor has dropped. So whatever compaction has
+   * taken after the first seam must be where a {@link CopyComparison} can make up for it.
+   *
+   * @param comparableTo the furthest end of another broker's whole copy
+   * @throws StartupRetry.Costly with nothing changed, if it is not
+   */
+  Copy run(String topic, long comparableTo) throws IOException {
+    Path staged = folder.stage();
+    Copy made = build(topic, staged);
+    long sureTo = Math.max(firstSeam, comparableTo);
+    if (sureTo < made.end() && !LogRange.of(staged, sureTo, made.end()).isDense()) {
+      throw new StartupRetry.Costly(
+          ("%s may have deleted or aborted records, and cannot be compared until a damaged copy on"
+                  + " another broker is repaired. Restart that broker. If it waits too, give one"
+                  + " broker its own index, so that it goes on with what the copies have: %s")
+              .formatted(log, new Rulings(folder).howToGive(log)));
+    }
     folder.replace(log, doubted());
     return made;
   }
 
   /**
-   * As {@link #run}, for a whole copy of a topic that is compacted. Only its {@link Remainder} is
-   * kept, since an old image can have every partition replaced.
+   * As {@link #run(String)}, for a whole copy of a topic that is compacted. Only its {@link
+   * Remainder} is kept, since an old image can have every partition replaced.
    */
   Copy runOverCompacted(String topic, Copy replaced) throws IOException {
     Path staged = folder.stage();
@@ -132,6 +158,7 @@ final class Rebuild {
     for (long next = first; next < best.end(); ) {
       var segment = kept.floorEntry(next);
       if (segment != null && segment.getValue().seal().to() > next) {
+        notePiece(folder, next);
         Indexes.linkWithSegment(segment.getValue().path(), staged);
         next = segment.getValue().seal().to();
       } else {
@@ -156,6 +183,14 @@ final class Rebuild {
     made.prepare(topic, start);
     requireAsSent(staged);
     return made.copy();
+  }
+
+  private void notePiece(Donor donor, long from) {
+    if (firstDonor == null) {
+      firstDonor = donor;
+    } else if (!firstDonor.equals(donor)) {
+      firstSeam = Math.min(firstSeam, from);
+    }
   }
 
   private Stream<Offer> offers(Source source) {
@@ -198,6 +233,7 @@ final class Rebuild {
   /** Takes what one donor has in one segment, and returns where that ends. */
   private long fetch(long from, Path staged) throws IOException {
     Offer offer = offers.stream().filter(each -> each.span.holds(from)).findFirst().orElseThrow();
+    notePiece(offer.donor, from);
     long to = offer.span.to();
     for (Offer more : offers) {
       to = (more.donor.equals(offer.donor) && more.span.holds(to)) ? more.span.to() : to;

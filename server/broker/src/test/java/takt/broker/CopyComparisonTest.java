@@ -14,6 +14,7 @@ import java.util.Set;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.metadata.PartitionChangeRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -254,6 +255,90 @@ class CopyComparisonTest {
     assertThat(copies()).containsExactly(sound, sound, sound);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAnImageThatIsDamagedToo(boolean othersServe) throws IOException {
+    String current = "- b=1 c=1 d=1 e=1 - f=1 g=1 h=1 i=1 j=1 k=1 l=1";
+    byte[] sound = write(List.of(current, current, "a=1 b=1 c=1 d=1 e=1")).get(0);
+    damage(0, 8);
+    damage(1, 12);
+    damage(2, 4);
+    brokers.server(0).announce(() -> othersServe);
+    brokers.server(1).announce(() -> othersServe);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> brokers.catchUp(2)).hasMessageContaining("cannot be compared until");
+    }
+
+    brokers.server(0).announce(() -> false);
+    brokers.catchUp(0, 2);
+    assertThat(copies().get(2)).isEqualTo(sound);
+  }
+
+  @Test
+  void norOneThatWasMendedFromAnImageAlone() throws IOException {
+    String current = "- b=1 c=1 d=1 e=1 - f=1";
+    write(List.of(current, current, "a=1 b=1 c=1 d=1"));
+    damage(0, 0);
+    damage(1, 0);
+    for (int broker : List.of(0, 1, 2)) {
+      assertThatThrownBy(() -> brokers.catchUp(broker))
+          .hasMessageContainingAll("may have deleted or aborted", "echo input-0 INDEX >> ");
+    }
+
+    rule(0, 0);
+    brokers.catchUp(0, 1, 2);
+    assertThat(copies()).containsOnly(copies().get(0));
+  }
+
+  @Test
+  void damageOnAllThreeNeedsNoOperatorWhereNothingWasCompacted() throws IOException {
+    String current = "- a=2 b=1 c=1 d=1 e=1 f=1 g=1 h=1";
+    byte[] sound = write(List.of(current, current, "- a=2 b=1 c=1 d=1")).get(0);
+    damage(0, 0);
+    damage(1, 8);
+    damage(2, 4);
+    brokers.catchUp(2, 1, 0);
+    assertThat(copies()).containsExactly(sound, sound, sound);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a damaged copy | - - - b=3 d=1 - e=1 | true
+          an older image | a=1 b=1             | false
+          """)
+  void anImageVouchesForNoOtherCopy(String what, String own, boolean isDamaged) throws IOException {
+    byte[] sound = write(List.of(own, "a=1 - - b=3", "- - - b=3 d=1 - e=1")).get(2);
+    if (isDamaged) {
+      damage(0, 0);
+    }
+    brokers.catchUp(0);
+    assertThat(copies().get(0)).as(what).isEqualTo(sound);
+  }
+
+  @Test
+  void aBrokerThatWaitsMendsItsOtherLogsFirst() throws IOException {
+    String current = "- b=1 - c=1 d=1 e=1";
+    write(List.of(current, current, "a=1 b=1"));
+    damage(0, 0);
+    damage(1, 4);
+    var second = new PartitionRecord().setPartitionId(1).setTopicId(Folders.TOPIC);
+    second.setReplicas(List.of(0, 1, 2)).setIsr(List.of(0, 1)).setLeader(0).setLeaderEpoch(3);
+    brokers.commit(3, second, 0, 1, 2);
+    for (int broker = 0; broker < 3; broker++) {
+      Histories.write(brokers.folder(broker).path("input-1"), "a=1 b=1");
+      var reach = new RecordedLogEnd(Folders.TOPIC, 0, 2, Histories.EPOCH, 2, Histories.EPOCH);
+      brokers.folder(broker).ledger().change("input-1", old -> reach);
+    }
+    Path other = brokers.folder(2).path("input-1");
+    byte[] sound = Folders.bytes(other);
+    Files.write(KafkaSegment.path(other, 0), new byte[] {1, 2, 3});
+    assertThatThrownBy(() -> brokers.catchUp(2)).hasMessageContaining("cannot be compared until");
+    assertThat(Folders.bytes(other)).isEqualTo(sound);
+  }
+
   /** Kafka would keep the transaction open, since its marker at offset 3 never comes. */
   @Test
   void anImageFromWithinATransactionThatTheOthersHaveTrimmedIsReplaced() throws IOException {
@@ -278,6 +363,10 @@ class CopyComparisonTest {
     brokers.createTopic("input", replicas, 0, 1, 2);
     var policy = new ConfigRecord().setResourceName("input").setName("cleanup.policy");
     brokers.commit(2, policy.setValue("compact"), 0, 1, 2);
+  }
+
+  private void damage(int broker, long segment) throws IOException {
+    Files.write(KafkaSegment.path(brokers.folder(broker).path(LOG), segment), new byte[] {1, 2, 3});
   }
 
   private void rule(int right, int... told) throws IOException {
