@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Since;
 import takt.base.StoredFormat;
@@ -34,6 +35,8 @@ import takt.store.TrimMarks;
  * @param heldForHost whether output since the {@linkplain #released released} checkpoint may be on
  *     one host alone
  * @param counts the job's own counters after the last committed batch
+ * @param basis sums up what a paired attempt has made its batches from, through the last committed
+ *     one; 0 after a commit without pairs
  */
 public record Head(
     Fence writtenBy,
@@ -51,8 +54,9 @@ public record Head(
     @Since(3) @Nullable Checkpoint held,
     @Since(3) @Nullable Budgets budgets,
     @Since(3) boolean heldForHost,
-    @Since(4) Counts counts) {
-  public static final StoredFormat<Head> FORMAT = new StoredFormat<>("log head", 4, Head.class);
+    @Since(4) Counts counts,
+    @Since(5) @Added(6) long basis) {
+  public static final StoredFormat<Head> FORMAT = new StoredFormat<>("log head", 4, 5, Head.class);
   public static final Head EMPTY =
       new Head(
           Fence.NONE,
@@ -92,7 +96,8 @@ public record Head(
         null,
         null,
         false,
-        Counts.NONE);
+        Counts.NONE,
+        0);
   }
 
   /** The oldest batch whose output retention has left. */
@@ -242,7 +247,8 @@ public record Head(
         nextHeld,
         budgets,
         forHost,
-        counts);
+        counts,
+        basis);
   }
 
   /** The head in which the last checkpoint stays as an anchor, whatever anchors it has. */
@@ -267,7 +273,8 @@ public record Head(
         held,
         budgets,
         heldForHost,
-        counts);
+        counts,
+        basis);
   }
 
   public Head withCounts(Counts next) {
@@ -287,7 +294,8 @@ public record Head(
         held,
         budgets,
         heldForHost,
-        next);
+        next,
+        basis);
   }
 
   Head withPast(long nextFirstOutput, List<Checkpoint> nextAnchors) {
@@ -307,6 +315,7 @@ public record Head(
         held,
         budgets,
         heldForHost,
-        counts);
+        counts,
+        basis);
   }
 }

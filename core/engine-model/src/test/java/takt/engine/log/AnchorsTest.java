@@ -121,7 +121,8 @@ class AnchorsTest {
                 null,
                 null,
                 false,
-                Counts.NONE)
+                Counts.NONE,
+                0)
             .counting(new Checkpoint(first + 50, 0, 0, List.of(full), 0), null, false);
     Retention retention =
         new Retention(

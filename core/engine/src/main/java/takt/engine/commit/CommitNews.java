@@ -2,6 +2,7 @@ package takt.engine.commit;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.base.Added;
 import takt.base.Message;
 import takt.engine.protocol.CheckpointOrder;
 import takt.store.TrimMarks;
@@ -16,6 +17,7 @@ import takt.store.Winners;
  * @param order a checkpoint that is to be taken
  * @param checkpointed the batch of the checkpoint that counts, or that a replay started from
  * @param firmBatch see {@link takt.engine.log.Checkpoint#firmBatch}
+ * @param basis a paired attempt's, at {@code done}
  */
 @Message(tag = 14)
 public record CommitNews(
@@ -27,7 +29,8 @@ public record CommitNews(
     long checkpointed,
     long firmBatch,
     TrimMarks trimMarks,
-    Twin twin) {
+    Twin twin,
+    @Added(6) long basis) {
   /**
    * Where an attempt stands beside its twin, if it has one.
    *

@@ -161,7 +161,7 @@ public final class Committer {
                 : -1);
     reader = LogReader.ofLineage(scope, puts.blocks(), job.id());
     storeDelay = new TwinStoreDelay(job);
-    owesFirstReport = layout.seats().length > Grid.DIRECT_LIMIT;
+    owesFirstReport = layout.places().length > Grid.DIRECT_LIMIT;
     checkpointed = start.firstDone();
     log =
         new LogWriter(
@@ -184,7 +184,7 @@ public final class Committer {
           }
         });
     order = start.checkpoint();
-    lineage = new LineageMeter(start, layout.seats().length);
+    lineage = new LineageMeter(start, layout.places().length);
     policy =
         new CheckpointPolicy(
             scope,
@@ -433,6 +433,7 @@ public final class Committer {
                 head.committed(),
                 log.leads() ? 0 : storeDelay.waitMs(),
                 sealer != null,
-                winners.latest())));
+                winners.latest()),
+            head.writtenBy().equals(job.fence()) ? head.basis() : 0));
   }
 }

@@ -51,6 +51,7 @@ final class LogWriter {
    *     head.
    * @param iteration whether it is one of an iterative job's iterations
    * @param readyAtMs by the cluster's clock
+   * @param basis see {@link Head#basis}
    */
   record Entry(
       Manifest manifest,
@@ -58,15 +59,36 @@ final class LogWriter {
       Budgets budgets,
       boolean iteration,
       boolean last,
-      long readyAtMs) {
+      long readyAtMs,
+      long basis) {
+    Entry(
+        Manifest manifest,
+        Counts added,
+        Budgets budgets,
+        boolean iteration,
+        boolean last,
+        long readyAtMs) {
+      this(manifest, added, budgets, iteration, last, readyAtMs, 0);
+    }
+
     /** What is left of a run of empty batches after this batch. */
     Entry after(long batch) {
       return new Entry(
-          manifest.empty(batch + 1, manifest.lastBatch()), added, budgets, false, false, readyAtMs);
+          manifest.empty(batch + 1, manifest.lastBatch()),
+          added,
+          budgets,
+          false,
+          false,
+          readyAtMs,
+          basis);
     }
 
     Entry with(Manifest other) {
-      return new Entry(other, added, budgets, iteration, last, readyAtMs);
+      return new Entry(other, added, budgets, iteration, last, readyAtMs, basis);
+    }
+
+    Entry withBasis(long its) {
+      return new Entry(manifest, added, budgets, iteration, last, readyAtMs, its);
     }
   }
 

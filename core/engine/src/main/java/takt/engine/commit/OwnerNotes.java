@@ -39,9 +39,9 @@ final class OwnerNotes {
     packed =
         Wire.pack(
             new Owners(
-                IntStream.range(0, layout.laneOfGroup().length).map(layout::seatOfGroup).toArray(),
+                IntStream.range(0, layout.laneOfGroup().length).map(layout::placeOfGroup).toArray(),
                 IntStream.of(Splitting.helpersIn(layout.routing()))
-                    .map(layout::seatOfLane)
+                    .map(layout::placeOfLane)
                     .toArray()));
     long fitting =
         CheckpointPolicy.leadMs(start.job()) / start.job().spec().settings().intervalMs();

@@ -99,6 +99,7 @@ record TailEntry(List<LogWriter.Entry> taken, List<Manifest> manifests, byte[] b
         from.held(),
         taken.isEmpty() ? from.budgets() : taken.get(taken.size() - 1).budgets(),
         from.heldForHost() || onOneHost,
-        taken.isEmpty() ? from.counts() : manifests.get(manifests.size() - 1).counts());
+        taken.isEmpty() ? from.counts() : manifests.get(manifests.size() - 1).counts(),
+        taken.isEmpty() ? from.basis() : taken.get(taken.size() - 1).basis());
   }
 }

@@ -2,48 +2,78 @@ package takt.engine.protocol;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Added;
 import takt.base.Message;
 import takt.runtime.Routing;
 
 /**
- * An attempt's workers, and where its key groups are. A worker's index in the arrays is its rank.
+ * An attempt's places, and where its key groups are. A place's index in the arrays is its rank.
  *
- * @param places each worker's row times {@code columns}, plus its column
+ * @param places their numbers, in rising order. Without a pairing, each place has one worker, and
+ *     its number is that worker's seat. With one it is its rank, and {@link Members} has the seats.
+ * @param cells each place's row times {@code columns}, plus its column
  * @param committer the rank of the tree's root
- * @param laneStride a lane's number is its worker's seat times this, plus its index there, so that
- *     it outlasts other workers' coming and going
+ * @param laneStride a lane's number is its place's number times this, plus its index there, so that
+ *     it outlasts other places' coming and going
  * @param rebuilt the key groups that are loaded from the checkpoint and replayed
  */
 @Message(tag = 122)
 public record AttemptLayout(
-    int[] seats,
     int[] places,
+    int[] cells,
     int columns,
     int committer,
     int laneStride,
     int[] laneOfGroup,
-    BitSet rebuilt) {
-  public int seatOfLane(int lane) {
+    BitSet rebuilt,
+    @Added(6) @Nullable Pairing pairing) {
+  /** A layout without pairs. */
+  public AttemptLayout(
+      int[] seats,
+      int[] cells,
+      int columns,
+      int committer,
+      int laneStride,
+      int[] laneOfGroup,
+      BitSet rebuilt) {
+    this(seats, cells, columns, committer, laneStride, laneOfGroup, rebuilt, null);
+  }
+
+  /** A layout on the full grid of a pairing. */
+  public static AttemptLayout paired(
+      Pairing pairing, int committer, int laneStride, int[] laneOfGroup, BitSet rebuilt) {
+    int[] places = IntStream.range(0, pairing.lanes().length).toArray();
+    return new AttemptLayout(
+        places, places, pairing.columns(), committer, laneStride, laneOfGroup, rebuilt, pairing);
+  }
+
+  public boolean isPaired() {
+    return pairing != null;
+  }
+
+  public int placeOfLane(int lane) {
     return lane / laneStride;
   }
 
-  public int seatOfGroup(int group) {
-    return seatOfLane(laneOfGroup[group]);
+  public int placeOfGroup(int group) {
+    return placeOfLane(laneOfGroup[group]);
   }
 
-  public int seatOfPartition(int partition) {
-    return seatOfGroup(Routing.groupOfPartition(partition, laneOfGroup.length));
+  public int placeOfPartition(int partition) {
+    return placeOfGroup(Routing.groupOfPartition(partition, laneOfGroup.length));
   }
 
-  /** The seats that have any key group. */
+  /** The numbers of the places that have any key group. */
   public BitSet holders() {
     BitSet holders = new BitSet();
-    Arrays.stream(laneOfGroup).forEach(lane -> holders.set(seatOfLane(lane)));
+    Arrays.stream(laneOfGroup).forEach(lane -> holders.set(placeOfLane(lane)));
     return holders;
   }
 
   public Routing routing() {
-    return new Routing(laneOfGroup, (Arrays.stream(seats).max().orElseThrow() + 1) * laneStride);
+    return new Routing(laneOfGroup, (Arrays.stream(places).max().orElseThrow() + 1) * laneStride);
   }
 
   /**
@@ -68,6 +98,7 @@ public record AttemptLayout(
   public AttemptLayout differenceFrom(AttemptLayout other) {
     int[] lanes = new int[laneOfGroup.length];
     Arrays.setAll(lanes, group -> laneOfGroup[group] ^ other.laneOfGroup[group]);
-    return new AttemptLayout(seats, places, columns, committer, laneStride, lanes, rebuilt);
+    return new AttemptLayout(
+        places, cells, columns, committer, laneStride, lanes, rebuilt, pairing);
   }
 }

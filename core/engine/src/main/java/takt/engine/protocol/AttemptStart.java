@@ -33,6 +33,8 @@ import takt.store.TrimMarks;
  *     Only then can it hold them at a committed batch.
  * @param singlyBefore each batch before this one begins only once the last is committed, for lack
  *     of memory
+ * @param members present if the layout is paired
+ * @param joins whether this worker lacks its place's state, and gets it from its partner
  */
 @Message(tag = 121)
 public record AttemptStart(
@@ -52,7 +54,9 @@ public record AttemptStart(
     List<Trail.Place> suspects,
     @Nullable Root root,
     @Added(5) boolean waitsForWindow,
-    @Added(6) long singlyBefore) {
+    @Added(6) long singlyBefore,
+    @Added(6) @Nullable Members members,
+    @Added(6) boolean joins) {
   /**
    * The lineage after a batch, as far as this worker needs it.
    *
@@ -66,7 +70,7 @@ public record AttemptStart(
    *
    * @param sinceBatch how far that lane's {@linkplain CopyAhead copy} has come, or -1 without one
    */
-  public record Move(int group, int fromSeat, int toSeat, long sinceBatch) {}
+  public record Move(int group, int fromPlace, int toPlace, long sinceBatch) {}
 
   /**
    * What a worker needs to bring the rebuilt key groups from the checkpoint to the committed batch.

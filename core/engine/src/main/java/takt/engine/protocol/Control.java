@@ -52,6 +52,7 @@ public final class Control {
    * @param ranBy an attempt whose batches through that one are the committed ones
    * @param stopping whether the next attempt only takes a checkpoint
    * @param skipsHash see {@link #hashOf}; 0 if it is not known
+   * @param basis the head's
    */
   @Message(tag = 105)
   public record Stop(
@@ -61,7 +62,8 @@ public final class Control {
       long returnTo,
       Fence ranBy,
       boolean stopping,
-      @Added(5) int skipsHash) {
+      @Added(5) int skipsHash,
+      @Added(6) long basis) {
     /** Tells whether the next attempt has other skips than an earlier one. Never 0. */
     public static int hashOf(JobRecord job) {
       return Parameter.valuesAt(job.parameters(), Long.MAX_VALUE).keySet().stream()

@@ -153,7 +153,7 @@ final class RecomputeLanes {
         new RecomputeInput(
             job.partitionSet()
                 .numbers()
-                .filter(partition -> layout.seatOfPartition(partition) == seat)
+                .filter(partition -> layout.placeOfPartition(partition) == seat)
                 .toArray(),
             invite.base().cuts(),
             job.readerContext(clockMs, () -> {}),

@@ -48,7 +48,7 @@ final class RecomputeState {
     Map<Integer, Integer> lowest = new HashMap<>();
     laneOfGroup =
         IntStream.range(0, layout.laneOfGroup().length)
-            .map(group -> lowest.computeIfAbsent(layout.seatOfGroup(group), unused -> group))
+            .map(group -> lowest.computeIfAbsent(layout.placeOfGroup(group), unused -> group))
             .toArray();
   }
 
@@ -84,7 +84,7 @@ final class RecomputeState {
   }
 
   boolean isHere(int group) {
-    return layout.seatOfGroup(group) == seat;
+    return layout.placeOfGroup(group) == seat;
   }
 
   /** The caller still owns the chunk. */

@@ -83,16 +83,16 @@ final class RecomputeTeam {
     Map<Integer, List<BlockRef>> chunks =
         origin.chunks().stream()
             .collect(
-                Collectors.groupingBy(c -> layout.seatOfGroup(Shelves.groupOf(c.id().shelf()))));
+                Collectors.groupingBy(c -> layout.placeOfGroup(Shelves.groupOf(c.id().shelf()))));
     JobRecord own = job.withAttempts(fence, null);
-    for (int seat : layout.seats()) {
+    for (int seat : layout.places()) {
       AttemptStart.Point all = origin.point();
       AttemptStart.Point base =
           new AttemptStart.Point(
               all.batch(),
               all.carry(),
               all.cuts().stream()
-                  .filter(c -> layout.seatOfPartition(c.partition()) == seat)
+                  .filter(c -> layout.placeOfPartition(c.partition()) == seat)
                   .toList());
       List<BlockRef> its = chunks.getOrDefault(seat, List.of());
       unanswered.put(
@@ -121,7 +121,7 @@ final class RecomputeTeam {
   }
 
   int size() {
-    return layout.seats().length;
+    return layout.places().length;
   }
 
   void lead(RecomputeMessages.Round round) {
@@ -141,7 +141,7 @@ final class RecomputeTeam {
   void close() {
     scope.close();
     parts.dismiss(fence);
-    for (int seat : layout.seats()) {
+    for (int seat : layout.places()) {
       recomputeContext.messenger().send(roster.member(seat).address(), new Dismiss(fence));
     }
   }
@@ -172,7 +172,7 @@ final class RecomputeTeam {
 
   /** Every other time through a third worker, in case a link is dead. */
   private void invite() {
-    int[] seats = layout.seats();
+    int[] seats = layout.places();
     String third = roster.member(seats[reviews / 2 % seats.length]).address();
     unanswered.forEach(
         (seat, invite) ->
@@ -188,7 +188,7 @@ final class RecomputeTeam {
     reviews++;
     Roster now = recomputeContext.roster().get();
     boolean isOverdue = scope.millis() - begunAtMs >= RecomputeTuning.SILENT_MS;
-    for (int seat : layout.seats()) {
+    for (int seat : layout.places()) {
       Roster.Member member = roster.member(seat);
       if (now.member(seat).incarnation() != member.incarnation()) {
         listener.troubled(

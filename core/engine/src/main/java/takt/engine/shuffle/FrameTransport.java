@@ -271,7 +271,7 @@ public final class FrameTransport {
   }
 
   public void receive(ShuffleFrame.NotYet answer) {
-    peers[routes.rankOfSeat(answer.seat())].heard();
+    peers[routes.rankOfPlace(answer.seat())].heard();
   }
 
   /** Drops the frames of this key and of all earlier ones of its kind: batches, or checkpoints. */

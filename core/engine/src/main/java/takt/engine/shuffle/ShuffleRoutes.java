@@ -13,18 +13,18 @@ public final class ShuffleRoutes {
   private final AttemptLayout layout;
   private final ShuffleGrid shuffleGrid;
   private final int self;
-  private final int[] rankOfSeat;
+  private final int[] rankOfPlace;
   private final int[][] targets;
   private final int[][] sources;
   private final int[] peers;
   private final int[] children;
   private final int framesAShuffle;
 
-  public ShuffleRoutes(AttemptLayout layout, int seat) {
+  public ShuffleRoutes(AttemptLayout layout, int place) {
     this.layout = layout;
-    shuffleGrid = new ShuffleGrid(layout.places(), layout.columns());
-    rankOfSeat = ShuffleGrid.indexesOf(layout.seats());
-    self = rankOfSeat[seat];
+    shuffleGrid = new ShuffleGrid(layout.cells(), layout.columns());
+    rankOfPlace = ShuffleGrid.indexesOf(layout.places());
+    self = rankOfPlace[place];
     targets = new int[shuffleGrid.hops()][];
     sources = new int[shuffleGrid.hops()][];
     Arrays.setAll(
@@ -52,15 +52,16 @@ public final class ShuffleRoutes {
   }
 
   public int size() {
-    return layout.seats().length;
+    return layout.places().length;
   }
 
+  /** Only for a layout without pairs. */
   public int seat(int rank) {
-    return layout.seats()[rank];
+    return layout.places()[rank];
   }
 
-  public int rankOfSeat(int seat) {
-    return rankOfSeat[seat];
+  public int rankOfPlace(int place) {
+    return rankOfPlace[place];
   }
 
   public boolean isRoot() {
@@ -91,7 +92,7 @@ public final class ShuffleRoutes {
 
   /** Where a shuffle buffer for a lane goes from here, which may be this worker. */
   int nextToLane(int hop, int lane) {
-    return shuffleGrid.next(hop, self, rankOfSeat[layout.seatOfLane(lane)]);
+    return shuffleGrid.next(hop, self, rankOfPlace[layout.placeOfLane(lane)]);
   }
 
   public int[] children() {

@@ -93,7 +93,7 @@ public final class StandInWorker {
     framesAShuffle = new ShuffleRoutes(layout, link.seat()).framesAShuffle();
     int[] groups =
         IntStream.range(0, layout.laneOfGroup().length)
-            .filter(group -> layout.seatOfGroup(group) == link.seat())
+            .filter(group -> layout.placeOfGroup(group) == link.seat())
             .toArray();
     load = new Heartbeat.Load(groups, new long[groups.length], new long[groups.length], 0, 0);
     plan(message.plan());

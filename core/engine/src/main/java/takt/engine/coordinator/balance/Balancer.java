@@ -116,7 +116,7 @@ public final class Balancer {
       return Optional.empty();
     }
     int[] comers = comers(layout, sidelined(layout));
-    int workers = layout.seats().length;
+    int workers = layout.places().length;
     long anewMs = wholeMs * workers / (workers + comers.length);
     return 2 * comers.length >= workers
             && wholeMs - elapsedMs - anewMs >= RecoveryTuning.WIDENING_GAIN_MS
@@ -151,7 +151,7 @@ public final class Balancer {
     if (loads.takers() == 0) {
       return null;
     }
-    for (int seat : layout.seats()) {
+    for (int seat : layout.places()) {
       if (term.membership().isLeaving(seat)) {
         return new RestartRequest(
             roster.member(seat).id() + " is leaving", loads.emptyLeavers(), -1);
@@ -256,7 +256,7 @@ public final class Balancer {
         .filter(seat -> !sidelined.get(seat))
         .filter(
             seat ->
-                Arrays.binarySearch(layout.seats(), seat) < 0 && readyWorkers.sessionOn(seat) != 0)
+                Arrays.binarySearch(layout.places(), seat) < 0 && readyWorkers.sessionOn(seat) != 0)
         .toArray();
   }
 
@@ -275,7 +275,7 @@ public final class Balancer {
    */
   private @Nullable RestartRequest sideline(
       AttemptLayout layout, BitSet sidelined, LaneLoads loads, Moment moment) {
-    int[] seats = Arrays.stream(layout.seats()).filter(sidelined::get).toArray();
+    int[] seats = Arrays.stream(layout.places()).filter(sidelined::get).toArray();
     if (seats.length == 0) {
       starvedSinceMs = moment.nowMs();
       return null;
@@ -304,7 +304,7 @@ public final class Balancer {
     }
     loads.emptyLeavers();
     PausePrice.Case why =
-        new PausePrice.Case(gain, lastedMs, layout.seats().length, bytesInPause(loads), false);
+        new PausePrice.Case(gain, lastedMs, layout.places().length, bytesInPause(loads), false);
     handover = ask(reason, loads, why, moment);
     return handover;
   }
@@ -313,7 +313,7 @@ public final class Balancer {
       AttemptLayout layout, int[] comers, LaneLoads loads, Moment moment) {
     boolean evenMatters = !paced || loads.meanMicrosASecond() >= BalanceTuning.FELT_MICROS_A_SECOND;
     double part = filling && evenMatters ? BalanceTuning.NEARLY_EVEN : BalanceTuning.NEARLY_EMPTY;
-    int workers = layout.seats().length + comers.length;
+    int workers = layout.places().length + comers.length;
     double gain = Math.max(loads.idleShare(part), (double) comers.length / workers);
     filling = gain > 0;
     if (!filling || comers.length > waiting) {
@@ -380,7 +380,7 @@ public final class Balancer {
     return ask(
         "the busiest lane takes " + busiest / 10_000 + "% of a core",
         loads,
-        new PausePrice.Case(gain, lastedMs, layout.seats().length, bytesInPause(loads), saturated),
+        new PausePrice.Case(gain, lastedMs, layout.places().length, bytesInPause(loads), saturated),
         moment);
   }
 

@@ -72,7 +72,7 @@ final class LaneLoads {
     stateBytes = new long[micros.length];
     movedBytesBySeat = new long[roster.members().size()];
     for (int seat :
-        IntStream.concat(Arrays.stream(layout.seats()), Arrays.stream(comers)).toArray()) {
+        IntStream.concat(Arrays.stream(layout.places()), Arrays.stream(comers)).toArray()) {
       Roster.Member member = roster.member(seat);
       IntStream.range(0, Math.min(member.lanes(), layout.laneStride()))
           .map(i -> seat * layout.laneStride() + i)
@@ -160,7 +160,7 @@ final class LaneLoads {
     takers.forEach(share -> share.mostBytes = BalanceTuning.MOVED_BYTES_AT_NEED);
     evenReaders(idle, reading);
     for (Share to : idle) {
-      int seat = layout.seatOfLane(to.lane);
+      int seat = layout.placeOfLane(to.lane);
       IntPredicate near =
           group -> Arrays.stream(holdersOf.apply(group)).anyMatch(holder -> holder == seat);
       takers.stream()
@@ -205,7 +205,7 @@ final class LaneLoads {
   }
 
   private int seatOf(Share share) {
-    return layout.seatOfLane(share.lane);
+    return layout.placeOfLane(share.lane);
   }
 
   private void fill(Share to, Share from, IntPredicate near, BitSet reading) {
@@ -285,12 +285,12 @@ final class LaneLoads {
   }
 
   private boolean mayTrade(Share one, Share other) {
-    return pairs.allow(layout.seatOfLane(one.lane), layout.seatOfLane(other.lane));
+    return pairs.allow(layout.placeOfLane(one.lane), layout.placeOfLane(other.lane));
   }
 
   private boolean hasRoom(Share share) {
     return share.movedBytes < share.mostBytes
-        && movedBytesBySeat[layout.seatOfLane(share.lane)] < BalanceTuning.MOVED_BYTES_A_WORKER;
+        && movedBytesBySeat[layout.placeOfLane(share.lane)] < BalanceTuning.MOVED_BYTES_A_WORKER;
   }
 
   private void move(int group, Share from, Share to) {
@@ -300,9 +300,9 @@ final class LaneLoads {
     to.micros += micros[group];
     from.movedBytes += stateBytes[group];
     to.movedBytes += stateBytes[group];
-    movedBytesBySeat[layout.seatOfLane(from.lane)] += stateBytes[group];
+    movedBytesBySeat[layout.placeOfLane(from.lane)] += stateBytes[group];
     moves.put(group, to.lane);
-    pairs.add(layout.seatOfLane(from.lane), layout.seatOfLane(to.lane));
+    pairs.add(layout.placeOfLane(from.lane), layout.placeOfLane(to.lane));
   }
 
   private long weight(int group) {

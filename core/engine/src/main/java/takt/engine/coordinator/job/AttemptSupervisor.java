@@ -171,14 +171,14 @@ public final class AttemptSupervisor {
     }
     AttemptLayout layout = MessageCodec.unpack(AttemptLayout.class, answer.layout());
     OptionalInt missing =
-        Arrays.stream(layout.seats())
+        Arrays.stream(layout.places())
             .filter(seat -> !sessions.containsKey(seat) || !runs(seat))
             .findFirst();
     if (missing.isPresent()) {
       restartWithout(missing.getAsInt());
       return;
     }
-    Heartbeat.Job root = requireNonNull(readyWorkers.stateOn(layout.seats()[layout.committer()]));
+    Heartbeat.Job root = requireNonNull(readyWorkers.stateOn(layout.places()[layout.committer()]));
     Heartbeat.Commits latest = requireNonNull(root.committer());
     if (job.state() == JobState.RUNNING
         && term.room().pausesJobs() != (root.plannedThrough() <= latest.committed())) {
@@ -286,7 +286,7 @@ public final class AttemptSupervisor {
   public BitSet seats() {
     BitSet seats = new BitSet();
     if (phase instanceof UnderWay now) {
-      Arrays.stream(now.started().layout().seats()).forEach(seats::set);
+      Arrays.stream(now.started().layout().places()).forEach(seats::set);
     }
     return seats;
   }
@@ -317,7 +317,7 @@ public final class AttemptSupervisor {
 
   boolean mayNeed(int seat) {
     return phase instanceof UnderWay now
-        ? Arrays.binarySearch(now.started().layout().seats(), seat) >= 0
+        ? Arrays.binarySearch(now.started().layout().places(), seat) >= 0
         : !second || sessions.containsKey(seat);
   }
 
@@ -482,7 +482,7 @@ public final class AttemptSupervisor {
       }
     }
     if (latest.metastoreStalledMs() >= FailureTuning.METASTORE_STALL_MS) {
-      if (now.layout().seats().length == 1) {
+      if (now.layout().places().length == 1) {
         // No other worker of the attempt could commit instead.
         readyWorkers.exclusions().add(now.committerSeat(), term.context().clock().millis());
       }

@@ -149,7 +149,8 @@ final class JobAttempts {
       long batch = first.committed();
       term.send(
           seat,
-          new Control.Stop(owner.record().id(), overBelow, batch, batch, first.fence(), false, 0));
+          new Control.Stop(
+              owner.record().id(), overBelow, batch, batch, first.fence(), false, 0, 0));
     }
   }
 

@@ -33,10 +33,10 @@ final class PlannedMove {
         .forEach(
             (group, lane) ->
                 byGiver
-                    .computeIfAbsent(layout.seatOfGroup(group), seat -> new ArrayList<>())
+                    .computeIfAbsent(layout.placeOfGroup(group), seat -> new ArrayList<>())
                     .add(
                         new CopyAhead.Target(
-                            group, layout.seatOfLane(lane), lane % layout.laneStride())));
+                            group, layout.placeOfLane(lane), lane % layout.laneStride())));
   }
 
   RestartRequest request() {

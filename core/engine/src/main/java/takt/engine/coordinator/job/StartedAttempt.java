@@ -24,11 +24,11 @@ record StartedAttempt(
     long afterBatch,
     long sinceMs) {
   int committerSeat() {
-    return layout.seats()[layout.committer()];
+    return layout.places()[layout.committer()];
   }
 
   void sendPlan(LeaderTerm term) {
-    Arrays.stream(layout.seats()).forEach(seat -> term.send(seat, planner.plan()));
+    Arrays.stream(layout.places()).forEach(seat -> term.send(seat, planner.plan()));
   }
 
   /** Returns whether any worker had not started yet. */
@@ -47,7 +47,7 @@ record StartedAttempt(
         job,
         waitingFor,
         term.roster().member(committerSeat()).id(),
-        layout.seats().length,
+        layout.places().length,
         planner.groupStart(),
         planner.groupSize(),
         planner.plan().throughBatch(),

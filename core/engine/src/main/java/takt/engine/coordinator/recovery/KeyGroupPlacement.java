@@ -246,7 +246,7 @@ final class KeyGroupPlacement {
   private static int committerSeat(
       int[] takers, long job, int avoidSeat, @Nullable AttemptLayout earlier) {
     int[] fit = orElse(Arrays.stream(takers).filter(seat -> seat != avoidSeat).toArray(), takers);
-    int before = earlier == null ? -1 : earlier.seats()[earlier.committer()];
+    int before = earlier == null ? -1 : earlier.places()[earlier.committer()];
     if (Arrays.binarySearch(fit, before) >= 0) {
       return before;
     }

@@ -99,7 +99,7 @@ public final class Recovery {
           arrived.run();
         });
     if (earlier != null
-        && !Arrays.stream(earlier.layout().seats()).allMatch(sessions::containsKey)) {
+        && !Arrays.stream(earlier.layout().places()).allMatch(sessions::containsKey)) {
       rebuildLineage.read();
     }
   }
@@ -137,7 +137,8 @@ public final class Recovery {
             resume.batch(),
             resume.ranBy(),
             job.state() == JobState.STOPPING,
-            Control.Stop.hashOf(job));
+            Control.Stop.hashOf(job),
+            head.basis());
     unanswered().forEach(seat -> term.send(seat, stop));
   }
 
@@ -192,7 +193,7 @@ public final class Recovery {
     AttemptLayout layout = placement.layout();
     Map<Integer, AttemptStart> starts = new TreeMap<>();
     List<Control.Stopped> workers =
-        Arrays.stream(layout.seats()).mapToObj(seat -> requireNonNull(answers.get(seat))).toList();
+        Arrays.stream(layout.places()).mapToObj(seat -> requireNonNull(answers.get(seat))).toList();
     CheckpointOrder unfinished = CheckpointResumption.checkpoint(fenced, layout, workers);
     workers.forEach(worker -> starts.put(worker.seat(), writer.startOf(worker, unfinished)));
     done.accept(layout, starts);

@@ -90,7 +90,7 @@ final class StartWriter {
     this.plan = plan;
     this.earlier = earlier;
     committed = lineage(fenced.resume().batch(), last, group -> true);
-    layout.rebuilt().stream().forEach(group -> rebuildingSeats.set(layout.seatOfGroup(group)));
+    layout.rebuilt().stream().forEach(group -> rebuildingSeats.set(layout.placeOfGroup(group)));
   }
 
   /**
@@ -113,7 +113,7 @@ final class StartWriter {
             .filter(chunk -> rebuilt.test(Shelves.groupOf(chunk.id().shelf())))
             .collect(
                 Collectors.groupingBy(
-                    chunk -> layout.seatOfGroup(Shelves.groupOf(chunk.id().shelf()))));
+                    chunk -> layout.placeOfGroup(Shelves.groupOf(chunk.id().shelf()))));
     long lanes = layout.rebuilt().stream().map(g -> layout.laneOfGroup()[g]).distinct().count();
     double rebuiltShare = (double) layout.rebuilt().cardinality() / layout.laneOfGroup().length;
     double lanesShare = rebuiltShare / lanes;
@@ -161,7 +161,7 @@ final class StartWriter {
 
   AttemptStart startOf(Control.Stopped worker, @Nullable CheckpointOrder unfinished) {
     int seat = worker.seat();
-    boolean root = seat == layout.seats()[layout.committer()];
+    boolean root = seat == layout.places()[layout.committer()];
     Fence relativeTo =
         earlier != null && earlier.fence().equals(worker.layoutOf()) ? earlier.fence() : Fence.NONE;
     byte[] packed =
@@ -188,7 +188,7 @@ final class StartWriter {
         inheritedThrough,
         fenced.head().ended(),
         plan,
-        moves.stream().filter(move -> move.fromSeat() == seat || move.toSeat() == seat).toList(),
+        moves.stream().filter(move -> move.fromPlace() == seat || move.toPlace() == seat).toList(),
         rebuilding == null ? null : rebuildOf(rebuilding, seat, needsLineage),
         unfinished,
         root ? fenced.spent() : List.of(),
@@ -202,7 +202,9 @@ final class StartWriter {
                 fenced.fallback().isDamaged(fenced.head().checkpoint()))
             : null,
         roster.hasLevel(5),
-        fenced.singlyBefore());
+        fenced.singlyBefore(),
+        null,
+        false);
   }
 
   private boolean hasWatermark() {
@@ -242,7 +244,7 @@ final class StartWriter {
     Map<Integer, List<Position>> cuts =
         manifest.cuts().stream()
             .filter(cut -> groups.test(Routing.groupOfPartition(cut.partition(), keyGroups)))
-            .collect(Collectors.groupingBy(cut -> layout.seatOfPartition(cut.partition())));
+            .collect(Collectors.groupingBy(cut -> layout.placeOfPartition(cut.partition())));
     return new Lineage(batch, manifest.carry(), cuts, manifest.replay());
   }
 }

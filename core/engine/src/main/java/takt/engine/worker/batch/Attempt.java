@@ -239,7 +239,7 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
   public long pieceBytes() {
     long ofLanes = CheckpointTuning.PIECE_BYTES_A_LANE * context.lanes.count();
     return Math.min(ofLanes, context.node.stateRoom().limitBytes() / 2)
-        * context.layout.seats().length
+        * context.layout.places().length
         / context.node.world().recordScale();
   }
 
@@ -336,7 +336,7 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
         .job
         .partitionSet()
         .numbers()
-        .forEach(each -> busy.set(routes.rankOfSeat(context.layout.seatOfPartition(each))));
+        .forEach(each -> busy.set(routes.rankOfPlace(context.layout.placeOfPartition(each))));
     return busy;
   }
 

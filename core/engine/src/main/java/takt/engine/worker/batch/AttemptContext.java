@@ -14,6 +14,9 @@ import takt.engine.policy.FailureTuning;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.Members;
+import takt.engine.protocol.Pairing;
+import takt.engine.protocol.PlaceMembers;
 import takt.engine.shuffle.FrameTransport;
 import takt.engine.shuffle.MergeTree;
 import takt.engine.shuffle.ShuffleRoutes;
@@ -48,6 +51,11 @@ public final class AttemptContext {
   public final AttemptLayout layout;
   public final Routing routing;
   public final int seat;
+  public final PlaceMembers members;
+
+  /** The number of this worker's place. */
+  public final int place;
+
   public final FrameTransport transport;
   public final MergeTree tree;
   final OutputGate gate;
@@ -78,6 +86,10 @@ public final class AttemptContext {
     job = start.job();
     routing = layout.routing();
     seat = node.coordinators().seat();
+    members =
+        new PlaceMembers(
+            start.members() != null ? start.members() : Members.single(layout.places()), seat);
+    place = layout.places()[members.rank()];
     transport =
         new FrameTransport(
             scope,
@@ -85,11 +97,12 @@ public final class AttemptContext {
             node.clock(),
             job,
             node.coordinators()::roster,
-            new ShuffleRoutes(layout, seat),
+            new ShuffleRoutes(layout, place),
             node.config().wholeFrameBytes(),
             doubts);
     delays =
-        new DelayReporter(scope, job, seat, layout.seats().length, node.coordinators()::tellLeader);
+        new DelayReporter(
+            scope, job, seat, layout.places().length, node.coordinators()::tellLeader);
     transport.onTransit(delays::received);
     tree = new MergeTree(transport);
     gate = new OutputGate(scope, node.clock(), job);
@@ -97,7 +110,7 @@ public final class AttemptContext {
     groups = new BitSet[lanes.count()];
     Arrays.setAll(groups, lane -> new BitSet());
     for (int group = 0; group < keyGroups; group++) {
-      if (layout.seatOfGroup(group) == seat) {
+      if (layout.placeOfGroup(group) == place) {
         groups[laneOfGroup(group)].set(group);
       }
     }
@@ -188,7 +201,7 @@ public final class AttemptContext {
 
   /** Whether this worker computes the job alone, although the cluster has others. */
   boolean computesAlone() {
-    return layout.seats().length == 1 && node.coordinators().roster().members().size() > 1;
+    return layout.places().length == 1 && node.coordinators().roster().members().size() > 1;
   }
 
   public boolean isTooMuch(long openBytes) {
@@ -257,7 +270,7 @@ public final class AttemptContext {
     for (int ahead = 0; ahead < CommitTuning.SHELVES_TRIED; ahead++) {
       int shelf = blocks.shelfOf(seat, batch + ahead);
       for (int holder : blocks.holders(shelf)) {
-        if (holder != seat && Arrays.binarySearch(layout.seats(), holder) >= 0) {
+        if (holder != seat && members.rankOf(holder) >= 0) {
           return shelf;
         }
       }
@@ -270,7 +283,10 @@ public final class AttemptContext {
   }
 
   private int hotRecordsPerMs() {
-    double factor = layout.seats().length > Grid.DIRECT_LIMIT ? ShuffleTuning.ROUTED_HOT_FACTOR : 1;
-    return (int) (factor * node.config().hotRecordsPerMs());
+    Pairing pairing = layout.pairing();
+    double factor =
+        layout.places().length > Grid.DIRECT_LIMIT ? ShuffleTuning.ROUTED_HOT_FACTOR : 1;
+    return (int)
+        (factor * (pairing == null ? node.config().hotRecordsPerMs() : pairing.hotRecordsPerMs()));
   }
 }

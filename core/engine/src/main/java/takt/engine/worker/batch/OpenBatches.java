@@ -48,7 +48,7 @@ final class OpenBatches {
 
   /** What the owner of a hot key holds of them, if all workers send it as much as this one. */
   long hotOwnersBytes() {
-    return hottestBytes * context.layout.seats().length;
+    return hottestBytes * context.layout.places().length;
   }
 
   void releaseThrough(long batch) {

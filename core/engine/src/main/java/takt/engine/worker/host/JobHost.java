@@ -362,7 +362,7 @@ public final class JobHost {
               ? null
               : node.coordinators()
                   .roster()
-                  .member(layout.seatOfGroup(ask.query().group()))
+                  .member(layout.placeOfGroup(ask.query().group()))
                   .address();
       node.messenger().send(from, new KeyRead.NotHere(ask.ticket(), owner));
     }

@@ -48,11 +48,11 @@ public final class StatePreparation {
     Runnable part = Countdown.of(3, () -> context.lanes.afterAll(context.scope.guard(done)));
     BitSet arriving = (BitSet) context.layout.rebuilt().clone();
     context.start.moves().stream()
-        .filter(move -> move.toSeat() == context.seat)
+        .filter(move -> move.toPlace() == context.place)
         .forEach(move -> arriving.set(move.group()));
     BitSet leaving = new BitSet();
     context.start.moves().stream()
-        .filter(move -> move.fromSeat() == context.seat)
+        .filter(move -> move.fromPlace() == context.place)
         .forEach(move -> leaving.set(move.group()));
     BitSet uncopied = (BitSet) leaving.clone();
     context.start.moves().stream()
@@ -99,10 +99,10 @@ public final class StatePreparation {
   private void give() {
     Map<Integer, List<AttemptStart.Move>> byTaker =
         context.start.moves().stream()
-            .filter(move -> move.fromSeat() == context.seat)
+            .filter(move -> move.fromPlace() == context.place)
             .collect(
                 Collectors.groupingBy(
-                    AttemptStart.Move::toSeat, TreeMap::new, Collectors.toList()));
+                    AttemptStart.Move::toPlace, TreeMap::new, Collectors.toList()));
     byTaker.forEach(
         (taker, moves) -> {
           List<ShuffleBuffer> chunks = new ArrayList<>();
@@ -129,7 +129,7 @@ public final class StatePreparation {
       onFailure.accept(new StateDroppedException(sizeBytes));
     } else {
       context.transport.send(
-          context.transport.routes().rankOfSeat(taker), handoverKey(), chunks, new byte[0]);
+          context.transport.routes().rankOfPlace(taker), handoverKey(), chunks, new byte[0]);
     }
   }
 
@@ -138,7 +138,7 @@ public final class StatePreparation {
     BitSet taken = new BitSet();
     boolean hasAll = true;
     for (AttemptStart.Move move : context.start.moves()) {
-      if (move.toSeat() == context.seat && move.sinceBatch() >= 0) {
+      if (move.toPlace() == context.place && move.sinceBatch() >= 0) {
         taken.set(move.group());
         var copy =
             new CopyAhead.Copy(move.group(), context.laneOfGroup(move.group()), move.sinceBatch());
@@ -152,8 +152,8 @@ public final class StatePreparation {
   private void take(Runnable done) {
     int[] givers =
         context.start.moves().stream()
-            .filter(move -> move.toSeat() == context.seat)
-            .mapToInt(move -> context.transport.routes().rankOfSeat(move.fromSeat()))
+            .filter(move -> move.toPlace() == context.place)
+            .mapToInt(move -> context.transport.routes().rankOfPlace(move.fromPlace()))
             .distinct()
             .toArray();
     context.transport.expect(
