@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import takt.base.Message;
+import takt.base.PinnedAs;
 import takt.base.Protocol;
 import takt.base.StoredFormat;
 
@@ -114,9 +115,9 @@ record ProtocolPin(List<String> lines) {
     } else {
       for (RecordComponent part : plain.getRecordComponents()) {
         parts.add(
-            describe(path + "." + part.getName(), part.getGenericType(), lines)
+            describe(path + "." + nameOf(part), part.getGenericType(), lines)
                 + (part.getAnnotatedType().isAnnotationPresent(Nullable.class) ? "? " : " ")
-                + part.getName()
+                + nameOf(part)
                 + added(part));
       }
     }
@@ -127,5 +128,10 @@ record ProtocolPin(List<String> lines) {
   private static String added(AnnotatedElement element) {
     int added = Protocol.addedIn(element);
     return added == 0 ? "" : " @" + added;
+  }
+
+  private static String nameOf(RecordComponent part) {
+    PinnedAs pinned = part.getAnnotation(PinnedAs.class);
+    return pinned == null ? part.getName() : pinned.value();
   }
 }

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Added;
 import takt.base.Message;
+import takt.base.PinnedAs;
 import takt.runtime.Routing;
 
 /**
@@ -21,8 +22,8 @@ import takt.runtime.Routing;
  */
 @Message(tag = 122)
 public record AttemptLayout(
-    int[] places,
-    int[] cells,
+    @PinnedAs("seats") int[] places,
+    @PinnedAs("places") int[] cells,
     int columns,
     int committer,
     int laneStride,

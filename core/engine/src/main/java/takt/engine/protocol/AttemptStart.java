@@ -7,6 +7,7 @@ import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Message;
 import takt.base.MessageCodec;
+import takt.base.PinnedAs;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Digests;
 import takt.engine.log.Head;
@@ -70,7 +71,11 @@ public record AttemptStart(
    *
    * @param sinceBatch how far that lane's {@linkplain CopyAhead copy} has come, or -1 without one
    */
-  public record Move(int group, int fromPlace, int toPlace, long sinceBatch) {}
+  public record Move(
+      int group,
+      @PinnedAs("fromSeat") int fromPlace,
+      @PinnedAs("toSeat") int toPlace,
+      long sinceBatch) {}
 
   /**
    * What a worker needs to bring the rebuilt key groups from the checkpoint to the committed batch.
