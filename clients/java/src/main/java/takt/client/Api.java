@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import takt.base.DamagedException;
 import takt.engine.job.Export;
+import takt.engine.job.FirstValues;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 
@@ -31,6 +32,8 @@ public final class Api {
    * @param token makes the request safe to repeat
    * @param from an {@link Export} in its stored form
    * @param fromArchive where that was read, if it describes an archive
+   * @param parameters their first values, each as a string of JSON
+   * @param parameterFiles likewise, for file parameters
    */
   public record Submit(
       @Nullable String name,
@@ -54,7 +57,9 @@ public final class Api {
       @Nullable Map<String, String> sinks,
       @Nullable String archive,
       @Nullable String fromArchive,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean originalStopped) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean originalStopped,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, String> parameters,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, byte[]> parameterFiles) {
 
     static Submit of(Submission submission, String token) {
       Settings settings = submission.settings();
@@ -80,7 +85,9 @@ public final class Api {
           submission.sinks(),
           submission.archive(),
           submission.fromArchive(),
-          submission.originalStopped() ? true : null);
+          submission.originalStopped() ? true : null,
+          submission.values().json(),
+          submission.values().files());
     }
 
     public Submission toSubmission() {
@@ -108,7 +115,9 @@ public final class Api {
           checked("sinks", sinks),
           requireNonNullElse(archive, ""),
           requireNonNullElse(fromArchive, ""),
-          requireNonNullElse(originalStopped, false));
+          requireNonNullElse(originalStopped, false),
+          new FirstValues(
+              checked("parameters", parameters), checked("parameter_files", parameterFiles)));
     }
 
     private static Export export(byte[] bytes) {
@@ -163,8 +172,8 @@ public final class Api {
     return checked("options", options);
   }
 
-  private static Map<String, String> checked(String key, @Nullable Map<String, String> values) {
-    Map<String, String> given = requireNonNullElse(values, Map.of());
+  private static <V> Map<String, V> checked(String key, @Nullable Map<String, V> values) {
+    Map<String, V> given = requireNonNullElse(values, Map.of());
     given.forEach((name, value) -> required(value, key + "." + name));
     return given;
   }

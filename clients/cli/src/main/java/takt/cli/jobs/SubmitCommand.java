@@ -85,6 +85,8 @@ public final class SubmitCommand extends JobCommand {
       description = "Returns when the job has ended, and fails unless it has finished.")
   boolean wait;
 
+  @Mixin ValueOptions values;
+
   @Mixin SettingsOptions settings;
 
   @Override
@@ -107,7 +109,8 @@ public final class SubmitCommand extends JobCommand {
             .withArchive(archive == null ? "" : S3Address.parse(archive).toString())
             .withOriginalStopped(originalStopped)
             .withSources(namedSources)
-            .withSinks(namedSinks);
+            .withSinks(namedSinks)
+            .withValues(values.read());
     if (folder == null) {
       client.submit(submission, this::notice);
       tell(name + ": submitted");

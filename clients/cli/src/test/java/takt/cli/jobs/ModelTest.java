@@ -80,6 +80,41 @@ class ModelTest {
   }
 
   @Test
+  void aSubmitsValuesApplyFromItsFirstBatchAlsoAfterAnExport() throws IOException {
+    String jar =
+        Jars.build(
+                folder,
+                "preset",
+                "",
+                """
+                var limit = pipeline.parameter("limit", Long.class, 0L);
+                var model = pipeline.fileParameter("model", () -> "none", file -> new String(file));
+                pipeline.source(takt.jobs.Transaction.class)
+                    .map(String.class, (txn, context) -> context.get(model) + context.get(limit))
+                    .output("out");
+                """)
+            .toString();
+    String source = "--source=" + SOURCE;
+    String first = "--set-file=model=" + Files.writeString(folder.resolve("a"), "first");
+    String second = "--set-file=model=" + Files.writeString(folder.resolve("b"), "second");
+    takt("submit", "--name=preset", jar, source, "--set=limt=1").failsWith("limt");
+    takt("submit", "--name=preset", jar, source, "--set=limit=[]").failsWith("limit");
+    takt("submit", "--name=preset", jar, source, "--set=model=1").failsWith("file");
+
+    takt("submit", "--name=preset", jar, source, "--set=limit=7", first).ok();
+    Shared.awaitBatches("preset", 3);
+    takt("stop", "--name=preset").ok();
+    assertThat(takt("read", "--name=preset", "--output=out").rows()).containsOnly("first7");
+
+    Path export = folder.resolve("export");
+    takt("export", "--name=preset", "--to=" + export).ok();
+    takt("submit", "--name=reset", "--from=" + export, source, second).ok();
+    Shared.awaitBatches("reset", 3);
+    takt("cancel", "--name=reset").ok();
+    assertThat(takt("read", "--name=reset", "--output=out").rows()).containsOnly("second7");
+  }
+
+  @Test
   void aModelMayHoldNumbersThatAreNotFiniteAndAFieldNamedBatch() throws IOException {
     String model =
         "public record Model(double best, float worst, double none, long batch,"

@@ -32,7 +32,8 @@ public record Submission(
     Map<String, String> sinks,
     String archive,
     String fromArchive,
-    boolean originalStopped) {
+    boolean originalStopped,
+    FirstValues values) {
   public static final int MAX_JAR_BYTES = 128 << 20;
 
   public Submission {
@@ -41,6 +42,15 @@ public record Submission(
       throw new IllegalArgumentException("a token has at most 100 characters");
     }
     checkJarSize(jar.length);
+    if (jar.length + values.fileBytes() > MAX_JAR_BYTES) {
+      throw new IllegalArgumentException(
+          "the jar and the parameters' files have %d bytes; the limit for a submit is %d"
+              .formatted(jar.length + values.fileBytes(), MAX_JAR_BYTES));
+    }
+    if (!values.isEmpty() && from != null && from.growth() != null) {
+      throw new IllegalArgumentException(
+          "a job from an archive must first make the archived job's batches again, with their values; use 'takt set' once it runs");
+    }
   }
 
   public Submission(
@@ -65,8 +75,21 @@ public record Submission(
       String token,
       @Nullable Export from) {
     this(
-        name, code, jar, options, source, sink, settings, token, from, Map.of(), Map.of(), "", "",
-        false);
+        name,
+        code,
+        jar,
+        options,
+        source,
+        sink,
+        settings,
+        token,
+        from,
+        Map.of(),
+        Map.of(),
+        "",
+        "",
+        false,
+        FirstValues.NONE);
   }
 
   /** The address is empty unless the export describes an archive there. */
@@ -85,7 +108,8 @@ public record Submission(
         sinks,
         archive,
         address,
-        originalStopped);
+        originalStopped,
+        values);
   }
 
   public Submission withOriginalStopped(boolean isStopped) {
@@ -103,7 +127,8 @@ public record Submission(
         sinks,
         archive,
         fromArchive,
-        isStopped);
+        isStopped,
+        values);
   }
 
   public Submission withArchive(String address) {
@@ -121,7 +146,8 @@ public record Submission(
         sinks,
         address,
         fromArchive,
-        originalStopped);
+        originalStopped,
+        values);
   }
 
   public Submission withSources(Map<String, String> named) {
@@ -139,7 +165,8 @@ public record Submission(
         sinks,
         archive,
         fromArchive,
-        originalStopped);
+        originalStopped,
+        values);
   }
 
   public Submission withSinks(Map<String, String> named) {
@@ -157,7 +184,27 @@ public record Submission(
         named,
         archive,
         fromArchive,
-        originalStopped);
+        originalStopped,
+        values);
+  }
+
+  public Submission withValues(FirstValues given) {
+    return new Submission(
+        name,
+        code,
+        jar,
+        options,
+        source,
+        sink,
+        settings,
+        token,
+        from,
+        sources,
+        sinks,
+        archive,
+        fromArchive,
+        originalStopped,
+        given);
   }
 
   public static void checkName(String name) {

@@ -109,6 +109,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
     ArchiveChoice archive = new ArchiveChoice(submission);
     long askedAtMs = term.context().clock().millis();
     CodeTrial codeTrial = new CodeTrial(term, submission.jar());
+    SubmittedValues values = new SubmittedValues(term, submission.values());
     AtomicBoolean keepsTime = new AtomicBoolean();
     List<Endpoint> otherSources =
         jobs.all().stream().map(job -> job.record().spec().source()).toList();
@@ -138,6 +139,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                   submission.token(),
                   job -> {
                     keepsTime.set(job.program().feedsBack());
+                    values.check(job.program());
                     if (importer != null) {
                       importer.check(job, pinned.source());
                       EarlierFields.requireFor(
@@ -172,9 +174,13 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                   importer == null ? List.of() : importer.cuts(),
                   keepsTime.get());
           new SinkTurns(term, refused)
-              .beforeSubmit(newcomer, () -> create(tried, importer, archive, done));
+              .beforeSubmit(newcomer, () -> create(tried, importer, archive, values, done));
         };
-    codeTrial.run(trial, () -> null, admit, refused);
+    codeTrial.run(
+        trial,
+        () -> null,
+        tried -> values.storeFiles(tried.spec(), () -> admit.accept(tried), refused),
+        refused);
   }
 
   /** Lowers the number of key groups to what the lanes that the job needs can use. */
@@ -203,6 +209,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
       Tried tried,
       @Nullable ExportImporter importer,
       ArchiveChoice archive,
+      SubmittedValues values,
       CompletableFuture<Void> done) {
     JobSpec spec = tried.spec();
     JobRecord record =
@@ -213,7 +220,8 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                     tried.traits(),
                     new Fence(term.epoch(), 0),
                     importer == null ? JobState.RUNNING : JobState.IMPORTING))
-            .withParameters(importer == null ? List.of() : importer.parameters());
+            .withParameters(
+                values.over(importer == null ? List.of() : importer.parameters(), spec));
     List<Metastore.Create> entries = archive.entriesOf(record, term.context().clock().millis());
     int sizeBytes = record.sizeBytes();
     int limitBytes = importer == null ? MAX_NEW_BYTES : MAX_IMPORTED_BYTES;
@@ -221,7 +229,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
       term.reserved().remove(spec.id());
       done.completeExceptionally(
           new IllegalArgumentException(
-              "the job's options and its source's description take %d bytes; the limit is %d"
+              "the job's options, its values and its source's description take %d bytes; the limit is %d"
                   .formatted(sizeBytes, limitBytes)));
       return;
     }
