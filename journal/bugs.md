@@ -655,7 +655,7 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 | Y1 | an added output halted the sink | [added output halts the sink](bugs/R5-Y1-added-output-halts-the-sink.md) | fixed |
 | Y3 | a registry's limit stopped a job | [a registry limits its rate](bugs/R5-Y3-a-registry-limits-its-rate.md) | fixed |
 | Y4 | an idle job listed every producer | [idle job lists every producer](bugs/R5-Y4-idle-job-lists-every-producer.md) | fixed while the job is idle |
-| R4-T59, R4-T15, U6, E1, N811, R4-T36 | cuts were treated as a cache | [cuts are input](bugs/R5-T59-cuts-are-input.md) | refused; open if their records are deleted by hand |
+| R4-T59, R4-T15, U6, E1, N811, R4-T36 | cuts were treated as a cache | [cuts are input](bugs/R5-T59-cuts-are-input.md) | refused |
 | E3 | a range ended in uncut records | [a range seals its end](bugs/R5-E3-a-range-seals-its-end.md) | fixed |
 | R4-T39 | a partition was added beside a capped one | [capped batches wait for a count](bugs/R5-T39-capped-batches-wait-for-a-count.md) | fixed |
 | R4-A2 | a wait for a quiet leader named no remedy | [quiet leader](bugs/R5-A2-quiet-leader.md) | fixed |
@@ -677,5 +677,5 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | checkpoints piled up | [checkpoints piled up](bugs/R5-checkpoints-piled-up.md) | fixed |
 |  | records were logged | [records in logs](bugs/R5-records-in-logs.md) | fixed |
 |  | a test of S3 failed by chance | [s3 test failed by chance](bugs/R5-s3-test-failed-by-chance.md) | fixed |
-| R4-A18 | a lagging registry brought a reused id's old schema back | [lagging registry](bugs/R5-lagging-registry-and-reused-id.md) | fixed; open behind a balancer |
+| R4-A18 | a lagging registry brought a reused id's old schema back | [lagging registry](bugs/R5-lagging-registry-and-reused-id.md) | fixed; behind a balancer the job waits |
 | U14 | Kafka clients held a node's key | [client certificates](decisions/client-certificates.md) | fixed; rotation still stops all nodes |

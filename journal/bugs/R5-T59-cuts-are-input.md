@@ -11,7 +11,7 @@ consumer groups (`CutRescue`, `SealRuns`), and a second topic with everybody's o
 
 - A source stores the topic's id. The coordinator, each worker and each ownership record check it. A job without its topic fails by name.
 - Only a `reconnect` with `accept=lost_cuts` makes the topic again, and it stores the new id. So an acceptance covers one loss, with no counter or flag of its own.
-- `takt-reached-*` is an empty mark. If it outlives the cuts, the new logs begin by saying that all before the input's present end is lost.
+- `takt-reached-*` is a mark. If it outlives the cuts, the new logs begin by saying that all before the input's present end is lost.
 - Before a submit, the cluster's other jobs put the mark back, if one has had that topic of cuts (E1).
 - The leader stores the id for older jobs, once all nodes can read it (`SourceUpkeep`). Until then such a job makes no topic either.
 
@@ -39,6 +39,18 @@ So only changes stamped over 2.5 minutes after the bid count.
 **Cost.** A deletion now stops every job on the input until an operator acts, where jobs mostly went on. A running job of an earlier release pauses once, as for a `reconnect`.
 A login needs rights on `takt-reached-*` to submit. Gone are a thread for each job, and a fetch and a write twice a second.
 
-**Left.** If somebody empties the topic by deleting its records, and the jobs' groups have expired, records younger than its retention count as never cut.
+**An emptied topic (E1).** That fix left a hole which 2b5a7ad3 did not have. If somebody deleted the topic's records, and the jobs' groups had expired, records younger than
+its retention counted as never cut. A log that was emptied by hand looks exactly like one whose entries have expired, so the evidence must lie elsewhere.
+
+| option | verdict |
+| --- | --- |
+| Refuse every backfill at an empty log | It hits each topic that nobody has read for two weeks. |
+| Keep cuts for ever, and let jobs trim them | Exact, but logins without the right to delete would fill the disks, and existing topics keep their retention. |
+| Bring back the offsets, twice a second | They lag behind the cuts, and are missing while a sink is away. |
+| **Note ahead that cuts will be written** | Chosen. A submit, and a job's coordinator every hour, append a note to `takt-reached-*`. A note younger than the retention proves that the cuts did not expire. |
+
+A note covers 8 hours and the margin is 24, so real expiry bars no record that the input still has. A submit's note has the logs' ends, or its own check would trip over it, and so would
+a second range. With no note from before the retention nothing is known, and the backfill is refused. The records of 2b5a7ad3 count as notes, and that release passes over the new ones.
+What remains is an assumption: a job's login may write there. A job that could not for 8 hours has logged so each minute.
 
 **Tests.** `AgreementTest`, `UnknownCutsTest`, `DeedLogTest`, `StaleReplicaTest`, and `LostCutsTest` on a cluster.

@@ -18,6 +18,17 @@
 
 **Cost.** A job that is submitted after a wipe, or after the newest schema was deleted, rejects the records of producers that still use the lost id. Before, it read them. Nothing tells that case from the lag. Jobs that have stored the id go on.
 
-**Limit.** A balancer may send the question about the later id to one server, and both about this id to another that lags. Servers that are listed in `registry` are each asked.
+**Behind a balancer** that proof failed: the question about the later id may go to one server, and both about this id to another that lags.
 
-**Tests.** `SchemaLogTest.aServerThatLagsBehindAReusedIdBringsNoOldSchemaBack` and `aLaterIdOfAnySubjectShowsThatASchemaWasDeleted`, on a stand-in. No real registry was run.
+| Option | |
+| --- | --- |
+| Ask over one connection | A balancer of HTTP routes each request by itself. |
+| Take the subject's list of versions, which is one server's answer | It says nothing of an id that was given out under another subject. |
+| Take the list of all schemas | Not every registry has it, and limits and ACLs shorten it without a sign. |
+| Compare at submit whether later ids have kept their schemas | A script that fills a wiped registry again gives most ids their old schemas. |
+| **Take no absence for a proof** | Chosen. With a later id the batch waits and says why. A lag then ends by itself, with the right schema. For a schema that was deleted for good, `accept=deleted_schemas` uses the saved one. |
+
+The wait needs a permanent deletion, and a producer that still uses that schema, whose records Confluent's own consumers cannot read either. A plain deletion keeps the id readable.
+A server that has heard of neither the loss nor the reuse answers with the old schema, just as a registry does in which nothing has happened. That is the assumption that an id keeps its first meaning.
+
+**Tests.** `SchemaLogTest.aServerThatLagsBehindAReusedIdBringsNoOldSchemaBack` and `aJobWaitsForAnIdThatOnlyOneServerBehindABalancerLacks`, on a stand-in. No real registry was run.

@@ -20,6 +20,7 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.Pins;
 import takt.kafka.KafkaFailure;
+import takt.kafka.source.cuts.CutNotes;
 import takt.kafka.source.cuts.CutRules;
 import takt.kafka.source.cuts.CutTopic;
 import takt.kafka.source.cuts.LostCuts;
@@ -49,6 +50,7 @@ final class KafkaSource implements Source {
   private final SchemaLog schemas;
   private final @Nullable CutTopic cuts;
   private final @Nullable SharedCuts shared;
+  private final @Nullable CutNotes notes;
   private final JobProgress progress;
   private final long openedAtMs = System.currentTimeMillis();
   private final long openedAtNanos = System.nanoTime();
@@ -75,6 +77,7 @@ final class KafkaSource implements Source {
     CutTopic.Pin read = pinned.range() == null ? pin : pinned.cuts();
     cuts = read == null ? null : new CutTopic(read);
     shared = cuts == null || pin == null ? null : new SharedCuts(cuts, topic, job.jobId());
+    notes = cuts == null ? null : new CutNotes(cuts);
     schemas = new SchemaLog(topic, job.semantics());
     topic.activity.join(job.jobId());
   }
@@ -87,6 +90,7 @@ final class KafkaSource implements Source {
     }
     if (cuts != null) {
       var unused = cuts.verify(topic);
+      requireNonNull(notes).renew();
       stayAlive();
       if (pinned.usesRegistry()) {
         SchemaLog.provide(cuts);

@@ -8,12 +8,12 @@ import takt.kafka.source.retention.DeletedJobs;
 import takt.kafka.source.retention.Groups;
 
 /**
- * An empty topic beside a topic of cuts, which says that the input has had one. Consumer groups
- * cannot show that for long, since they expire. Its name has another prefix, so that a deletion by
- * pattern leaves it. Calls block.
+ * A small topic beside a topic of cuts, which says that the input has had one, and {@linkplain
+ * CutNotes when}. Consumer groups cannot show that for long, since they expire. Its name has
+ * another prefix, so that a deletion by pattern leaves it. Calls block.
  */
 final class CutMark {
-  /** Release 2b5a7ad3 writes records to it, which nothing reads any more. */
+  /** Release 2b5a7ad3 writes to it twice a second. Those records count as running jobs' notes. */
   private static final String KEPT_BYTES = String.valueOf(16 << 20);
 
   private CutMark() {}

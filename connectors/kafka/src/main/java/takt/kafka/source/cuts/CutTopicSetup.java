@@ -65,6 +65,7 @@ public final class CutTopicSetup {
       }
       // Only now, or a submit beside this one would take the new topic for a replacement.
       CutMark.make(topics, name);
+      CutNotes.ofSubmit(topics, cuts);
       PlainWrites.appendTo(
           cuts.topicId(),
           wire,

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import takt.api.connector.Position;
@@ -140,13 +141,13 @@ public final class LostCuts {
           if (start > 0) {
             long lost = firstSealed(first, at.partition());
             if (first.stream().noneMatch(CutEntry::isOfLiveJob)) {
-              expired = expired == null ? olderThanAllCuts(input, cuts) : expired;
+              expired = expired == null ? olderThanAllCuts(input, cuts, starts) : expired;
               lost =
                   Math.max(
                       read.getOrDefault(at.partition(), 0L),
                       expired.getOrDefault(at.partition(), 0L));
             }
-            refuseBefore(lost, at, "they have expired from the topic of cuts");
+            refuseBefore(lost, at, "they have expired from the topic of cuts, or were deleted");
           } else if (first.isEmpty()) {
             refuseBefore(read.getOrDefault(at.partition(), 0L), at, BEFORE_TOPIC);
           } else {
@@ -159,18 +160,22 @@ public final class LostCuts {
 
   /**
    * By partition, the offset before which records may have had cuts, in a log that has lost all its
-   * seals. Unless those have expired, that is any record.
+   * seals. Unless the {@link CutNotes} show that those have expired, that is any record.
    */
-  private static Map<Integer, Long> olderThanAllCuts(InputTopic input, CutTopic cuts)
-      throws IOException {
+  private static Map<Integer, Long> olderThanAllCuts(
+      InputTopic input, CutTopic cuts, List<Topics.Offset> starts) throws IOException {
     String topic = input.pinned.topic();
     int partitions = input.verify();
     Map<Integer, Long> offsets = all(input.topics(), topic, partitions);
+    Topics topics = cuts.links.topics();
     long keptMs =
-        Long.parseLong(
-            cuts.links.topics().settings(cuts.pin.topic()).getOrDefault("retention.ms", "-1"));
-    if (keptMs >= 0) {
-      long fromMs = Math.max(0, System.currentTimeMillis() - keptMs);
+        Long.parseLong(topics.settings(cuts.pin.topic()).getOrDefault("retention.ms", "-1"));
+    TopicDescription found = topics.describe(cuts.pin.topic()).orElse(null);
+    long coversMs = CutNotes.COVERS.toMillis();
+    // The addition allows for a broker's clock that is ahead.
+    long notedMs = Math.max(0, System.currentTimeMillis() - keptMs + coversMs);
+    if (keptMs >= 0 && found != null && CutNotes.lostOnlyBefore(notedMs, topics, found, starts)) {
+      long fromMs = notedMs + coversMs;
       var young = TimeSearch.firstFrom(input.topics(), topic, partitions, input.hasGaps(), fromMs);
       offsets.replaceAll(
           (partition, end) ->

@@ -38,6 +38,14 @@ import takt.kafka.source.retention.DeletionWatch;
  * whatever the registry has gained or lost since. Thread-safe.
  */
 public final class SchemaLog implements SchemaRulings, Closeable {
+  /**
+   * For {@code accept=}. It gains a way on, and has no figure: an id that the registry has lost
+   * gets the schema that was saved for it. Off because a server that lags also lacks an id that was
+   * given out again. Turn it on if the schema was deleted for good. See
+   * journal/bugs/R5-lagging-registry-and-reused-id.md.
+   */
+  private static final String RISK = "deleted_schemas";
+
   private static final int VERSION = 1;
 
   /** Only a {@link Move} has it. */
@@ -66,8 +74,8 @@ public final class SchemaLog implements SchemaRulings, Closeable {
   private final CutTopic.@Nullable Pin cuts;
   private final boolean stores;
 
-  /** See {@link #hasLaterId}. */
-  private final boolean doubtsAbsence;
+  /** Whether an id that the registry lacks gets an earlier series' schema. */
+  private final boolean takesDeleted;
 
   /** A range follows the answers that were stored at its submit, and stores none. */
   private final long endOffset;
@@ -94,7 +102,8 @@ public final class SchemaLog implements SchemaRulings, Closeable {
   /** Connects to nothing yet. A job that stores no answers keeps them as long as this object. */
   public SchemaLog(InputTopic input, Semantics semantics) {
     this.input = input;
-    doubtsAbsence = semantics.atLeastV6();
+    List<String> accepted = input.pinned.accepted();
+    takesDeleted = !semantics.atLeastV6() || (accepted != null && accepted.contains(RISK));
     address = Objects.requireNonNullElse(input.pinned.registryAddress(), "");
     TopicRange range = input.pinned.range();
     stores = input.pinned.sharedCuts() != null;
@@ -211,9 +220,16 @@ public final class SchemaLog implements SchemaRulings, Closeable {
       // end.
       unknownBefore.put(partition, Math.max(offset + 1, input.endOffset(partition)));
       Optional<Registry.Schema> stored = lastInAnySeries(id);
-      boolean isDeleted = stored.isPresent() && (!doubtsAbsence || hasLaterId(registry, id));
+      boolean isInDoubt = stored.isPresent() && !takesDeleted && hasLaterId(registry, id);
       schema = registry.byId(id, input.pinned.subject());
-      if (schema.isEmpty() && isDeleted) {
+      if (schema.isEmpty() && isInDoubt) {
+        throw new IOException(
+            ("%s lacks the id %d, whose schema earlier jobs have saved. If one of its servers lags, the"
+                    + " job goes on once that has caught up. If the schema was deleted for good, give"
+                    + " 'takt reconnect' the source's address with accept=%s, to read with the saved one")
+                .formatted(registry, id, RISK));
+      }
+      if (schema.isEmpty() && takesDeleted) {
         schema = stored;
       }
     }
@@ -229,8 +245,9 @@ public final class SchemaLog implements SchemaRulings, Closeable {
   }
 
   /**
-   * A server learns of ids in their order. Unless it has a later one, it may lack this id only
-   * because it has not heard yet that the id was given out again.
+   * Without a later id, this one is as unknown as any that is yet to be given out. With one, it has
+   * either been deleted or been given out again, and answers that may come from several servers
+   * cannot tell which.
    */
   private boolean hasLaterId(Registry registry, int id) throws IOException {
     String subject = input.pinned.subject();

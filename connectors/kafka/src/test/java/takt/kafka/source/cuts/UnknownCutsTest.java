@@ -295,15 +295,10 @@ class UnknownCutsTest {
       try (ReaderRun idle = new ReaderRun(topic, "").untilNow()) {
         cuts = requireNonNull(PinnedTopic.read(idle.pinned).cuts()).topic();
       }
-      var resource = new ConfigResource(ConfigResource.Type.TOPIC, cuts);
-      var kept = new ConfigEntry("retention.ms", "86400000");
-      var set = new AlterConfigOp(kept, AlterConfigOp.OpType.SET);
-      ADMIN.incrementalAlterConfigs(Map.of(resource, List.of(set))).all().get();
-      while (!kept.value().equals(TOPICS.settings(cuts).get(kept.name()))) {
-        Thread.sleep(10);
-      }
-      var all = Map.of(new TopicPartition(cuts, 0), RecordsToDelete.beforeOffset(-1));
-      ADMIN.deleteRecords(all).all().get();
+      empty(cuts);
+      SharedBroker.deleteTopic(CutMark.name(cuts));
+      CutMark.make(TOPICS, cuts);
+      noteDaysAgo(cuts, 400);
       send(topic, 0, System.currentTimeMillis() - ageMs, "a");
 
       if (ageMs > 0) {
@@ -315,6 +310,62 @@ class UnknownCutsTest {
         }
       }
     }
+  }
+
+  @Test
+  void cutsThatWereAllDeletedByHandBarYoungRecordsToo() throws Exception {
+    String topic = newTopic(1);
+    empty(requireNonNull(readByAJobWhoseGroupsHaveExpired(topic).cuts()).topic());
+
+    assertNoBackfillOf(topic);
+    assertThatThrownBy(() -> new ReaderRun(topic, "end=latest").close())
+        .hasMessageContaining("those cuts are lost");
+    new ReaderRun(topic, "accept=lost_cuts").until(1).close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a running job", "a range", "nobody"})
+  void alsoLongAfterTheFirstSubmit(String notedBy) throws Exception {
+    String topic = newTopic(1);
+    String cuts;
+    try (ReaderRun live = new ReaderRun(topic, "").untilNow()) {
+      live.pause();
+      cuts = requireNonNull(PinnedTopic.read(live.pinned).cuts()).topic();
+      SharedBroker.deleteTopic(CutMark.name(cuts));
+      CutMark.make(TOPICS, cuts);
+      if (!notedBy.equals("nobody")) {
+        noteDaysAgo(cuts, 400);
+      }
+      send(topic, 0, System.currentTimeMillis(), "cut");
+      if (notedBy.equals("a range")) {
+        new ReaderRun(topic, "end=latest").untilEnd().close();
+      } else if (notedBy.equals("a running job")) {
+        try (Source resumed = provider.open(live.pinned, live.job)) {
+          assertThat(resumed.partitions()).isOne();
+        }
+      }
+    }
+    empty(cuts);
+
+    assertNoBackfillOf(topic);
+  }
+
+  private static void noteDaysAgo(String cuts, int days) throws IOException {
+    long timeMs = System.currentTimeMillis() - Duration.ofDays(days).toMillis();
+    CutNotes.write(TOPICS, cuts, "running", timeMs);
+  }
+
+  /** Deletes all entries of a topic of cuts, which keeps them for a day. */
+  private static void empty(String cuts) throws Exception {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, cuts);
+    var kept = new ConfigEntry("retention.ms", "86400000");
+    var set = new AlterConfigOp(kept, AlterConfigOp.OpType.SET);
+    ADMIN.incrementalAlterConfigs(Map.of(resource, List.of(set))).all().get();
+    while (!kept.value().equals(TOPICS.settings(cuts).get(kept.name()))) {
+      Thread.sleep(10);
+    }
+    var all = Map.of(new TopicPartition(cuts, 0), RecordsToDelete.beforeOffset(-1));
+    ADMIN.deleteRecords(all).all().get();
   }
 
   private static void assertNoBackfillOf(String topic) {

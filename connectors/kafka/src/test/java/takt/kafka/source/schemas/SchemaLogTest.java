@@ -284,7 +284,7 @@ class SchemaLogTest {
   }
 
   @Test
-  void aLaterIdOfAnySubjectShowsThatASchemaWasDeleted() throws Exception {
+  void aJobWaitsForAnIdThatOnlyOneServerBehindABalancerLacks() throws Exception {
     var registry = startRegistry();
     String topic = newTopic(1);
     String options = "format=avro&registry=http://localhost:" + registry.getAddress().getPort();
@@ -296,7 +296,14 @@ class SchemaLogTest {
       status = 404;
       byPath.put("/schemas/ids/8", SCHEMA);
       try (ReaderRun next = new ReaderRun(topic, options + "&start=latest")) {
-        assertThat(decode(next.source, 2).text()).isEqualTo("a");
+        assertThatThrownBy(() -> decode(next.source, 2))
+            .isExactlyInstanceOf(IOException.class)
+            .hasMessageContainingAll("lacks the id 7", "accept=deleted_schemas");
+
+        byPath.put("/schemas/ids/7", SCHEMA.replace("text", "note"));
+        assertThatThrownBy(() -> decode(next.source, 2))
+            .as("the record that it waited at, under the id's new schema")
+            .hasMessageContaining("no column named text");
       }
     } finally {
       registry.stop(0);
@@ -308,7 +315,7 @@ class SchemaLogTest {
   }
 
   @Test
-  void newJobsReadAStoredSchemaThatTheRegistryHasDeleted() throws Exception {
+  void newJobsReadAStoredSchemaOnceItsDeletionIsAccepted() throws Exception {
     var registry = startRegistry();
     String topic = newTopic(1);
     String options =
@@ -318,6 +325,10 @@ class SchemaLogTest {
       for (int answer : new int[] {200, 404, 404}) {
         status = answer;
         try (ReaderRun job = new ReaderRun(topic, options)) {
+          if (answer == 404) {
+            assertThatThrownBy(() -> decode(job.source, 0)).hasMessageContaining("lacks the id 7");
+            job.reconnect(options + "&accept=deleted_schemas");
+          }
           assertThat(decode(job.source, 0).text()).isEqualTo("a");
         }
       }
