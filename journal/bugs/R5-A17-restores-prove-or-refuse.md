@@ -14,7 +14,18 @@ A new flag for "proved" would have covered older landmarks too, but a leader wou
 
 A skip names an offset of the old topic, and idempotency keys are kept under its id. Both were dropped, the first with a notice. Both now refuse the submit. Landmarks say `has_keys`, in version 3, which only such a topic gets.
 A new job with a `start` loses the state, so `accept=lost_skips` and `accept=lost_keys` are ways on too. One `accept=inexact_mirror` for all would have let a wrong position pass with a loss that the operator meant.
-**Left:** a topic whose very first key came after the archived checkpoint. Nothing of the old brokers is left to ask.
+
+That left a topic whose very first key came after the archived checkpoint. Nothing of the old brokers is left to ask, so the keys are unknown in every mirror.
+
+| option | |
+| --- | --- |
+| Refuse every submit in a mirror | It hits all jobs that never took a request. |
+| Hold a topic's first key until the archive says `has_keys` | Gateways would wait for the store, and an export or a replica that lags would still not know. |
+| Make a `KeysTrace` in the mirror that names no topic | It would stop the keys of other jobs on that topic, and outlast a refused submit. |
+| **Refuse the keys, in that job** | Chosen. A job that takes no keys notices nothing. |
+
+The source's pin has `lacks_keys_until_ms`, 24 hours after the submit, which is twice a key's life. Until then, or `accept=lost_keys`, ingest and gateway answer 409 to a key that the mirror does not know (`LostKeys`).
+The facts carry the time on, or a second restore on the mirror would forget it. Nodes of 2b5a7ad3 cannot read that pin, so during an upgrade the submit is refused instead.
 
 ## N821: no fence without stored cuts
 

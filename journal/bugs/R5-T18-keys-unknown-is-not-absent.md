@@ -15,6 +15,16 @@ The topic is now made with no limit of age, so age explains no gap, and `hasAged
 Kafka leaves it out of its lists. `OpenClaims` now asks for the keys by name, and trims nothing if it is denied. A trace's name has the id of a topic that may be gone, so `KeysTrace` cannot ask for it. It asks for another name with the same prefix, and a denial refuses keyed requests and names the ACL.
 A trace that cannot be made refuses them too, where it was only logged. That removes the in-memory substitute for a trace.
 
-**Left:** an ACL that denies just the trace's literal name still hides it. That matters only if the topic of keys is deleted as well.
+That left an ACL that denies just the trace's literal name. So a topic whose name is always known, `takt-keys-TOPIC_ID`, now has a record with each trace's name (`TraceNames`), written before a process takes its first key.
+Both are asked for by name, and a denial of either refuses. Deleting the one trace that the message names is still the consent.
+
+| option | |
+| --- | --- |
+| Read the ACLs | It needs another right, and shows nothing of other authorizers. |
+| One trace with a fixed name, and the id in a record | Nodes of 2b5a7ad3 would make the old trace beside it, and the operator would have two to delete. |
+| A second empty topic with a fixed name | It cannot tell a hidden trace from one that was deleted as consent. |
+| **A topic of the traces' names** | Chosen. It costs one partition for each input that gets keys, and one read when a process first takes them. |
+
+A trace that was hidden, and whose keys were deleted, before this release first served that topic stays hidden.
 
 **Tests.** `KeyLifetimeTest`.

@@ -1,8 +1,9 @@
 package takt.kafka.ingest;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -19,37 +20,68 @@ final class KeysTrace {
   private static final String ACL =
       "give Takt's login an ACL to create, read and write topics with the prefix takt-";
 
+  private static final Map<String, String> FOR_GOOD =
+      Map.of("cleanup.policy", "delete", "retention.ms", "-1", "retention.bytes", "-1");
+
   private KeysTrace() {}
 
   /**
-   * Makes the topic of claims and its trace, if they are missing, and gives the former's id.
-   * Blocks.
+   * Makes the topic of claims, its trace and the {@link TraceNames}, if they are missing, and gives
+   * the former's id. Blocks.
    *
    * @throws NotStoredException if keys are lost, or their loss would not show
    */
   static Uuid provide(Topics topics, String inputTopicId) throws IOException {
-    String claims = ClaimTopic.nameFor(inputTopicId);
-    String prefix = "takt-keys-" + inputTopicId + "-";
-    List<String> all = topics.names().stream().filter(name -> name.startsWith(prefix)).toList();
-    if (all.isEmpty()) {
-      // A trace's name may be lost with the keys, so ask whether the login would see one like it.
-      boolean unused = exists(topics, prefix + Uuid.ZERO_UUID);
-    } else {
-      Uuid now = topics.describe(claims).map(TopicDescription::topicId).orElse(null);
-      for (String trace : all) {
-        if (!trace.equals(prefix + now)) {
-          throw new NotStoredException(
-              ("topic '%s' has been deleted with its idempotency keys, so a request that is sent again"
-                      + " would be stored twice. Once no client sends an earlier request again, delete the topic '%s'")
-                  .formatted(claims, trace));
-        }
+    String prefix = TraceNames.nameFor(inputTopicId) + "-";
+    Deadline deadline = Deadline.after(KeyedCall.PATIENCE);
+    try (TraceNames names = new TraceNames(topics.connection(), inputTopicId)) {
+      Set<String> named =
+          exists(topics, TraceNames.nameFor(inputTopicId)) ? names.read(deadline) : Set.of();
+      Set<String> all = find(topics, prefix, named);
+      requireKeys(topics, ClaimTopic.nameFor(inputTopicId), prefix, all);
+      Uuid id = ClaimTopic.createIfMissing(topics, inputTopicId);
+      if (all.isEmpty()) {
+        create(topics, prefix + id, Map.of());
+      }
+      if (!named.contains(prefix + id)) {
+        create(topics, TraceNames.nameFor(inputTopicId), FOR_GOOD);
+        names.add(prefix + id, deadline);
+      }
+      return id;
+    }
+  }
+
+  /** The traces that exist, among those that are listed and those that were named. */
+  private static Set<String> find(Topics topics, String prefix, Set<String> named)
+      throws IOException {
+    Set<String> all = new TreeSet<>(topics.names());
+    all.removeIf(name -> !name.startsWith(prefix));
+    for (String name : named) {
+      if (name.startsWith(prefix) && !all.contains(name) && exists(topics, name)) {
+        all.add(name);
       }
     }
-    Uuid id = ClaimTopic.createIfMissing(topics, inputTopicId);
     if (all.isEmpty()) {
-      create(topics, prefix + id);
+      // An earlier release named none, so ask whether the login would see one like it.
+      boolean unused = exists(topics, prefix + Uuid.ZERO_UUID);
     }
-    return id;
+    return all;
+  }
+
+  private static void requireKeys(Topics topics, String claims, String prefix, Set<String> traces)
+      throws IOException {
+    if (traces.isEmpty()) {
+      return;
+    }
+    Uuid now = topics.describe(claims).map(TopicDescription::topicId).orElse(null);
+    for (String trace : traces) {
+      if (!trace.equals(prefix + now)) {
+        throw new NotStoredException(
+            ("topic '%s' has been deleted with its idempotency keys, so a request that is sent again"
+                    + " would be stored twice. Once no client sends an earlier request again, delete the topic '%s'")
+                .formatted(claims, trace));
+      }
+    }
   }
 
   /** Asks by name, since a list leaves out what the login may not see. */
@@ -66,9 +98,10 @@ final class KeysTrace {
     }
   }
 
-  private static void create(Topics topics, String name) throws NotStoredException {
+  private static void create(Topics topics, String name, Map<String, String> settings)
+      throws NotStoredException {
     try {
-      topics.createIfMissing(name, 1, Map.of());
+      topics.createIfMissing(name, 1, settings);
     } catch (IOException | IllegalArgumentException e) {
       throw new NotStoredException(
           "without topic '%s', a loss of the idempotency keys would not show: %s. If the brokers deny it, %s"

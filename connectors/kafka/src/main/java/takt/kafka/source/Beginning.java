@@ -29,6 +29,7 @@ import takt.kafka.source.fetch.OffsetGaps;
 import takt.kafka.source.fetch.RecordSearch;
 import takt.kafka.source.fetch.TimeSearch;
 import takt.kafka.source.fetch.TopicRecord;
+import takt.kafka.source.restore.LostKeys;
 import takt.kafka.source.retention.Groups;
 
 /** Finds where in a topic a new job begins, by the address's {@code start}. */
@@ -140,7 +141,8 @@ public final class Beginning implements Fetches.Subject {
         Map.of(),
         null,
         null,
-        null);
+        null,
+        0);
   }
 
   /**
@@ -169,7 +171,8 @@ public final class Beginning implements Fetches.Subject {
           old.timeUnits(),
           null,
           null,
-          old.units());
+          old.units(),
+          LostKeys.untilMs(System.currentTimeMillis()));
     }
     return new TopicFacts(
         id,
@@ -182,7 +185,8 @@ public final class Beginning implements Fetches.Subject {
         Map.of(),
         null,
         null,
-        null);
+        null,
+        0);
   }
 
   private List<Integer> witnesses(List<Long> offsets) throws IOException {

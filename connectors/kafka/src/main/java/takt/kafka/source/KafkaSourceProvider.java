@@ -33,6 +33,7 @@ import takt.kafka.source.ends.ClockCheck;
 import takt.kafka.source.fetch.LatestTimes;
 import takt.kafka.source.fetch.OffsetGaps;
 import takt.kafka.source.restore.Landmarks;
+import takt.kafka.source.restore.LostKeys;
 import takt.kafka.source.restore.MirrorSearch;
 import takt.kafka.source.restore.OwnershipLog;
 import takt.kafka.source.restore.TopicReading;
@@ -214,7 +215,8 @@ public final class KafkaSourceProvider implements MirroredLogs, RestorableCuts.P
               null,
               address.accepted().contains(TopicIngest.KEYLESS),
               address.accepted().stream().sorted().toList(),
-              facts.units());
+              facts.units(),
+              lacksKeysUntilMs(facts, address, job));
       String followed = RegistryMoves.followed(pinned.write(), facts.registryAddress());
       return exported != null
           ? followed
@@ -223,6 +225,21 @@ public final class KafkaSourceProvider implements MirroredLogs, RestorableCuts.P
                   followed, address.option("start").equals(Optional.of("latest"))),
               job);
     }
+  }
+
+  private static long lacksKeysUntilMs(TopicFacts facts, KafkaAddress address, SourceContext job) {
+    long untilMs = facts.lacksKeysUntilMs();
+    if (facts.range() != null
+        || !LostKeys.matter(untilMs, address.accepted(), System.currentTimeMillis())) {
+      return 0;
+    }
+    if (!job.semantics().atLeastV6()) {
+      throw new IllegalArgumentException(
+          ("topic '%s' lacks any idempotency keys of the exported job's first input, and some of this cluster's nodes would store a repeat twice."
+                  + " Finish the upgrade of Takt; or once no client sends an earlier request again, add accept=%s to the address")
+              .formatted(address.topic(), LostKeys.RISK));
+    }
+    return untilMs;
   }
 
   static long graceMs(KafkaAddress address, long otherwise) {
@@ -280,10 +297,10 @@ public final class KafkaSourceProvider implements MirroredLogs, RestorableCuts.P
       return Optional.empty();
     }
     Set<String> accepted = KafkaAddress.parse(address, OPTIONS).accepted();
-    if (known.hasKeys() && !accepted.contains(MirrorSearch.LOST_KEYS)) {
+    if (known.hasKeys() && !accepted.contains(LostKeys.RISK)) {
       throw new IllegalArgumentException(
           "topic '%s' is not the exported job's, and lacks its idempotency keys, so a request that is sent again would be stored twice. Once no client sends an earlier request again, add accept=%s to the address"
-              .formatted(pinned.topic(), MirrorSearch.LOST_KEYS));
+              .formatted(pinned.topic(), LostKeys.RISK));
     }
     boolean acceptsInexact = accepted.contains(MirrorSearch.RISK);
     try (InputTopic mirror = new InputTopic(pinned)) {

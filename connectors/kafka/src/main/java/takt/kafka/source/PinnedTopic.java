@@ -48,6 +48,8 @@ import takt.kafka.source.retention.JobProgress;
  * @param takesKeyless see {@link TopicIngest#KEYLESS}; false before version 4
  * @param accepted the address's accepted risks; null before version 5
  * @param units take the place of {@code timeUnits} from semantics V6 on; null unless it is Avro
+ * @param lacksKeysUntilMs until when a request could repeat one that the topic has taken of which
+ *     this is a mirror; else 0
  */
 public record PinnedTopic(
     KafkaConnection connection,
@@ -74,7 +76,8 @@ public record PinnedTopic(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String firstRegistry,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takesKeyless,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> accepted,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> units) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> units,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lacksKeysUntilMs) {
   public static final int VERSION = 6;
 
   public PinnedTopic {
@@ -95,7 +98,9 @@ public record PinnedTopic(
 
   public String write() throws IOException {
     boolean pinsCuts = cuts != null && cuts.topicId() != null;
-    return Pins.write(pinsCuts || units != null ? VERSION : accepted == null ? 4 : 5, this);
+    return Pins.write(
+        pinsCuts || units != null || lacksKeysUntilMs != 0 ? VERSION : accepted == null ? 4 : 5,
+        this);
   }
 
   public boolean usesRegistry() {

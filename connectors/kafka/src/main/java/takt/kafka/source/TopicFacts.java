@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
 import takt.kafka.source.cuts.TopicRange;
+import takt.kafka.source.restore.LostKeys;
 import takt.kafka.source.restore.TopicReading;
 
 /**
@@ -25,9 +26,10 @@ public record TopicFacts(
     @Nullable Map<String, String> timeUnits,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String registryAddress,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TopicReading reading,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> units) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> units,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lacksKeysUntilMs) {
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   public static TopicFacts of(String text) throws IOException {
     PinnedTopic pinned = PinnedTopic.read(text);
@@ -42,7 +44,10 @@ public record TopicFacts(
         pinned.timeUnits(),
         pinned.registryAddress(),
         TopicReading.of(pinned),
-        pinned.units());
+        pinned.units(),
+        pinned.accepted() != null && pinned.accepted().contains(LostKeys.RISK)
+            ? 0
+            : pinned.lacksKeysUntilMs());
   }
 
   public static TopicFacts read(String text) throws IOException {
@@ -77,12 +82,13 @@ public record TopicFacts(
             timeUnits,
             registryAddress,
             reading,
-            units);
+            units,
+            lacksKeysUntilMs);
   }
 
   /** In the oldest version that holds it. */
   public String write() throws IOException {
-    return Pins.write(
-        units != null || (reading != null && reading.needsVersion3()) ? VERSION : 2, this);
+    boolean needsVersion3 = units != null || (reading != null && reading.needsVersion3());
+    return Pins.write(lacksKeysUntilMs != 0 ? VERSION : needsVersion3 ? 3 : 2, this);
   }
 }

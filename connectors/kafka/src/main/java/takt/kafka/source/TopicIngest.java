@@ -21,6 +21,7 @@ import takt.kafka.TopicEnds;
 import takt.kafka.ingest.RequestAppender;
 import takt.kafka.ingest.SharedAppenders;
 import takt.kafka.source.fetch.FirstRecords;
+import takt.kafka.source.restore.LostKeys;
 import takt.kafka.source.retention.DeletedJobs;
 import takt.kafka.source.retention.InputHold;
 import takt.kafka.source.retention.JobProgress;
@@ -176,6 +177,11 @@ public final class TopicIngest implements Closeable {
             "Takt keeps its own records in topic '%s', so it takes no input"
                 .formatted(pinned.topic()))
         : whyUnsafe();
+  }
+
+  /** Why a request with a key that the topic does not know may not be stored now. */
+  public Optional<String> whyNoNewKey() {
+    return LostKeys.refusal(pinned, System.currentTimeMillis());
   }
 
   /** A sentence for the job's status while its brokers add replicas. Input is taken meanwhile. */

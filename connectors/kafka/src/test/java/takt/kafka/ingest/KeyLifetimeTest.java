@@ -135,7 +135,10 @@ class KeyLifetimeTest {
   @Test
   void aTraceThatTheLoginMayNotSeeDoesNotCountAsAbsent() throws Exception {
     String prefix = "takt-keys-" + topicId + "-";
-    deny(prefix, SharedBroker.createTopic(prefix + Uuid.randomUuid(), 1, Map.of()));
+    deny(
+        PatternType.PREFIXED,
+        prefix,
+        SharedBroker.createTopic(prefix + Uuid.randomUuid(), 1, Map.of()));
     try (RequestAppender appender = appender()) {
       assertThatThrownBy(() -> appender.append(request("a"), 0))
           .isInstanceOf(NotStoredException.class)
@@ -144,19 +147,40 @@ class KeyLifetimeTest {
     assertThat(SharedBroker.values(topic)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseVeryNameIsDenied(boolean hidesTheNames) throws Exception {
+    try (RequestAppender first = appender()) {
+      first.append(request("a"), 0);
+    }
+    String names = "takt-keys-" + topicId;
+    String trace = names + "-" + keysId;
+    SharedBroker.deleteTopic(keys);
+    deny(PatternType.LITERAL, trace, trace);
+    if (hidesTheNames) {
+      deny(PatternType.LITERAL, names, names);
+    }
+    try (RequestAppender restarted = appender()) {
+      assertThatThrownBy(() -> restarted.append(request("a"), 0))
+          .isInstanceOf(NotStoredException.class)
+          .hasMessageContainingAll("'" + (hidesTheNames ? names : trace) + "'", "ACL");
+    }
+    assertThat(SharedBroker.values(topic)).containsExactly("a");
+  }
+
   @Test
   void noInputIsTrimmedWhileItsKeysAreOutOfSight() throws Exception {
-    deny(keys, keys);
+    deny(PatternType.PREFIXED, keys, keys);
     try (OpenClaims claims = new OpenClaims(TOPICS, topic, topicId)) {
       assertThatThrownBy(() -> claims.free(Map.of(new TopicPartition(topic, 0), 1L)))
           .hasMessageContainingAll(keys, "ACL");
     }
   }
 
-  private static void deny(String prefix, String hidden) throws Exception {
+  private static void deny(PatternType type, String pattern, String hidden) throws Exception {
     var denial =
         new AclBinding(
-            new ResourcePattern(ResourceType.TOPIC, prefix, PatternType.PREFIXED),
+            new ResourcePattern(ResourceType.TOPIC, pattern, type),
             new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY));
     SharedBroker.ADMIN.createAcls(List.of(denial)).all().get();
     while (TOPICS.exists(hidden)) {

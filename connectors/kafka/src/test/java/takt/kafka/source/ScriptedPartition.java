@@ -170,7 +170,8 @@ public abstract class ScriptedPartition {
             null,
             false,
             null,
-            null)
+            null,
+            0)
         .write();
   }
 

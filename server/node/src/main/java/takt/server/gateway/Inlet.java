@@ -150,7 +150,7 @@ final class Inlet {
               "job '%s' has failed, and another may go on from its archive; send the call again where the job runs"
                   .formatted(job.spec().name())));
     }
-    Optional<String> unsafe = topic.whyClosed();
+    Optional<String> unsafe = topic.whyClosed().or(topic::whyNoNewKey);
     if (unsafe.isPresent() && !appender.hasRead(request.key())) {
       return unsafe.map(why -> new HttpError(409, why));
     }

@@ -183,7 +183,10 @@ public final class Ingest implements AutoCloseable {
     Format format = backlog.layout.format();
     try {
       Optional<HttpError> refusal =
-          refusal(backlog).or(() -> inForce.doubt().filter(why -> csv).map(HttpError::notNow));
+          key.flatMap(any -> backlog.topicIngest.whyNoNewKey())
+              .map(why -> new HttpError(409, why))
+              .or(() -> refusal(backlog))
+              .or(() -> inForce.doubt().filter(why -> csv).map(HttpError::notNow));
       if (refusal.isPresent()) {
         throw refusal.get();
       }

@@ -25,13 +25,10 @@ public record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<S
   public static final String RISK = "inexact_mirror";
 
   /**
-   * For {@code accept=}, as is the next. Each gains a job with its state where the submit is
-   * otherwise refused. Off because a request could be stored twice, or a skipped record scored.
-   * Turn it on once you know that neither can happen. See
+   * For {@code accept=}. It gains a job with its state where the submit is otherwise refused. Off
+   * because a skipped record could be scored. Turn it on once you know that this cannot happen. See
    * journal/bugs/R5-A17-restores-prove-or-refuse.md.
    */
-  public static final String LOST_KEYS = "lost_keys";
-
   public static final String LOST_SKIPS = "lost_skips";
 
   /**
