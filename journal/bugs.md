@@ -458,7 +458,7 @@ A fix's tests are in its file. The column here has the tests that are expected t
 | T9 | an export forgot the sink's key | [old sink taken for new](bugs/R4-T8-old-sink-taken-for-new.md) |  | fixed |
 | T10 | a decoder's secret was dropped | [reconnect ignores options](bugs/R4-D12-reconnect-ignores-options.md) |  | fixed |
 | T11 | any mirror passed for an expired partition | [place in a mirror](bugs/R4-A17-place-in-a-mirror.md) |  | fixed |
-| T12 | a mirror drops a skip | [mirror drops a skip](bugs/R4-T12-mirror-drops-a-skip.md) | `SkipInMirrorTest` | open; fixed in part |
+| T12 | a mirror drops a skip | [mirror drops a skip](bugs/R4-T12-mirror-drops-a-skip.md) | `SkipInMirrorTest` | refused |
 | T13 | a call before the start is never scored | [call before the start](bugs/R4-T13-call-before-the-start.md) | `BeginningTest` | open; fixed in part |
 | T14 | another cluster at the sink's address | [other kafka at the sinks address](bugs/R4-T14-other-kafka-at-the-sinks-address.md) |  | fixed |
 | T15 | another cluster at the cuts' address | [other kafka at the cuts address](bugs/R4-T15-other-kafka-at-the-cuts-address.md) | `UnknownCutsTest` | open; fixed in part |
@@ -664,14 +664,14 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 | R4-D10 | brokers served without their note | [no note no service](bugs/R5-D10-no-note-no-service.md) | refused |
 | L7 | rot passed for a tear | [rot is no tear](bugs/R5-L7-rot-is-no-tear.md) | refused |
 | N187, N189, R4-A6, R4-T72 | copies in doubt were served | [copies in doubt are not served](bugs/R5-N187-copies-in-doubt-are-not-served.md), [seams in a compacted log](bugs/R6-A6-seams-in-a-compacted-log.md) | refused |
-| R4-A17, R4-T12, N821, N972 | restores promised more than they could prove | [restores prove or refuse](bugs/R5-A17-restores-prove-or-refuse.md) | refused; open for a topic's first key |
-| R4-T18, R4-A19 | unknown keys counted as absent | [keys unknown is not absent](bugs/R5-T18-keys-unknown-is-not-absent.md) | fixed; open for an ACL that denies one name |
+| R4-A17, R4-T12, N821, N972 | restores promised more than they could prove | [restores prove or refuse](bugs/R5-A17-restores-prove-or-refuse.md) | refused |
+| R4-T18, R4-A19 | unknown keys counted as absent | [keys unknown is not absent](bugs/R5-T18-keys-unknown-is-not-absent.md) | fixed |
 | R4-T1, N203 | new code was tried on untrue state, and an upgrade ended a skip | [trial of the first stage](bugs/R5-T1-trial-of-the-first-stage.md) | fixed; the stops stay open |
 | K10, K2 | a cluster's copies both filled a `Sink`, and shards kept no order | [copies and turns](bugs/R5-K10-copies-and-turns.md) | fixed; open with several shards |
 | R4-T40, R4-A13, R4-A18 | a time's unit could change | [units in the pin](bugs/R5-T40-units-in-the-pin.md) | fixed |
 | R4-A12, R4-A13 | old jars kept tolerant rules | [tolerant jars](bugs/R5-A12-tolerant-jars.md) | fixed |
 | W13 | files without checksums were trusted | [values that takt writes](bugs/R5-X6-values-that-takt-writes.md) | refused |
-| U8 | a store that failed in a change stopped the job | [withdrawing a change](bugs/R5-U8-withdrawing-a-change.md) | fixed for values and skips; the fix lets a copy have a withdrawn value, which is open |
+| U8 | a store that failed in a change stopped the job | [withdrawing a change](bugs/R5-U8-withdrawing-a-change.md) | fixed for values and skips; a copy of a change in doubt is refused |
 | R4-T55 | regular updates were refused | [old values move to blocks](bugs/R5-T55-old-values-move-to-blocks.md) | fixed |
 | N900 | a catch-up failed for memory | [one batch at a time](bugs/R5-N900-one-batch-at-a-time.md) | fixed for paced jobs |
 |  | checkpoints piled up | [checkpoints piled up](bugs/R5-checkpoints-piled-up.md) | fixed |

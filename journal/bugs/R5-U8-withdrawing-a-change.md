@@ -25,10 +25,30 @@ So a description whose serial is behind the noted one is always written again. A
 A slow upload of a large file is no failure, and is not withdrawn.
 
 **Left.** The former values are only in the leader's memory, so a job waits as before if its leader changes after the store has failed. Upgrades, and jobs without stored cuts, wait too.
-A copy, or a restore into a mirror, reads no ownership records.
 
 **Tests.** `WithdrawnChangesTest`, whose last case draws the times of failures from a seed (`-Dsim.seeds`), and `ArchivedChangesTest`.
 
-**The fix brought in a wrong answer.** A copy, or a restore into a mirror, can have the withdrawn value (`soDoesOneThatCannotReadTheOwnershipRecords`). No order of writes to the store alone can end that,
-since the job cannot know whether its last write arrived. Not yet tried: a description with a change says that it may be withdrawn, and the job writes another without that mark before it answers.
-A submit from a marked one then asks the ownership records, and without them is refused until the operator says which it was. Without the second write, that refusal would hit every mirror's restore just after a `set`.
+## The fix brought in a wrong answer
+
+A copy, or a restore into a mirror, could have the withdrawn value, since it reads no ownership records. No order of writes to the store alone can end that: the job cannot know whether its last write arrived.
+But the store can say that it does not know.
+
+**The invariant: a job withdraws no change that it has ever sent to the store unmarked.** A description with a change that may be withdrawn has the mark `TentativeChange`. Once the change is noted in the metastore, the next round, which begins at once, writes the description without it.
+Whenever a leader sends a change unmarked, as when it is new or the cluster is below level 6, it gives up the right to withdraw it (`Withdrawal.mayFollow`). So an unmarked description is always true.
+
+A submit from a marked one is refused until `--last-change` says which it was. Only a restored job on the original's cuts needs no word, and only if those cuts have a record of that job from just before the change.
+
+| option | |
+| --- | --- |
+| Mark, and never unmark | The refusal would hit every copy and mirror from a `set` until the next checkpoint. |
+| Run no batch until the mark is gone | A store that fails at the second write would stop the job, which is U8 again. |
+| **Batches run at once, and only the answer waits a round** | Chosen. The pause is as long as before. If the second write fails, the change is confirmed all the same, and the mark stays until the store is back. |
+| Let a copy read the ownership records | They can prove a withdrawal, but not that none will come: a copy makes no bid. |
+| Have `--last-change=withdrawn` put `before-change` back at once | A copy must leave the archive alone, and a wrong word would destroy the only description with the change. Now only a restored job's takeover replaces it. |
+
+**Traps.** A restored job that read the archive just *before* a change has the same terms as one that was told to undo it, and must not undo it. So the second has its terms inverted in `OriginalJob`.
+A replica's `before-change` can be of an earlier change, so the mark names the decisions that it must have. A copy of a sound running job can read the mark, which stands for two writes; the command reads again for up to 3 s before it asks.
+
+**Cost.** One more write of the description before a `set` is answered. A marked description is of version 5, which the command of 2b5a7ad3 cannot read.
+
+**Tests.** `WithdrawnChangesTest`, from `soDoesOneThatCannotReadTheOwnershipRecords` on, and `SameJobTest.aCopyOfAnArchiveWithAChangeInDoubtGoesByTheOperatorsWord`.

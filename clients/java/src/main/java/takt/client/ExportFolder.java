@@ -17,6 +17,7 @@ import takt.engine.job.Pack;
 import takt.engine.job.Parameter;
 import takt.engine.job.StoredFile;
 import takt.engine.job.Submission;
+import takt.engine.job.TentativeChange;
 import takt.store.BlockRef;
 
 /**
@@ -76,6 +77,31 @@ public record ExportFolder(ExportStore store, Export export) {
           store, described.growth() == null ? described : newestWhole(store, described));
     } catch (DamagedException e) {
       throw new TaktException(store + "/" + name + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * The archive with your word that its job has kept its last change, or has withdrawn it. That
+   * counts only if the archive {@linkplain TentativeChange does not say}.
+   */
+  public ExportFolder withLastChange(boolean isKept) throws IOException {
+    if (!TentativeChange.isInDoubt(export)) {
+      return this;
+    }
+    if (isKept) {
+      return new ExportFolder(store, TentativeChange.kept(export));
+    }
+    String name = ArchiveStore.BEFORE_CHANGE;
+    String lack =
+        "%s/%s does not have the job as it was before its last change; a replica or a copy of the archive needs that object too, and as late a one"
+            .formatted(store, name);
+    try {
+      Export before = Export.FORMAT.decode(store.read(name, 0, MAX_DESCRIPTION_BYTES));
+      Export undone =
+          TentativeChange.undone(export, before).orElseThrow(() -> new TaktException(lack));
+      return new ExportFolder(store, newestWhole(store, undone));
+    } catch (DamagedException e) {
+      throw new TaktException(lack, e);
     }
   }
 

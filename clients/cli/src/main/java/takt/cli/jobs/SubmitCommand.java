@@ -21,6 +21,7 @@ import takt.engine.job.ExportedSinks;
 import takt.engine.job.JobState;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
+import takt.engine.job.TentativeChange;
 import takt.s3.S3Address;
 
 /** {@code takt submit}. */
@@ -78,6 +79,19 @@ public final class SubmitCommand extends JobCommand {
       description =
           "Says that the archived job's cluster is stopped for good. A restore needs that if no source has stored cuts.")
   boolean originalStopped;
+
+  /** What a job did with a change that its archive has only as tentative. */
+  enum LastChange {
+    KEPT,
+    WITHDRAWN
+  }
+
+  @Option(
+      names = "--last-change",
+      paramLabel = "kept|withdrawn",
+      order = 4,
+      description = "Says what became of the archived job's last change, if the submit asks.")
+  @Nullable LastChange lastChange;
 
   @Option(
       names = "--wait",
@@ -138,6 +152,15 @@ public final class SubmitCommand extends JobCommand {
 
   private @Nullable ExportFolder openExport() throws IOException {
     ExportFolder folder = from == null ? null : new ExportPlace(from).open();
+    if (lastChange != null) {
+      if (folder == null) {
+        throw misuse("--last-change is about an archive, so it needs --from");
+      }
+      if (lastChange == LastChange.WITHDRAWN && !TentativeChange.isInDoubt(folder.export())) {
+        notice("the archive has no change in doubt, so --last-change takes none back");
+      }
+      folder = folder.withLastChange(lastChange == LastChange.KEPT);
+    }
     if (outputOrder.isEmpty()) {
       return folder;
     }

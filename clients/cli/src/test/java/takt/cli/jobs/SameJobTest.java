@@ -34,6 +34,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Pack;
 import takt.engine.job.SinkRoute;
+import takt.engine.job.TentativeChange;
 import takt.engine.publish.AppendProgress;
 import takt.s3.Bucket;
 import takt.s3.S3Address;
@@ -290,6 +291,39 @@ class SameJobTest {
     client.cancel(job);
     return client.catalog().head(client.catalog().jobOrThrow(job)).checkpoint().batch() == archived
         && description().packsOf(Pack.LINEAGE).size() >= 2;
+  }
+
+  @Test
+  void aCopyOfAnArchiveWithAChangeInDoubtGoesByTheOperatorsWord() throws IOException {
+    job = "doubted";
+    assertThat(submit(job, jar)).startsWith("0");
+    awaitBatch(job, 1);
+    long former = description().growth().decisions();
+    client.setParameter(job, "note", "1");
+    client.cancel(job);
+    client.delete(job);
+    Export marked = TentativeChange.marked(description(), former);
+    archive().write(ExportStore.DESCRIPTION, Export.FORMAT.encode(marked));
+
+    assertThat(copy("doubted-unsaid")).startsWith("1").contains("'note'", "--last-change");
+    for (String word : List.of("kept", "withdrawn")) {
+      String name = "doubted-" + word;
+      assertThat(copy(name, "--last-change=" + word)).startsWith("0");
+      assertThat(client.catalog().jobOrThrow(name).parameters())
+          .hasSize(word.equals("kept") ? 1 : 0);
+      client.cancel(name);
+    }
+  }
+
+  private String copy(String name, String... more) throws IOException {
+    Stream<String> first =
+        Stream.of(
+            "submit",
+            "--cluster=" + cluster.folder(),
+            "--name=" + name,
+            "--from=" + archive(),
+            "--source=kafka://" + cluster.kafka() + "/" + job);
+    return server.takt(Stream.concat(first, Stream.of(more)).toArray(String[]::new));
   }
 
   @Test

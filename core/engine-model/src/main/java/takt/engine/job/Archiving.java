@@ -1,5 +1,7 @@
 package takt.engine.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +15,23 @@ public record Archiving(String address, int generation, @Nullable OriginalJob or
   /**
    * The job whose place a restored job takes, as its archive showed it at the submit.
    *
-   * @param terms see {@link Growth#terms}
+   * @param terms see {@link Growth#terms}. They are inverted for a job that goes on from before a
+   *     {@link TentativeChange}, so that no other job takes that back.
    */
-  public record OriginalJob(String address, long job, long terms) {}
+  public record OriginalJob(String address, long job, long terms) {
+    public static OriginalJob of(String address, Export from) {
+      Growth growth = requireNonNull(from.growth());
+      return new OriginalJob(
+          address,
+          growth.owner(),
+          TentativeChange.isUndone(from) ? ~growth.terms() : growth.terms());
+    }
+
+    /** Whether this is the job that a submit of this export takes the place of. */
+    public boolean isIn(Export export) {
+      return export.growth() != null && equals(of(address, export));
+    }
+  }
 
   /**
    * The original job, and then those whom a description lists. One that an earlier release has

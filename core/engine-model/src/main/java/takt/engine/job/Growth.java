@@ -24,6 +24,7 @@ import takt.runtime.OutputSchema;
  * @param outputs all that the job has had, in the order by which its sinks number their logs
  * @param movedTo where the owner keeps the archive, if that is elsewhere; or empty
  * @param earlier null if there are none
+ * @param tentative null if the decisions are final
  */
 public record Growth(
     long owner,
@@ -39,7 +40,8 @@ public record Growth(
     List<OutputSchema> outputs,
     String movedTo,
     @Since(4) @Nullable EarlierCheckpoints earlier,
-    @Since(4) List<FormerSinks> formerSinks) {
+    @Since(4) List<FormerSinks> formerSinks,
+    @Since(5) @Nullable TentativeChange tentative) {
   private static final int MOST_FORMER_OWNERS = 64;
 
   /**
@@ -78,7 +80,8 @@ public record Growth(
         outputs,
         movedTo,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   /**
@@ -120,7 +123,8 @@ public record Growth(
         outputs,
         elsewhere,
         earlier,
-        formerSinks);
+        formerSinks,
+        tentative);
   }
 
   /** The next description's, in which only the sinks have changed. */
@@ -139,7 +143,8 @@ public record Growth(
         all,
         movedTo,
         earlier,
-        formerSinks);
+        formerSinks,
+        tentative);
   }
 
   /** As the ownership record of a withdrawal has it, which no description matches in its serial. */
@@ -158,18 +163,24 @@ public record Growth(
         outputs,
         movedTo,
         earlier,
-        formerSinks);
+        formerSinks,
+        tentative);
   }
 
   Growth with(@Nullable EarlierCheckpoints next) {
-    return with(next, formerSinks);
+    return with(next, formerSinks, tentative);
   }
 
   public Growth withFormerSinks(List<FormerSinks> former) {
-    return with(earlier, former);
+    return with(earlier, former, tentative);
   }
 
-  private Growth with(@Nullable EarlierCheckpoints next, List<FormerSinks> former) {
+  Growth withTentative(@Nullable TentativeChange mark) {
+    return with(earlier, formerSinks, mark);
+  }
+
+  private Growth with(
+      @Nullable EarlierCheckpoints next, List<FormerSinks> former, @Nullable TentativeChange mark) {
     return new Growth(
         owner,
         generation,
@@ -184,6 +195,7 @@ public record Growth(
         outputs,
         movedTo,
         next,
-        former);
+        former,
+        mark);
   }
 }

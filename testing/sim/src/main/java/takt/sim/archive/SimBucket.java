@@ -182,7 +182,7 @@ public final class SimBucket implements ArchiveStore {
   }
 
   /** What a submit puts in the place of a description whose change was withdrawn. */
-  @Nullable Export beforeChange() {
+  public @Nullable Export beforeChange() {
     Versioned found = objects.get(BEFORE_CHANGE);
     return found == null || isCutShort(BEFORE_CHANGE) ? null : Export.FORMAT.decode(found.bytes());
   }

@@ -132,6 +132,14 @@ final class ArchivedRun {
     return restoredJob;
   }
 
+  /** Submits a job without a sink or an archive to the original's cluster, as from a folder. */
+  void submitCopyOf(Export from) {
+    SimJob job = jobOn(trial);
+    SimJob copy = new SimJob("copy", job.workload(), job.log(), job.settings(), 0, null);
+    trial.cluster().loader().add(copy);
+    ask(trial, admin -> admin.submit(copy.submission().startingFrom(from, "")));
+  }
+
   /** Whether the submits of restored jobs say that the original is stopped, true or not. */
   boolean saysOriginalStopped = true;
 

@@ -15,15 +15,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import takt.api.connector.RestorableCuts.OwnershipRecord;
 import takt.engine.job.ChangeToken;
+import takt.engine.job.Export;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Parameter;
+import takt.engine.job.TentativeChange;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimCuts;
-import takt.testsupport.KnownBug;
 
 /** A job runs on without a change that its store has failed to confirm, and so does its restore. */
 class WithdrawnChangesTest {
   private static final String UNDONE = "is now undone there, so submit again";
+  private static final String ASKS = "--last-change";
 
   private final SimCuts cuts = new SimCuts();
   private ArchivedRun run = new ArchivedRun(1, cuts);
@@ -61,16 +63,72 @@ class WithdrawnChangesTest {
   }
 
   @Test
-  @KnownBug(id = "U8", failsWith = "[the values in a mirror]")
   void soDoesOneThatCannotReadTheOwnershipRecords() {
     var unused = withdrawOneThatTheStoreHas();
     run.trial.cluster().nodes().forEach(node -> node.machine().kill());
+    Export marked = run.bucket.description();
 
+    assertThatThrownBy(() -> inMirror(marked)).hasMessageContainingAll("'weights'", ASKS);
     Trial restored =
-        run.restoredJobFrom(run.bucket.description(), log -> log.setCuts(new SimCuts()));
-    assertThat(restored.cluster().job(ArchivedRun.NAME).parameters())
-        .as("the values in a mirror")
-        .isEmpty();
+        inMirror(TentativeChange.undone(marked, run.bucket.beforeChange()).orElseThrow());
+    assertThat(restored.cluster().job(NAME).parameters()).as("the values in a mirror").isEmpty();
+    assertThat(run.awaitEnd(restored)).isEmpty();
+    assertThat(run.bucket.description().parameters()).isEmpty();
+  }
+
+  @Test
+  void aCopyIsRefusedTooThoughItHasTheJobsCuts() {
+    var unused = withdrawOneThatTheStoreHas();
+
+    assertThatThrownBy(() -> run.submitCopyOf(run.bucket.description())).hasMessageContaining(ASKS);
+  }
+
+  @Test
+  void aMirrorNeedsNoWordOnceAChangeIsConfirmed() {
+    run.until(run.trial, 50);
+    long from = run.setWeights(run.trial, 1);
+    run.trial.cluster().nodes().forEach(node -> node.machine().kill());
+
+    assertThat(inMirror(run.bucket.description()).cluster().job(NAME).parameters())
+        .extracting(Parameter::fromBatch)
+        .containsExactly(from);
+  }
+
+  @Test
+  void aChangeIsKeptIfTheStoreFailsOnlyAsItsMarkIsRemoved() {
+    run.until(run.trial, 50);
+    CompletableFuture<Long> answer = set(1);
+    run.await(
+        "the note", () -> !job().parameters().isEmpty() && run.archived().hasDecisionsOf(job()));
+    run.bucket.setAway(true);
+    run.until(run.trial, 280);
+    assertThat(job().parameters()).containsExactly(valueFrom(1, answer.getNow(-1L)));
+    run.trial.cluster().nodes().forEach(node -> node.machine().kill());
+    Export marked = run.bucket.description();
+
+    assertThatThrownBy(() -> inMirror(marked)).hasMessageContaining(ASKS);
+    Export undone = TentativeChange.undone(marked, run.bucket.beforeChange()).orElseThrow();
+    assertThatThrownBy(() -> run.restoredJobFrom(undone, log -> {}))
+        .as("a wrong word, where the cuts know better")
+        .hasMessageContaining("is stale");
+    assertARestoreIsExact(run.restoredJob());
+  }
+
+  @Test
+  void aRestoreThatReadTheArchiveBeforeAChangeDoesNotTakeItBack() {
+    run.until(run.trial, 50);
+    run.duringImports(
+        () -> {
+          run.bucket.goAwayOnceChanged();
+          var unused = set(1);
+          run.await("the write", () -> !run.bucket.description().parameters().isEmpty());
+        });
+
+    assertThat(run.awaitEnd(inMirror(run.bucket.description()))).contains("has been changed");
+  }
+
+  private Trial inMirror(Export from) {
+    return run.restoredJobFrom(from, log -> log.setCuts(new SimCuts()));
   }
 
   @Test
@@ -177,6 +235,13 @@ class WithdrawnChangesTest {
     }
     run.bucket.trouble(0);
     run.bucket.setAway(random.nextBoolean());
+
+    Export last = run.bucket.description();
+    if (!TentativeChange.isInDoubt(last)) {
+      // A copy takes this description at its word.
+      assertThat(Parameter.valuesAt(last.parameters(), committed()))
+          .isEqualTo(Parameter.valuesAt(job().parameters(), committed()));
+    }
 
     Trial restored = restoreInTheEnd();
     assertARestoreIsExact(restored);

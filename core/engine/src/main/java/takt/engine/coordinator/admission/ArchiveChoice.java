@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,8 +20,10 @@ import takt.engine.job.Fingerprint;
 import takt.engine.job.Growth;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
+import takt.engine.job.Parameter;
 import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
+import takt.engine.job.TentativeChange;
 import takt.engine.log.Archived;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.policy.ArchiveTuning;
@@ -59,7 +62,9 @@ final class ArchiveChoice {
     String source = submission.fromArchive();
     Growth growth = source.isEmpty() ? null : growth();
     Archiving archiving = null;
-    if (growth != null && (pinned.continuesASink() || asked.equals(source))) {
+    boolean isRestored = growth != null && (pinned.continuesASink() || asked.equals(source));
+    requireKnownChange(loader, pinned, isRestored);
+    if (growth != null && isRestored) {
       ArchiveOwnership.checkNotMoved(loader, growth);
       long sinceMs = nowMs - ArchiveTuning.RECENT_OWNERSHIP_RECORDS_MS;
       if (OwnershipRecords.outdate(
@@ -72,7 +77,7 @@ final class ArchiveChoice {
       inherited = growth;
       isInMirror = pinned.moved() != null;
       Archiving.OriginalJob originalJob =
-          new Archiving.OriginalJob(source, growth.owner(), growth.terms());
+          Archiving.OriginalJob.of(source, requireNonNull(submission.from()));
       archiving =
           new Archiving(asked.isEmpty() ? source : asked, growth.generation() + 1, originalJob);
     } else if (hasATolerantJar()) {
@@ -87,6 +92,32 @@ final class ArchiveChoice {
       ArchiveOwnership.checkFree(loader, archiving, job);
     }
     return archiving;
+  }
+
+  /**
+   * Only a restored job on the original's cuts learns what became of a tentative change, since only
+   * its bid there keeps the original from withdrawing it later.
+   */
+  private void requireKnownChange(JobLoader loader, JobLoader.Pinned pinned, boolean isRestored)
+      throws IOException {
+    Export from = submission.from();
+    if (from == null
+        || !TentativeChange.isInDoubt(from)
+        || (isRestored
+            && pinned.moved() == null
+            && OwnershipRecords.knowOfLastChange(loader, pinned.source(), from))) {
+      return;
+    }
+    String change =
+        from.parameters().stream()
+            .max(Comparator.comparingLong(Parameter::fromBatch))
+            .map(last -> ", of '" + last.name() + "',")
+            .orElse("");
+    throw new IllegalArgumentException(
+        ("the archive was written in the middle of the job's last change%s and does not say whether the job kept it."
+                + " If the job runs on, submit again once it can write the archive. Else add --last-change=kept if that"
+                + " command was confirmed, or --last-change=withdrawn if it was refused")
+            .formatted(change));
   }
 
   private boolean hasATolerantJar() {

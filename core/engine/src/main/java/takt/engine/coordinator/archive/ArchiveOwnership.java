@@ -17,6 +17,7 @@ import takt.engine.job.ExportStore;
 import takt.engine.job.Growth;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
+import takt.engine.job.TentativeChange;
 import takt.engine.log.Archived;
 import takt.engine.policy.ArchiveTuning;
 
@@ -149,12 +150,7 @@ public final class ArchiveOwnership {
     if (found == null || growth == null || before == null || before.jobId() != found.jobId()) {
       return OwnershipRecords.refusalOf(address);
     }
-    // A restored job that has taken the withdrawn description over, and failed for it, stays the
-    // owner.
-    Export mended =
-        growth.owner() == found.jobId()
-            ? before
-            : before.with(requireNonNull(before.growth()).takenOverLike(growth));
+    Export mended = TentativeChange.inPlaceOf(found, before);
     boolean isMended =
         OwnershipRecords.outdate(loader, source, found, 0)
             && !OwnershipRecords.outdate(loader, source, mended, 0)
@@ -199,24 +195,38 @@ public final class ArchiveOwnership {
     if (held.isDamaged()) {
       throw new IOException(store + "/" + ExportStore.DESCRIPTION + " is damaged");
     }
-    if (growth == null
-        || growth.owner() != originalJob.job()
-        || growth.terms() != originalJob.terms()) {
+    Export submitted = found == null ? null : asSubmitted(store, found, originalJob);
+    if (submitted == null) {
       return "since %s was read, its job has been changed or another has taken over; delete this job, which has written nothing, and submit it again"
           .formatted(store);
     }
-    if (OwnershipRecords.outdate(loader, job.source(), requireNonNull(found), 0)) {
+    if (OwnershipRecords.outdate(loader, job.source(), submitted, 0)) {
       return refuseStale(loader, job.source(), originalJob.address())
           + ". Delete this job, which has written nothing";
     }
     String elsewhere = archiving.address().equals(originalJob.address()) ? "" : archiving.address();
-    byte[] taken = Export.FORMAT.encode(found.with(growth.takenOverBy(restoredJob, elsewhere)));
+    byte[] taken =
+        Export.FORMAT.encode(
+            submitted.with(requireNonNull(submitted.growth()).takenOverBy(restoredJob, elsewhere)));
     if (store.replace(ExportStore.DESCRIPTION, held.version(), taken).isEmpty()) {
       TakeoverRequest.make(store);
       throw new IOException(store + " was written just as this job took it over");
     }
     TakeoverRequest.withdraw(store);
     return null;
+  }
+
+  /** The description that a restored job goes on from, or null if the archive has changed since. */
+  private static @Nullable Export asSubmitted(
+      ArchiveStore store, Export found, Archiving.OriginalJob originalJob) throws IOException {
+    if (originalJob.isIn(found)) {
+      return found;
+    }
+    return Optional.ofNullable(read(store, BEFORE_CHANGE).description())
+        .flatMap(before -> TentativeChange.undone(found, before))
+        .filter(originalJob::isIn)
+        .map(TentativeChange::kept)
+        .orElse(null);
   }
 
   /** The original job's description, which a restored job has taken over and not yet replaced. */
@@ -249,12 +259,14 @@ public final class ArchiveOwnership {
   /**
    * Throws if the description is no longer the held one.
    *
-   * @param keepsHeld whether the next has a change that may yet be withdrawn
+   * @param confirmed the decisions that the archive is known to have, which are final
    */
-  static Held write(ArchiveStore store, Held held, Export next, boolean keepsHeld)
-      throws IOException {
-    if (keepsHeld) {
-      store.write(BEFORE_CHANGE, Export.FORMAT.encode(requireNonNull(held.description())));
+  static Held write(ArchiveStore store, Held held, Export next, long confirmed) throws IOException {
+    Export last = held.description();
+    if (TentativeChange.isInDoubt(next)
+        && last != null
+        && requireNonNull(last.growth()).decisions() == confirmed) {
+      store.write(BEFORE_CHANGE, Export.FORMAT.encode(TentativeChange.kept(last)));
     }
     return store
         .replace(ExportStore.DESCRIPTION, held.version(), Export.FORMAT.encode(next))

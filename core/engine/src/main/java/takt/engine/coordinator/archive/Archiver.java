@@ -31,6 +31,7 @@ import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.JobState;
+import takt.engine.job.TentativeChange;
 import takt.engine.log.Archived;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
@@ -57,7 +58,11 @@ public final class Archiver {
           + " one";
 
   /** A value that is in the job's record, and is confirmed once the archive has it. */
-  private record Unconfirmed(long fromBatch, CompletableFuture<Long> done) {}
+  private record Unconfirmed(long fromBatch, CompletableFuture<Long> done) {
+    void confirm() {
+      done.complete(fromBatch);
+    }
+  }
 
   private final LeaderTerm term;
   private final Scope scope;
@@ -76,6 +81,9 @@ public final class Archiver {
   private final Withdrawal withdrawal = new Withdrawal();
   private final TakeoverRequest knock = new TakeoverRequest();
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
+
+  /** Final changes, whose answers wait one round for a description that says so. */
+  private final List<Unconfirmed> unmarking = new ArrayList<>();
 
   /** As the metastore has it; null until it is read. */
   private @Nullable Archived noted;
@@ -398,6 +406,7 @@ public final class Archiver {
         || found.isDamaged()
         || requireNonNull(described.growth()).serial() < before.serial()
         || !served.isEmpty()
+        || (isMarked() && requireNonNull(described.growth()).decisions() == before.decisions())
         || isAwaited(draft.description(), described)) {
       write(draft, now, found, served);
     } else if (isNews(draft.description(), described)) {
@@ -429,12 +438,20 @@ public final class Archiver {
             ? EarlierCheckpoints.carriedOver(described, draft.description())
             : draft.description();
     boolean mayBeWithdrawn =
-        described != null
-            && term.roster().hasLevel(6)
-            && requireNonNull(described.growth()).decisions() == before.decisions()
-            && requireNonNull(next.growth()).decisions() != before.decisions();
+        withdrawal.mayFollow(
+            requireNonNull(next.growth()).decisions(),
+            now.job(),
+            before,
+            described != null && term.roster().hasLevel(6));
     call(
-        () -> ArchiveOwnership.write(store(), found, next, mayBeWithdrawn),
+        () ->
+            ArchiveOwnership.write(
+                store(),
+                found,
+                mayBeWithdrawn && takesOwnershipRecords(now.job().spec())
+                    ? TentativeChange.marked(next, before.decisions())
+                    : TentativeChange.kept(next),
+                before.decisions()),
         written -> {
           hold(written);
           register(next, served, () -> note(noteOf(draft, now, before, before.serial() + 1)));
@@ -505,7 +522,7 @@ public final class Archiver {
     JobSpec spec = job.record().spec();
     StoreCall.run(
         scope,
-        () -> term.context().loader().cutsOf(spec.source()) != null,
+        () -> takesOwnershipRecords(spec),
         takesOwnershipRecords -> {
           if (!takesOwnershipRecords) {
             withdrawal.giveUp();
@@ -521,6 +538,10 @@ public final class Archiver {
               });
         },
         this::giveUp);
+  }
+
+  private boolean takesOwnershipRecords(JobSpec spec) throws IOException {
+    return term.context().loader().cutsOf(spec.source()) != null;
   }
 
   private void withdraw(Export standing, JobRecord confirmed) {
@@ -553,6 +574,10 @@ public final class Archiver {
     return "the change is withdrawn, and no batch has run with it: " + storeRefusal();
   }
 
+  private boolean isMarked() {
+    return held != null && TentativeChange.isInDoubt(held.description());
+  }
+
   /** Whether the job's batches or a sink's first rows wait for it. */
   private static boolean isAwaited(Export draft, Export described) {
     return draft.jobId() != described.jobId()
@@ -572,7 +597,7 @@ public final class Archiver {
 
   private Archived noteOf(Drafter.Draft draft, JobAtRoundStart now, Archived before, long serial) {
     JobAtRoundStart asOf = draft.asOf();
-    if (asOf != null && asOf.atMs() == now.atMs() && !now.job().state().isActive()) {
+    if (asOf != null && asOf.atMs() == now.atMs() && !now.job().state().isActive() && !isMarked()) {
       restsAs = now.job();
     }
     Growth growth = requireNonNull(draft.description().growth());
@@ -646,14 +671,24 @@ public final class Archiver {
     } else if (held != null && held.description() != null) {
       ownershipRecords.archiveHas(now, requireNonNull(held.description().growth()));
     }
+    unmarking.forEach(Unconfirmed::confirm);
+    unmarking.clear();
     if (changesFreely(now) || (noted != null && noted.hasDecisionsOf(now))) {
-      unconfirmed.forEach(each -> each.done().complete(each.fromBatch()));
+      unconfirmed.forEach(isMarked() ? this::confirmOnceUnmarked : Unconfirmed::confirm);
+      unconfirmed.clear();
     } else if (lostTo != null) {
       var lost = new IllegalArgumentException("the change is not confirmed, as " + lostTo);
       unconfirmed.forEach(each -> each.done().completeExceptionally(lost));
     }
     unconfirmed.removeIf(each -> each.done().isDone());
     pause = scope.after(hasNews ? 0 : ArchiveTuning.ROUND_MS, this::beginRound);
+  }
+
+  /** The job already runs with the change, so it is confirmed even if the store fails now. */
+  private void confirmOnceUnmarked(Unconfirmed change) {
+    unmarking.add(change);
+    hasNews = true;
+    scope.after(ArchiveTuning.HUNG_CALL_MS, change::confirm);
   }
 
   private String storeRefusal() {

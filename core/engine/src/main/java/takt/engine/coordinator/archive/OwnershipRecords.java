@@ -45,6 +45,22 @@ public final class OwnershipRecords {
             described);
   }
 
+  /**
+   * Whether this source's cuts would tell if the described job had withdrawn its last change. The
+   * job files a record there just before it begins one.
+   */
+  public static boolean knowOfLastChange(JobLoader loader, Endpoint source, Export described)
+      throws IOException {
+    JobLoader.InputCuts input = loader.cutsOf(source);
+    return input != null
+        && input
+            .cuts()
+            .readFrom(described.exportedAtMs() - ArchiveTuning.RECENT_OWNERSHIP_RECORDS_MS)
+            .ownershipRecords()
+            .stream()
+            .anyMatch(ownershipRecord -> ownershipRecord.job() == described.jobId());
+  }
+
   /** Why a description that ownership records {@link #outdate} gives no restored job. */
   public static String refusalOf(String address) {
     return "what was read of %s is stale, as a replica can be: since then, its job has been changed or another has taken over. Submit from the archive that the job writes, and let nobody change the job meanwhile. If that archive is lost, give another sink and no such --archive"

@@ -42,6 +42,27 @@ final class Withdrawal {
         : null;
   }
 
+  /**
+   * Says whether a description that is about to be written has a change that may be withdrawn, and
+   * so must be marked as a {@link takt.engine.job.TentativeChange}. If it has one that may not, the
+   * store can have that unmarked from now on, so it is never withdrawn.
+   *
+   * @param job as the description has it
+   * @param isPossible whether all nodes know of withdrawals
+   */
+  boolean mayFollow(long decisions, JobRecord job, Archived noted, boolean isPossible) {
+    if (decisions == noted.decisions()) {
+      return false;
+    }
+    if (!isPossible
+        || confirmed == null
+        || !noted.hasDecisionsOf(confirmed)
+        || !undoes(confirmed, job)) {
+      giveUp();
+    }
+    return confirmed != null;
+  }
+
   /** Whether only parameters and skips set the two records' decisions apart. */
   static boolean undoes(JobRecord confirmed, JobRecord job) {
     return job.upgrade() == null
