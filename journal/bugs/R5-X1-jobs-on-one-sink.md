@@ -52,6 +52,25 @@ Equal offsets pass, so a successor that never read a record bars no way back.
 
 A resume did not need the sink's brokers before, and should not fail with them. So it gives them 5 s, unless the cluster has another job with that topic's name: then they must answer.
 
-**Not covered.** A successor that an earlier release submitted, since such jobs could not say that they share. And one that is deleted or in another cluster, while the sink's brokers are silent.
+## Turns, read by the publishers
 
-**Tests.** `SinkTurnsTest`.
+The checks above run once, in one leader. That left three holes: a job of another cluster with long batches or held up, a resume with silent brokers, and a successor of an earlier release.
+One rule closes them: **a job has lost its turn at a claim, by a job on the same input, that its last submit or resume had not seen.** `Turns` works that out from the topic of claims alone, so all clusters agree. Each submit and resume notes how many records it had read, which makes its note a conditional write: of two that race, the first claim wins and the other is void.
+
+| option | verdict |
+| --- | --- |
+| A turn stays open until its job writes that it has left | Exact, but a cluster that is thrown away or a job of an earlier release never leaves. That refuses ordinary use. |
+| The newcomer bids, and a running job objects within 3 s | Every publisher polls, and every submit waits. |
+| Refuse each resume while the brokers are silent | The last release allowed it, and nearly all such resumes are sound. |
+| Publishers read the claims before each write | A round trip more for each batch, and the claims' broker could stop a sound job. |
+| Publishers read them only after a pause | Taken (`TurnWatch`). No submit passes beside a job that lists, so a job's own writes are its lease. |
+
+- The note has the job's interval and cluster. A job of another cluster counts as running for an interval and 3 s after its last sign. Within its own cluster the leader knows better, so deleting a job with long batches bars nothing.
+- A job of an earlier release left no note, and could not say that it shares. `Succession` tells from the list of batches whether the two ran side by side. If not, it has taken the place.
+- The resume of an exported job passed beside its successor, and the job then failed at its claim. The resume now reads that claim.
+- `delete` advised a resume, which a job that was taken over cannot follow. The leader may not ask the sink there, so the refusal names both ways.
+
+**What stays.** A held-up job on *other* input goes on beside the newcomer: no row is repeated or lost by that. A job that wakes between a newcomer's look and its claim is found by the lister's look a second later, since Kafka cannot make a write to one topic depend on another.
+Sinks with different topics in their addresses have different claims, so only submits and resumes compare those.
+
+**Tests.** `SinkTurnsTest`, `TurnWatchTest`.

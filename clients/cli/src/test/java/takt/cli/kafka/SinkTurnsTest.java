@@ -114,8 +114,17 @@ class SinkTurnsTest {
 
       assertThatThrownBy(() -> submit("near", "d-in", "d")).hasMessageContaining("job 'far'");
       KafkaCluster.takt("stop", there, "--name=far");
-      submit("near", "d-in", "d");
+      submit("near", "d-other", "d");
+      send("d-other", 5, 6);
+      cluster.consume("d", 6);
+      assertThatThrownBy(() -> KafkaCluster.takt("resume", there, "--name=far"))
+          .hasMessageContaining("running job 'near'");
       cancel("near");
+
+      KafkaCluster.takt(
+          "submit", there, "--name=slow", jar, source("j-in"), sink("j"), "--batch=8s");
+      cluster.consume("j._batches", 1);
+      assertThatThrownBy(() -> submit("hasty", "j-in", "j")).hasMessageContaining("job 'slow'");
     } finally {
       other.down();
     }
@@ -173,6 +182,22 @@ class SinkTurnsTest {
     takt("resume", "former");
     assertThat(cluster.consume("h", 15)).hasSize(15);
     cancel("former");
+  }
+
+  @Test
+  void anExportedJobIsNotResumedOnceItsSuccessorHasBegun() {
+    submit("elder", "k-in", "k");
+    send("k-in", 0, 5);
+    exportAfter("elder", 5);
+    goOn("elder", "k-in", "k");
+    send("k-in", 5, 10);
+    cluster.consume("k", 10);
+
+    assertThatThrownBy(() -> takt("resume", "elder"))
+        .hasMessageContaining("'after-elder', has taken over");
+    takt("stop", "after-elder");
+    takt("resume", "after-elder");
+    cancel("after-elder");
   }
 
   @Test

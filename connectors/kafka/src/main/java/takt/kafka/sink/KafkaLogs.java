@@ -37,6 +37,7 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
   private final List<SinkTopic> topics = new ArrayList<>();
   private final List<SinkTopic> topicOfLog = new ArrayList<>();
   private final SinkRisks risks;
+  private final TurnWatch turn;
 
   /** How the outputs' rows are written from a batch on. */
   private record Period(long fromBatch, List<OutputRows> outputs) {}
@@ -63,6 +64,7 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
     claimant = plan.producerId();
     WatchedJobs earlier = new WatchedJobs(pinned);
     risks = new SinkRisks(pinned, home);
+    turn = new TurnWatch(pinned, job.jobId());
     List<RowLimits> limits = RowLimits.of(pinned, plan);
     limits.forEach(each -> periods.add(new Period(each.fromBatch(), rowsOf(job, each))));
     List<Integer> lastLimits = limits.get(limits.size() - 1).maxBatchBytes();
@@ -198,6 +200,7 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
     if (lost != null) {
       return failedFuture(lost);
     }
+    turn.connect();
     CompletableFuture<Tip> tip = topicOfLog.get(log).find(log, known);
     if (log == topicOfLog.size() - 1) {
       // Whoever begins to list looks first, and so knows of unsafe settings before it writes.
@@ -248,8 +251,10 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
 
   @Override
   public List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs) {
+    SinkPartition reached = topicOfLog.get(appends.get(0).log()).partition(appends.get(0).log());
     if (appends.stream().anyMatch(append -> append.log() == topicOfLog.size() - 1)) {
       risks.watch();
+      turn.lookNowAndThen(reached);
     }
     LogException refusal = gap != null ? gap : risks.refusal();
     if (refusal != null) {
@@ -263,8 +268,22 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
       calls.computeIfAbsent(topic.link, link -> new ArrayList<>()).add(write.call());
       tips.add(unlessTakenOver(append.log(), write.tip()));
     }
-    calls.forEach(TopicLink::send);
+    long startNanos = System.nanoTime();
+    var unusedNote = tips.get(0).thenRun(() -> turn.wasActiveAt(startNanos));
+    var unused = turn.beforeWrite(reached).whenComplete((ours, failure) -> send(calls, failure));
     return tips;
+  }
+
+  private static void send(
+      Map<TopicLink, List<TopicLink.Call>> calls, @Nullable Throwable refusal) {
+    calls.forEach(
+        (link, its) -> {
+          if (refusal == null) {
+            link.send(its);
+          } else {
+            its.forEach(call -> call.answer.completeExceptionally(refusal));
+          }
+        });
   }
 
   @Override
@@ -336,6 +355,7 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
   public void close() {
     topics.forEach(SinkTopic::close);
     risks.close();
+    turn.close();
     Optional.ofNullable(restoredJobs).ifPresent(SuccessorWatch::close);
   }
 }

@@ -58,6 +58,13 @@ record PinnedSink(
     @Nullable List<AddedTopic> added) {
   private static final int VERSION = 5;
 
+  /**
+   * Lets a job fill topics that another fills too. There is no figure, since the request is
+   * otherwise refused. It is off because each record may then get two rows. Give it if the jobs'
+   * rows belong together. See journal/bugs/R5-X1-jobs-on-one-sink.md.
+   */
+  private static final String SHARED = "shared_topic";
+
   /** The schema that an output had while it had this many columns. */
   record EarlierSchema(String output, int columns, int id) {}
 
@@ -258,6 +265,10 @@ record PinnedSink(
     return withTopics(topics, all)
         .withLimits(
             limits == null ? null : limits.stream().map(each -> each.adding(bytes)).toList());
+  }
+
+  boolean isShared() {
+    return risks != null && risks.contains(SHARED);
   }
 
   Accepted acceptedOrNothing() {

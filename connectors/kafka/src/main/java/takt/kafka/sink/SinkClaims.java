@@ -49,13 +49,14 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
   static final String MAKE_IT =
       "If Takt may not create it, do so with one partition, and keep its records for good.";
 
-  /** How the keys of the two kinds of notes begin. */
+  /** How the keys of the notes begin. */
   static final String INPUT = "input";
 
+  static final String RETURN = "return";
   static final String ADDED = "added";
 
   /** Any of the topic's records. */
-  record Written(String key, byte[] value) {
+  record Written(String key, byte[] value, long timeMs) {
     <T extends Record> T as(Class<T> type) throws IOException {
       return Pins.read(new String(value, UTF_8), VERSION, type);
     }
@@ -101,8 +102,9 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
         .toList();
   }
 
-  void note(SinkHistory.Note note) throws IOException {
-    byte[] key = (INPUT + "/" + jobId).getBytes(UTF_8);
+  /** The kind is {@link #INPUT} or {@link #RETURN}. */
+  void note(String kind, Record note) throws IOException {
+    byte[] key = (kind + "/" + jobId).getBytes(UTF_8);
     byte[] value = Pins.write(VERSION, note).getBytes(UTF_8);
     try (TopicLink link = new TopicLink(pinned.connection(), pinned.claims(), 1)) {
       SinkPartition claims = new SinkPartition(link, pinned.claims(), 0);
@@ -117,14 +119,15 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
     }
   }
 
-  private static CompletableFuture<List<Written>> readAll(SinkPartition claims) {
+  static CompletableFuture<List<Written>> readAll(SinkPartition claims) {
     List<Written> all = new ArrayList<>();
     Consumer<RecordBatch> reader =
         batch ->
             batch.forEach(
                 record -> {
                   if (!batch.isControlBatch() && record.hasKey() && record.hasValue()) {
-                    all.add(new Written(Utils.utf8(record.key()), Utils.toArray(record.value())));
+                    byte[] value = Utils.toArray(record.value());
+                    all.add(new Written(Utils.utf8(record.key()), value, batch.maxTimestamp()));
                   }
                 });
     return claims
@@ -142,7 +145,10 @@ record SinkClaims(PinnedSink pinned, SinkHome home, long jobId) {
     try (Topics topics = new Topics(pinned.connection())) {
       home.requireAt(topics);
       prepare(topics, pinned.claims());
-
+      // A reconnect leaves no note, and the claim must not cost another job its turn.
+      if (pinned.isShared()) {
+        note(RETURN, new Turns.Return(0, true));
+      }
       String markers = topics.describe(pinned.markers()).map(t -> "" + t.topicId()).orElse("");
       return firstAfterAdding(key.apply(markers).getBytes(UTF_8), ours, Claim.class);
     } catch (KafkaFailure | IllegalArgumentException e) {

@@ -3,7 +3,6 @@ package takt.kafka.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,13 +31,6 @@ import takt.kafka.Topics;
  * they say otherwise.
  */
 public final class SinkHistory {
-  /**
-   * Lets a job fill topics that another fills too. There is no figure, since the request is
-   * otherwise refused. It is off because each record may then get two rows. Give it if the jobs'
-   * rows belong together. See journal/bugs/R5-X1-jobs-on-one-sink.md.
-   */
-  private static final String SHARED = "shared_topic";
-
   /** A running job lists a batch at least this often, unless its batches are longer. */
   private static final Duration QUIET = Duration.ofSeconds(3);
 
@@ -51,16 +43,44 @@ public final class SinkHistory {
    * @param base the topic in its sink's address
    * @param note null for a job of an earlier release
    * @param hasATopic whether its notes name one of this sink's topics
+   * @param activeMs when it last claimed the sink, or listed its last batch
    */
-  public record Filler(long id, String job, String base, @Nullable Note note, boolean hasATopic) {}
+  public record Filler(
+      long id,
+      String job,
+      String base,
+      @Nullable Note note,
+      boolean hasATopic,
+      boolean shares,
+      long activeMs) {}
 
-  /** What a submit leaves among the claims. It claims nothing. */
-  public record Note(List<String> inputs, List<String> topics, boolean shared) {}
+  /**
+   * What a submit leaves among the claims. It claims nothing.
+   *
+   * @param seen how many of the topic's records its checks had read
+   * @param cluster the id of the job's cluster
+   */
+  public record Note(
+      List<String> inputs,
+      List<String> topics,
+      boolean shared,
+      int seen,
+      long cluster,
+      long intervalMs) {
+    /** A job that has moved to a mirror has read both copies. */
+    Note then(Note later) {
+      List<String> all = Stream.concat(inputs.stream(), later.inputs.stream()).distinct().toList();
+      return new Note(all, later.topics, later.shared, later.seen, later.cluster, later.intervalMs);
+    }
+  }
 
-  /** The end of a list of batches. */
+  /** The end of a list of batches, or a claim. */
   private record Listed(long id, String job, long timeMs, long end) {}
 
   private final PinnedSink pinned;
+
+  /** This sink's, as {@link #fillers} has last read them. */
+  private List<SinkClaims.Written> seen = List.of();
 
   /** Does not block. */
   public SinkHistory(String sink) throws IOException {
@@ -79,7 +99,7 @@ public final class SinkHistory {
 
   /** Does not block. */
   public boolean isShared() {
-    return pinned.risks() != null && pinned.risks().contains(SHARED);
+    return pinned.isShared();
   }
 
   /**
@@ -109,8 +129,39 @@ public final class SinkHistory {
             .anyMatch(written -> List.of(written.key().split("/", -1)).contains("" + id));
   }
 
-  public void note(long id, List<String> inputs) throws IOException {
-    new SinkClaims(pinned, SinkHome.ANY, id).note(new Note(inputs, topics(), isShared()));
+  /** Gives a new job its {@linkplain Turns turn}, after the jobs that {@link #fillers} gave. */
+  public void note(long id, List<String> inputs, long cluster, long intervalMs) throws IOException {
+    Note note = new Note(inputs, topics(), isShared(), seen.size(), cluster, intervalMs);
+    new SinkClaims(pinned, SinkHome.ANY, id).note(SinkClaims.INPUT, note);
+  }
+
+  /** Likewise for a job that is resumed. It writes only if another job has claimed the sink. */
+  public void noteReturn(long id) throws IOException {
+    Turns turns = new Turns(seen);
+    if (turns.all().stream().anyMatch(turn -> turn.id() != id)) {
+      var note = new Turns.Return(seen.size(), isShared());
+      new SinkClaims(pinned, SinkHome.ANY, id).note(SinkClaims.RETURN, note);
+    }
+  }
+
+  /** The name of the job that has first claimed this sink from a batch, under this id. */
+  public Optional<String> claimantOf(long id, long batch) throws IOException {
+    try (Topics topics = new Topics(pinned.connection())) {
+      String markersId = topics.describe(pinned.markers()).map(t -> "" + t.topicId()).orElse("");
+      return new Turns(seen)
+          .all().stream()
+              .filter(turn -> turn.id() == id && turn.batch() == batch)
+              .filter(turn -> turn.markersId().equals(markersId))
+              .map(Turns.Turn::job)
+              .findFirst();
+    }
+  }
+
+  /** When the other has filled the sink that both have. */
+  public Succession successionOf(Filler own, Filler other) throws IOException {
+    return own.base().equals(other.base())
+        ? Succession.of(pinned.connection(), own.base() + "._batches", own.id(), other.id())
+        : Succession.UNKNOWN;
   }
 
   /**
@@ -123,10 +174,10 @@ public final class SinkHistory {
     bases.add(base().replaceFirst("\\.[^.]*$", ""));
     List<Filler> all = new ArrayList<>();
     try (Topics topics = new Topics(pinned.connection())) {
-      Set<String> seen = topics.names();
+      Set<String> names = topics.names();
       for (String base : bases) {
-        if (seen.contains(base + "._batches") && (base.equals(base()) || mayRead(topics, base))) {
-          all.addAll(fillersOf(topics, base, seen.contains(base + "._claims")));
+        if (names.contains(base + "._batches") && (base.equals(base()) || mayRead(topics, base))) {
+          all.addAll(fillersOf(topics, base, names.contains(base + "._claims")));
         }
       }
     }
@@ -139,21 +190,33 @@ public final class SinkHistory {
         && (!topics.exists(base + "._claims") || topics.lacking(base + "._claims", read).isEmpty());
   }
 
-  /** Whether a job has just listed a batch in the filler's sink, and soon lists another. */
+  /** Whether a job was just active in the filler's sink, and soon lists a batch. */
   public boolean isAtWork(Filler filler) throws IOException {
-    Listed last = lastListed(filler.base()).filter(its -> its.id() == filler.id()).orElse(null);
-    if (last == null) {
+    long endNanos = System.nanoTime() + QUIET.minusMillis(ageMs(filler)).toNanos();
+    if (ageMs(filler) >= QUIET.toMillis()) {
       return false;
     }
-    long ageMs = Math.max(0, System.currentTimeMillis() - last.timeMs());
-    long endNanos = System.nanoTime() + QUIET.minusMillis(ageMs).toNanos();
-    while (endOf(filler.base() + "._batches") == last.end()) {
+    long end = endOf(filler.base() + "._batches");
+    while (lastListed(filler.base())
+        .filter(last -> last.id() == filler.id() && last.end() > end)
+        .isEmpty()) {
       if (System.nanoTime() - endNanos >= 0) {
         return false;
       }
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
     }
     return true;
+  }
+
+  /** How long a job with long batches may yet be silent though it runs. Does not block. */
+  public static Duration mayBeSilentFor(Filler filler) {
+    long intervalMs = filler.note() == null ? 0 : filler.note().intervalMs();
+    long leftMs = intervalMs + QUIET.toMillis() - ageMs(filler);
+    return Duration.ofMillis(2 * intervalMs <= QUIET.toMillis() ? 0 : Math.max(0, leftMs));
+  }
+
+  private static long ageMs(Filler filler) {
+    return Math.max(0, System.currentTimeMillis() - filler.activeMs());
   }
 
   /** The batch after the last that it has listed, or 0 if the list no longer has that. */
@@ -177,51 +240,44 @@ public final class SinkHistory {
   /** A job claims whenever it begins after a stop, and the last marker covers any other start. */
   private List<Filler> fillersOf(Topics topics, String base, boolean hasClaims) throws IOException {
     String markersId = "" + KafkaSink.describe(topics, base + "._batches").topicId();
-    List<Map.Entry<Long, String>> turns = new ArrayList<>();
-    Map<Long, Note> notes = new HashMap<>();
-    Set<Long> withATopic = new HashSet<>();
-    for (SinkClaims.Written written :
-        hasClaims
-            ? SinkClaims.readAll(pinned.connection(), base + "._claims")
-            : List.<SinkClaims.Written>of()) {
-      String[] key = written.key().split("/", -1);
-      if (key.length == 3 && isId(key[0]) && key[2].equals(markersId)) {
-        turns.add(Map.entry(Long.parseLong(key[0]), written.as(SinkClaims.Claim.class).job()));
-      } else if (key.length == 2 && key[0].equals(SinkClaims.INPUT) && isId(key[1])) {
-        Note note = notes.merge(Long.parseLong(key[1]), written.as(Note.class), SinkHistory::both);
-        if (!Collections.disjoint(note.topics(), topics())) {
-          withATopic.add(Long.parseLong(key[1]));
-        }
-      } else if (key.length == 4
-          && key[0].equals(SinkClaims.ADDED)
-          && isId(key[1])
-          && topics().contains(key[2])) {
-        withATopic.add(Long.parseLong(key[1]));
+    List<SinkClaims.Written> records =
+        hasClaims ? SinkClaims.readAll(pinned.connection(), base + "._claims") : List.of();
+    seen = base.equals(base()) ? records : seen;
+    Turns turns = new Turns(records);
+    List<Listed> signs = new ArrayList<>();
+    turns.all().stream()
+        .filter(turn -> turn.markersId().equals(markersId))
+        .forEach(turn -> signs.add(new Listed(turn.id(), turn.job(), turn.timeMs(), 0)));
+    lastListed(base).ifPresent(signs::add);
+    Map<Long, Long> activeMs = new HashMap<>();
+    signs.forEach(sign -> activeMs.merge(sign.id(), sign.timeMs(), Math::max));
+    Collections.reverse(signs);
+    Set<Long> met = new HashSet<>();
+    List<Filler> fillers = new ArrayList<>();
+    for (Listed sign : signs) {
+      long id = sign.id();
+      if (met.add(id)) {
+        boolean hasATopic = base.equals(base()) || namesATopic(records, id);
+        long lastMs = activeMs.getOrDefault(id, 0L);
+        fillers.add(
+            new Filler(
+                id, sign.job(), base, turns.noteOf(id), hasATopic, turns.shares(id), lastMs));
       }
     }
-    lastListed(base).ifPresent(last -> turns.add(Map.entry(last.id(), last.job())));
-    Collections.reverse(turns);
-    Set<Long> met = new HashSet<>();
-    return turns.stream()
-        .filter(turn -> met.add(turn.getKey()))
-        .map(
-            turn -> {
-              long id = turn.getKey();
-              boolean hasATopic = base.equals(base()) || withATopic.contains(id);
-              return new Filler(id, turn.getValue(), base, notes.get(id), hasATopic);
-            })
-        .toList();
+    return fillers;
   }
 
-  /** A job that has moved to a mirror has read both copies. */
-  private static Note both(Note earlier, Note later) {
-    List<String> inputs =
-        Stream.concat(earlier.inputs().stream(), later.inputs().stream()).distinct().toList();
-    return new Note(inputs, later.topics(), later.shared());
-  }
-
-  private static boolean isId(String text) {
-    return text.matches("\\d{1,19}") && new BigInteger(text).bitLength() < Long.SIZE;
+  private boolean namesATopic(List<SinkClaims.Written> records, long id) throws IOException {
+    for (SinkClaims.Written written : records) {
+      String key = written.key();
+      if (key.equals(SinkClaims.INPUT + "/" + id)
+          ? !Collections.disjoint(written.as(Note.class).topics(), topics())
+          : topics().stream()
+              .anyMatch(topic -> key.startsWith(SinkClaims.ADDED + "/" + id + "/" + topic + "/"))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Optional<Listed> lastListed(String base) throws IOException {
@@ -238,7 +294,7 @@ public final class SinkHistory {
     for (var record : batch) {
       for (Header header : record.headers()) {
         String id = header.value() == null ? "" : new String(header.value(), UTF_8);
-        if (header.key().equals(Marker.JOB_ID) && isId(id) && record.hasValue()) {
+        if (header.key().equals(Marker.JOB_ID) && Turns.isId(id) && record.hasValue()) {
           try {
             String job = Marker.decode(Utils.toArray(record.value())).job();
             return Optional.of(

@@ -23,7 +23,7 @@ class SinkHistoryTest {
             "127.0.0.1:" + SharedBroker.freePorts(1)[0], Map.of("default.api.timeout.ms", "2000"));
     SinkHistory theirs = new SinkHistory(PinnedSink.read(pinned).with(down, null).write());
     SinkHistory ours = new SinkHistory(pinned);
-    ours.note(8, List.of("input"));
+    ours.note(8, List.of("input"), 1, 100);
 
     assertThat(ours.hasTheBrokersOf(theirs, 9)).isFalse();
     assertThatThrownBy(() -> ours.hasTheBrokersOf(theirs, 8)).isInstanceOf(IOException.class);
@@ -32,11 +32,11 @@ class SinkHistoryTest {
   @Test
   void aNoteHasTheBytesThatItsFormatGives() throws IOException {
     String pinned = new KafkaSinkProvider().pin(SharedBroker.address(topic, ""), OpenSink.JOB);
-    new SinkHistory(pinned).note(8, List.of("kafka:id"));
+    new SinkHistory(pinned).note(8, List.of("kafka:id"), 5, 100);
 
     assertThat(SharedBroker.values(topic + "._claims"))
         .containsExactly(
-            "{\"version\":1,\"inputs\":[\"kafka:id\"],\"topics\":[\"%1$s\",\"%1$s.rejects\"],\"shared\":false}"
+            "{\"version\":1,\"inputs\":[\"kafka:id\"],\"topics\":[\"%1$s\",\"%1$s.rejects\"],\"shared\":false,\"seen\":0,\"cluster\":5,\"interval_ms\":100}"
                 .formatted(topic));
   }
 
@@ -48,7 +48,9 @@ class SinkHistoryTest {
       sink.claimFrom(0);
 
       assertThat(history.fillers())
-          .containsExactly(new SinkHistory.Filler(OpenSink.JOB.jobId(), "job", topic, null, true));
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("activeMs")
+          .containsExactly(
+              new SinkHistory.Filler(OpenSink.JOB.jobId(), "job", topic, null, true, false, 0));
     }
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
+import takt.base.ClusterId;
 
 /**
  * Knows the sinks that several jobs can fill without the sink noticing, which are Kafka's topics.
@@ -69,11 +70,14 @@ public interface SinkTopics {
    * unless it begins where their last job on the same input ended. Then notes the job's input in
    * the sinks, for those that come after it. Blocks.
    */
-  default void takeTurn(Newcomer job, List<Neighbour> neighbours) throws IOException {}
+  default void takeTurn(ClusterId here, Newcomer job, List<Neighbour> neighbours)
+      throws IOException {}
 
   /**
-   * Refuses a resume if another job has since filled the job's topics from the same input, unless
+   * Refuses a resume if a job of another cluster is filling the job's topics, or one from its
+   * export has gone on there. Likewise if another has since filled them from the same input, unless
    * that one ended where this one goes on. Blocks.
    */
-  default void requireOwnPlace(Neighbour resumed, List<Neighbour> neighbours) throws IOException {}
+  default void requireOwnPlace(ClusterId here, Neighbour resumed, List<Neighbour> neighbours)
+      throws IOException {}
 }

@@ -64,6 +64,10 @@ public final class Identity {
     return id.isKnown();
   }
 
+  public ClusterId id() {
+    return id;
+  }
+
   /** The condition that keeps a write out of a metastore that was replaced under this node. */
   public Metastore.Change stillThisCluster() {
     return new Metastore.Exists(MetastorePaths.cluster(id));

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import takt.api.connector.Position;
+import takt.base.ClusterId;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
@@ -46,10 +47,11 @@ final class KafkaSinkTopics implements SinkTopics {
   }
 
   @Override
-  public void takeTurn(Newcomer job, List<Neighbour> neighbours) throws IOException {
+  public void takeTurn(ClusterId here, Newcomer job, List<Neighbour> neighbours)
+      throws IOException {
     List<SinkTurn> turns = new ArrayList<>();
     for (Endpoint.Member sink : job.spec().sink().partsOf(KafkaAddress.SCHEME)) {
-      turns.add(new SinkTurn(job, sink, historyOf(sink), neighbours));
+      turns.add(new SinkTurn(here, job, sink, historyOf(sink), neighbours));
     }
     for (SinkTurn turn : turns) {
       turn.check();
@@ -60,12 +62,14 @@ final class KafkaSinkTopics implements SinkTopics {
   }
 
   @Override
-  public void requireOwnPlace(Neighbour resumed, List<Neighbour> neighbours) throws IOException {
+  public void requireOwnPlace(ClusterId here, Neighbour resumed, List<Neighbour> neighbours)
+      throws IOException {
     JobRecord job = resumed.job();
     List<Position> cuts = requireNonNullElse(resumed.cuts(), List.of());
     var returning = new Newcomer(job.spec(), job.traits(), null, cuts, false);
     for (Endpoint.Member sink : job.spec().sink().partsOf(KafkaAddress.SCHEME)) {
-      new SinkTurn(returning, sink, historyOf(sink), neighbours).checkResume();
+      new SinkTurn(here, returning, sink, historyOf(sink), neighbours)
+          .resumeAt(resumed.nextBatch());
     }
   }
 

@@ -3,11 +3,15 @@ package takt.server.job;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.base.ClusterId;
+import takt.engine.job.Archiving;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.ExportedSinks;
@@ -19,6 +23,7 @@ import takt.engine.job.SinkTopics.Newcomer;
 import takt.kafka.KafkaAddress;
 import takt.kafka.sink.SinkHistory;
 import takt.kafka.sink.SinkHistory.Filler;
+import takt.kafka.sink.Succession;
 import takt.runtime.OutputSchema;
 
 /**
@@ -26,7 +31,11 @@ import takt.runtime.OutputSchema;
  * that it descends from, and this all others. Blocks.
  */
 record SinkTurn(
-    Newcomer job, Endpoint.Member sink, SinkHistory history, List<Neighbour> neighbours) {
+    ClusterId here,
+    Newcomer job,
+    Endpoint.Member sink,
+    SinkHistory history,
+    List<Neighbour> neighbours) {
 
   void check() throws IOException {
     if (history.isShared()) {
@@ -34,10 +43,8 @@ record SinkTurn(
     }
     List<Filler> fillers = fillers();
     for (Filler filler : fillers) {
-      if (!isOwn(filler) && history.isAtWork(filler)) {
-        throw new IllegalArgumentException(
-            "the running job '%s' of another cluster fills %s, which would get the rows of both jobs. Stop that job first, or use another topic. To share it, add %s to the sink's address"
-                .formatted(filler.job(), sink.label(), SinkTopics.SHARED));
+      if (!isOwn(filler)) {
+        requireAtRest(filler);
       }
     }
     if (job.from() == null) {
@@ -54,26 +61,74 @@ record SinkTurn(
     }
   }
 
-  /**
-   * A job that has written nothing has no place to lose. One of an earlier release may have shared
-   * the topic without saying so, and takes none.
-   */
-  void checkResume() throws IOException {
-    List<Filler> fillers = history.isShared() ? List.of() : fillers();
-    if (fillers.stream().noneMatch(this::isOwn)) {
-      return;
-    }
-    for (Filler later : fillers.stream().takeWhile(one -> !isOwn(one)).toList()) {
-      if (later.note() != null
-          && !shares(later)
-          && mayHaveTheInput(later)
-          && !doubtAbout(later).isEmpty()) {
-        throw new IllegalArgumentException(
-            ("job '%s' has taken this job's place in %s, on the same input, so a resume could repeat its rows."
-                    + " Go on with that job, or submit this job's export with another sink."
-                    + " To have the rows of both, give 'takt reconnect' the sink's address with %s")
-                .formatted(later.job(), sink.label(), SinkTopics.SHARED));
+  void resumeAt(long nextBatch) throws IOException {
+    List<Filler> fillers = fillers();
+    requireNoSuccessor(nextBatch);
+    if (!history.isShared()) {
+      Filler own = fillers.stream().filter(this::isOwn).findFirst().orElse(null);
+      for (Filler later : fillers.stream().takeWhile(one -> !isOwn(one)).toList()) {
+        if (!shares(later) && !hasRunBeside(own, later)) {
+          requireAtRest(later);
+          requireOwnPlace(own, nextBatch, later);
+        }
       }
+    }
+    history.noteReturn(id());
+  }
+
+  private void requireAtRest(Filler other) throws IOException {
+    String way =
+        " Stop that job first, or use another topic. To share it, add %s to the sink's address"
+            .formatted(SinkTopics.SHARED);
+    if (history.isAtWork(other)) {
+      throw new IllegalArgumentException(
+          "the running job '%s' of another cluster fills %s, which would get the rows of both jobs.%s"
+              .formatted(other.job(), sink.label(), way));
+    }
+    SinkHistory.Note note = other.note();
+    Duration doubt = SinkHistory.mayBeSilentFor(other);
+    if (note != null && note.cluster() != here.bits() && !doubt.isZero()) {
+      throw new IllegalArgumentException(
+          "job '%s' of another cluster fills %s in batches of %d ms, and may be running. If it is not, try again in %d s.%s"
+              .formatted(other.job(), sink.label(), note.intervalMs(), doubt.toSeconds() + 1, way));
+    }
+  }
+
+  /** A restored job has the claims of its original, whatever its name. */
+  private void requireNoSuccessor(long nextBatch) throws IOException {
+    Archiving archiving = job.spec().archiving();
+    String name = Endpoint.partName(job.spec().name(), sink.name());
+    String claimant =
+        archiving != null && archiving.generation() > 0
+            ? name
+            : history.claimantOf(id(), nextBatch).orElse(name);
+    if (!claimant.equals(name)) {
+      throw new IllegalArgumentException(
+          ("another job, '%s', has taken over %s from batch %d, by the same export. Go on with that job,"
+                  + " or submit this job's export with another sink. If that job is gone and has"
+                  + " published nothing, delete the topic '%s._claims' and resume this one")
+              .formatted(claimant, sink.label(), nextBatch, history.base()));
+    }
+  }
+
+  /** Jobs of an earlier release could not say that they share a topic. */
+  private boolean hasRunBeside(@Nullable Filler own, Filler other) throws IOException {
+    return other.note() == null
+        && (recordsOf(other).anyMatch(one -> one.job().state().isActive())
+            || (own != null && history.successionOf(own, other) == Succession.BESIDE_OR_BEFORE));
+  }
+
+  /** A job that has written nothing has no place to lose. */
+  private void requireOwnPlace(@Nullable Filler own, long nextBatch, Filler later)
+      throws IOException {
+    if (own != null
+        && mayHaveTheInput(later)
+        && (!doubtAbout(later).isEmpty() || history.nextBatchOf(own) < nextBatch)) {
+      throw new IllegalArgumentException(
+          ("job '%s' has taken this job's place in %s, on the same input, so a resume could repeat its rows."
+                  + " Go on with that job, or submit this job's export with another sink."
+                  + " To have the rows of both, give 'takt reconnect' the sink's address with %s")
+              .formatted(later.job(), sink.label(), SinkTopics.SHARED));
     }
   }
 
@@ -82,7 +137,12 @@ record SinkTurn(
   }
 
   void note() throws IOException {
-    history.note(SinkRoute.idOf(job.spec().firstId(), sink.name()), List.copyOf(start().inputs()));
+    long intervalMs = job.traits().paced() ? job.spec().settings().intervalMs() : 0;
+    history.note(id(), List.copyOf(start().inputs()), here.bits(), intervalMs);
+  }
+
+  private long id() {
+    return SinkRoute.idOf(job.spec().firstId(), sink.name());
   }
 
   private void requireSeam(Filler last) throws IOException {
@@ -134,8 +194,7 @@ record SinkTurn(
 
   /** A job that shares the topic has no place there that another could take. */
   private boolean shares(Filler filler) {
-    return (filler.note() != null && filler.note().shared())
-        || sinksOf(filler).anyMatch(SinkHistory::isShared);
+    return filler.shares() || sinksOf(filler).anyMatch(SinkHistory::isShared);
   }
 
   private boolean fillsATopic(Filler filler) {

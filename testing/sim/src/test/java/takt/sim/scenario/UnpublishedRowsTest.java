@@ -26,7 +26,8 @@ class UnpublishedRowsTest {
     cancelWithoutTheSink(STEADY, 30, 60);
 
     assertThat(delete())
-        .hasMessageMatching(".*not known to have batches [23]. to %d\\..*".formatted(committed()));
+        .hasMessageMatching(".*not known to have batches [23]. to %d\\..*".formatted(committed()))
+        .hasMessageContaining("has taken the sink over");
     assertThat(trial.cluster().job(name())).isNotNull();
     assertThat(delete(DeleteOption.DROP_UNPUBLISHED)).isNull();
     assertThat(trial.cluster().job(name())).isNull();

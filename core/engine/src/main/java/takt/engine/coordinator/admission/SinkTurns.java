@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import takt.base.ClusterId;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
@@ -35,6 +36,7 @@ public final class SinkTurns {
 
   private final LeaderTerm term;
   private final SinkTopics topics;
+  private final ClusterId here;
   private final Consumer<IllegalArgumentException> refused;
 
   /** Those that have turned out to be on other brokers. */
@@ -44,6 +46,7 @@ public final class SinkTurns {
     this.term = term;
     this.refused = refused;
     topics = term.context().loader().sinkTopics();
+    here = term.context().identity().id();
   }
 
   /** When it calls back, no other job fills the topics. */
@@ -59,7 +62,7 @@ public final class SinkTurns {
             UserCodeCall.run(
                 term,
                 () -> {
-                  topics.takeTurn(job, neighbours);
+                  topics.takeTurn(here, job, neighbours);
                   return true;
                 },
                 () -> null,
@@ -93,7 +96,10 @@ public final class SinkTurns {
     alone.accept(() -> readNeighbours(job.spec(), true, checkPlace));
   }
 
-  /** Silent brokers hold the resume up only if the cluster has another job with such a topic. */
+  /**
+   * Silent brokers hold the resume up only if the cluster has another job with such a topic.
+   * Otherwise the job fails before its first row if it turns out to have lost its place.
+   */
   private void requireOwnPlace(Neighbour own, List<Neighbour> others, Runnable passed) {
     Scope asking = term.scope().child();
     Consumer<Runnable> end =
@@ -110,7 +116,7 @@ public final class SinkTurns {
         term,
         () -> {
           try {
-            topics.requireOwnPlace(own, others);
+            topics.requireOwnPlace(here, own, others);
           } catch (IOException e) {
             if (!others.isEmpty()) {
               throw new IllegalArgumentException(

@@ -135,7 +135,12 @@ final class UnpublishedRows {
   private String sentence() {
     return ("job %s is kept, since it has committed rows that would be lost: %s."
             + " Resume it and stop it, which publishes them, or take them with 'takt read'."
-            + " To delete them too, add --drop-unpublished")
-        .formatted(job.spec().name(), String.join(", and ", gaps));
+            + " To delete them too, add --drop-unpublished."
+            + " That is also the way if a job from its %s has taken the sink over:"
+            + " this one then cannot publish, and that one makes those batches again")
+        .formatted(
+            job.spec().name(),
+            String.join(", and ", gaps),
+            job.spec().archiving() == null ? "export" : "archive or export");
   }
 }
