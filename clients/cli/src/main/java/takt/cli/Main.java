@@ -22,8 +22,10 @@ import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 import takt.cli.cluster.ClusterCommand;
 import takt.cli.cluster.NodeCommand;
+import takt.cli.jobs.CompareCommand;
 import takt.cli.jobs.ExplainCommand;
 import takt.cli.jobs.ExportCommand;
+import takt.cli.jobs.PromoteCommand;
 import takt.cli.jobs.ReadCommand;
 import takt.cli.jobs.ReconnectCommand;
 import takt.cli.jobs.ReplayCommand;
@@ -72,6 +74,8 @@ public final class Main implements Subcommand.Root {
           Steering.Stop.class,
           Steering.Resume.class,
           Steering.Upgrade.class,
+          CompareCommand.class,
+          PromoteCommand.class,
           RollbackCommand.class,
           Steering.Delete.class,
           SetCommand.class,

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import takt.base.DamagedException;
 import takt.engine.job.Export;
 import takt.engine.job.FirstValues;
 import takt.engine.job.Settings;
+import takt.engine.job.SinkRoute;
 import takt.engine.job.Submission;
+import takt.runtime.Drops;
 
 /** The bodies of the HTTP API, which docs/http-api.md describes. What is null has a default. */
 public final class Api {
@@ -34,6 +37,7 @@ public final class Api {
    * @param fromArchive where that was read, if it describes an archive
    * @param parameters their first values, each as a string of JSON
    * @param parameterFiles likewise, for file parameters
+   * @param shadowOf the name of a live job
    */
   public record Submit(
       @Nullable String name,
@@ -59,7 +63,8 @@ public final class Api {
       @Nullable String fromArchive,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean originalStopped,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, String> parameters,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, byte[]> parameterFiles) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, byte[]> parameterFiles,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String shadowOf) {
 
     static Submit of(Submission submission, String token) {
       Settings settings = submission.settings();
@@ -87,7 +92,8 @@ public final class Api {
           submission.fromArchive(),
           submission.originalStopped() ? true : null,
           submission.values().json(),
-          submission.values().files());
+          submission.values().files(),
+          submission.shadowOf());
     }
 
     public Submission toSubmission() {
@@ -117,7 +123,8 @@ public final class Api {
           requireNonNullElse(fromArchive, ""),
           requireNonNullElse(originalStopped, false),
           new FirstValues(
-              checked("parameters", parameters), checked("parameter_files", parameterFiles)));
+              checked("parameters", parameters), checked("parameter_files", parameterFiles)),
+          requireNonNullElse(shadowOf, ""));
     }
 
     private static Export export(byte[] bytes) {
@@ -138,6 +145,27 @@ public final class Api {
   /** Gives a job other code. */
   public record Upgrade(
       @Nullable String job, @Nullable Map<String, String> options, byte @Nullable [] jar) {}
+
+  /**
+   * Promotes a shadow.
+   *
+   * @param drop the states, outputs, parameters and skips that only the live job has, and is to
+   *     lose
+   * @param store the new outputs that are to stay out of the live job's sink
+   */
+  public record Promote(@Nullable List<String> drop, @Nullable List<String> store) {
+    /** As an upgrade takes them. */
+    public Map<String, String> options() {
+      Map<String, String> options = new TreeMap<>();
+      if (drop != null && !drop.isEmpty()) {
+        options.put(Drops.OPTION, String.join(",", drop));
+      }
+      if (store != null && !store.isEmpty()) {
+        options.put(SinkRoute.STORED_OPTION, String.join(",", store));
+      }
+      return options;
+    }
+  }
 
   /** The value of a file parameter. */
   public record ParameterFile(byte @Nullable [] file) {}

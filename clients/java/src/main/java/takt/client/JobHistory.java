@@ -330,7 +330,7 @@ public final class JobHistory implements AutoCloseable {
           if (misses[0] >= MISSES_UNTIL_LOST) {
             replace(block, now, misses[0] == MISSES_UNTIL_LOST);
           }
-          return now.keepsLayer(block.batch());
+          return now.keepsLayer(job.spec().layerOf(block));
         });
   }
 

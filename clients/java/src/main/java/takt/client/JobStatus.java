@@ -35,6 +35,8 @@ import takt.runtime.Programs;
  *     behind the watermark from a source that feeds timers
  * @param counters the job's own; one with a label is called {@code NAME.LABEL}
  * @param archive null if the job has none
+ * @param shadow null unless the job is one
+ * @param promoted the last shadow whose code and state the job has taken; null if there is none
  */
 public record JobStatus(
     String name,
@@ -65,7 +67,18 @@ public record JobStatus(
     Map<String, Long> counters,
     long submittedAtMs,
     List<Parameter> parameters,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Archive archive) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Archive archive,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shadow shadow,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Promoted promoted) {
+  /**
+   * What a shadow follows.
+   *
+   * @param joinedAtBatch its first that has the live job's own parameters; earlier ones are history
+   */
+  public record Shadow(String of, long joinedAtBatch) {}
+
+  /** A shadow whose code the job has run from a batch on, as one of its revisions. */
+  public record Promoted(String shadow, long fromBatch, int revision) {}
 
   /**
    * How a job's archive stands.
@@ -130,7 +143,14 @@ public record JobStatus(
         Parameter.notDropped(job.parameters()).stream()
             .map(p -> new Parameter(p.name(), p.json(), Math.max(0, p.fromBatch() - zero)))
             .toList(),
-        archived.map(its -> Archive.of(job, head, its)).orElse(null));
+        archived.map(its -> Archive.of(job, head, its)).orElse(null),
+        Optional.ofNullable(job.spec().shadowOf())
+            .map(its -> new Shadow(its.liveName(), its.joinsAt()))
+            .orElse(null),
+        job.spec().promotions().stream()
+            .reduce((earlier, later) -> later)
+            .map(its -> new Promoted(its.shadowName(), its.afterBatch() + 1, its.revision()))
+            .orElse(null));
   }
 
   /** It rises only once the archive has the code, since users take that for the upgrade's end. */

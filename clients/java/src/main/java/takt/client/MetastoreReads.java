@@ -14,6 +14,7 @@ import takt.base.StoredFormat;
 import takt.base.World;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
+import takt.engine.job.Shadowing;
 import takt.engine.job.Submission;
 import takt.engine.log.Archived;
 import takt.engine.log.Head;
@@ -107,6 +108,14 @@ public final class MetastoreReads {
   /** Like {@link #latestJob}, but a missing job is a {@link NotFoundException}. */
   public JobRecord jobOrThrow(String name) {
     return latestJob(name).orElseThrow(() -> unknown(name));
+  }
+
+  /** The job that a shadow follows, as it is now. */
+  public JobRecord liveJobOf(JobRecord shadow) {
+    Shadowing shadowOf = Shadowing.of(shadow.spec());
+    return latestJob(shadowOf.liveName())
+        .filter(live -> live.id() == shadowOf.liveId())
+        .orElseThrow(() -> new NotFoundException(shadowOf.orphaned()));
   }
 
   public Head head(JobRecord job) {

@@ -399,6 +399,31 @@ public final class TaktClient implements AutoCloseable {
     return job;
   }
 
+  /**
+   * Has a shadow's live job go on with the shadow's code and state, and gives the first batch of
+   * that code. It returns once the live job's archive has them too. After a refusal both jobs run
+   * on.
+   */
+  public long promote(String shadow, Api.Promote how) {
+    JobRecord job = catalog.jobOrThrow(shadow);
+    JobRecord before = catalog.liveJobOf(job);
+    String answer =
+        requests.send("POST", jobPath(shadow) + "/promote", Json.text(how), about(job, ""));
+    UpgradeWait wait = UpgradeWait.ofPromotion(catalog, latest(before), job);
+    await(before, now -> wait.stageOf(now) != UpgradeWait.Stage.UNDER_WAY, now -> {});
+    return LeaderLink.parse(answer, Api.Applied.class).fromBatch();
+  }
+
+  /** Compares a shadow's rows with its live job's. Needs no coordinator. */
+  public Comparison compare(String shadow, Comparison.Request request) {
+    return compare(shadow, request, Room.UNBOUNDED);
+  }
+
+  /** The same, within a room. */
+  public Comparison compare(String shadow, Comparison.Request request, Room room) {
+    return new Comparer(this, catalog.jobOrThrow(shadow), request, room).run();
+  }
+
   /** What a job from this job's export must keep of its sources and sinks. */
   Export.Connectors connectorFacts(JobRecord job) {
     String path = jobPath(job.spec().name()) + "/connector-facts";

@@ -22,6 +22,12 @@ public record UpgradeWait(MetastoreReads catalog, JobRecord before, long revisio
     AWAITS_RESUME
   }
 
+  /** For the promotion of a shadow, which the live job's record shows. */
+  public static UpgradeWait ofPromotion(MetastoreReads catalog, JobRecord live, JobRecord shadow) {
+    return new UpgradeWait(
+        catalog, live, live.spec().promotionOf(shadow.id()).orElseThrow().revision());
+  }
+
   /** Waits for about this long at most, and says whether the upgrade is done. */
   public boolean isDoneWithin(Duration limit) {
     long endNanos = System.nanoTime() + limit.toNanos();

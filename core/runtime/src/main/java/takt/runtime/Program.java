@@ -87,6 +87,9 @@ public interface Program {
    */
   void checkParameter(String name, String json);
 
+  /** Whether it declares a parameter or a file of this name. */
+  boolean hasParameter(String name);
+
   /** Like {@link #checkParameter}, but stricter, for a value that is not stored yet. */
   void checkNewParameter(String name, String json);
 

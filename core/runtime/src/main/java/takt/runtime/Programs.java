@@ -122,6 +122,19 @@ public final class Programs {
     return JobShape.dropsAfter(before, olderShape, newerShape);
   }
 
+  /**
+   * The shape that a promoted shadow's code must be able to follow. Its state is its own. Its
+   * outputs and parameters are the live job's, and so is any state that it must drop.
+   */
+  public static String shapeAtPromotion(String shadowShape, String liveShape) {
+    return JobShape.stateBehind(shadowShape, liveShape);
+  }
+
+  /** The names of the states that one {@link Program#shape} has, and another lacks. */
+  public static List<String> statesOnlyIn(String shape, String otherShape) {
+    return JobShape.statesOnlyIn(shape, otherShape);
+  }
+
   /** Looks for a key in the checkpoints of a program with this shape. */
   public static KeyLookup lookup(String shape, DropCounts dropped, String state, String key) {
     return JobShape.lookup(shape, dropped, state, key);

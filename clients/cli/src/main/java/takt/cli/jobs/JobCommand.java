@@ -69,6 +69,11 @@ abstract class JobCommand extends ClientCommand {
         .formatted(name, cluster, name, output);
   }
 
+  /** For a mixin, which cannot call {@link #misuse} itself. */
+  final RuntimeException refuseUse(String why) {
+    return misuse(why);
+  }
+
   /** Says what the command has long been waiting for. */
   final void notice(String text) {
     tell("takt: " + text);

@@ -4,7 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -14,6 +18,7 @@ import takt.client.TaktClient;
 import takt.client.TaktException;
 import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
+import takt.engine.job.Promotion;
 import takt.runtime.Drops;
 
 /** {@code takt rollback}. */
@@ -46,6 +51,7 @@ public final class RollbackCommand extends JobCommand {
       seen = history.job();
       code = choose(seen, to);
       requireStrict(seen, code);
+      requireNamedLosses(seen, code, drops);
       jar = history.jar(code);
     }
     Map<String, String> options = new TreeMap<>(code.options());
@@ -55,6 +61,41 @@ public final class RollbackCommand extends JobCommand {
     options.put(Drops.OPTION, String.join(",", dropped));
     JobStatus job = client.upgrade(seen, code.name(), jar, options);
     tell("%s: %s, with the code of revision %d".formatted(name, job.stateName(), code.revision()));
+  }
+
+  /**
+   * The job has gone on from its shadow's state, so the earlier code does not find what only it
+   * had. The upgrade itself would let that begin empty unasked.
+   */
+  static void requireNamedLosses(JobRecord job, Code code, List<String> drops) {
+    Set<String> lost = new TreeSet<>();
+    Set<String> empty = new TreeSet<>();
+    String shadow = "";
+    for (Promotion promotion : job.spec().promotions()) {
+      if (promotion.revision() > code.revision()) {
+        shadow = promotion.shadowName();
+        promotion.endedStates().stream().filter(name -> !lost.remove(name)).forEach(empty::add);
+        promotion.addedStates().stream().filter(name -> !empty.contains(name)).forEach(lost::add);
+      }
+    }
+    List<String> all = Stream.concat(lost.stream(), empty.stream()).toList();
+    if (!drops.containsAll(all) && !drops.contains("*")) {
+      throw new TaktException(
+          "job '%s' has had the state of its shadow %s since revision %d, and keeps what both codes have.%s%s To go back all the same, add %s"
+              .formatted(
+                  job.spec().name(),
+                  shadow,
+                  code.revision(),
+                  lost.isEmpty()
+                      ? ""
+                      : " A rollback would lose "
+                          + lost
+                          + ", which only a new shadow can make again from history.",
+                  empty.isEmpty()
+                      ? ""
+                      : " The promotion has ended " + empty + ", which would begin empty.",
+                  all.stream().map(name -> "--drop " + name).collect(Collectors.joining(" "))));
+    }
   }
 
   /** Its jar would get the strict rules, which is no way back. */

@@ -12,6 +12,7 @@ import takt.client.UnavailableException;
 import takt.commands.TextTable;
 import takt.engine.job.JobState;
 import takt.engine.meta.TolerantJobs;
+import takt.engine.policy.ShadowTuning;
 import takt.platform.Access;
 
 /** {@code takt status}. It succeeds whatever is down, since that is what it is asked to tell. */
@@ -68,6 +69,9 @@ public final class StatusCommand extends ClientCommand {
             "\n%s: its watermark waits for source '%s', which is silent while others replay history. Load that source's history, or give its watermarks an idle time"
                 .formatted(job.name(), job.silentSource()));
       }
+      if (job.shadow() != null) {
+        print("\n" + job.name() + ": " + shadowing(job, job.shadow(), status.jobs()));
+      }
       JobStatus.Archive archive = job.archive();
       if (archive != null) {
         print(
@@ -80,6 +84,29 @@ public final class StatusCommand extends ClientCommand {
                     archive.trouble().isEmpty() ? "" : ": " + archive.trouble()));
       }
     }
+  }
+
+  private static String shadowing(JobStatus job, JobStatus.Shadow shadow, List<JobStatus> all) {
+    JobStatus live =
+        all.stream().filter(one -> one.name().equals(shadow.of())).findAny().orElse(null);
+    JobStatus.Promoted promoted = live == null ? null : live.promoted();
+    if (promoted != null
+        && promoted.shadow().equals(job.name())
+        && promoted.fromBatch() == job.committedBatch() + 1) {
+      return "promoted; %s runs its code from batch %d, and it is deleted once that job no longer needs its checkpoint"
+          .formatted(shadow.of(), promoted.fromBatch());
+    }
+    long behindMs =
+        live == null ? 0 : (live.committedBatch() - job.committedBatch()) * job.batchMs();
+    String stage =
+        job.committedBatch() + 1 < shadow.joinedAtBatch() ? "; it still reads history" : "";
+    return "a shadow of %s, %s%s"
+        .formatted(
+            shadow.of(),
+            behindMs <= ShadowTuning.LEVEL_MS
+                ? "level with it"
+                : behindMs / 1000 + " s of input behind it",
+            stage);
   }
 
   private static List<String> tolerantJobs(TaktClient client) {

@@ -1,7 +1,6 @@
 package takt.cli.jobs;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -96,23 +95,14 @@ public final class Steering {
   public static final class Upgrade extends JobCommand {
     @Mixin CodeOptions code;
 
-    @Option(
-        names = "--sink",
-        paramLabel = "OUTPUT=store",
-        description = "Keeps an output that this code adds out of the job's sink. May be repeated.")
-    List<String> toStore = new ArrayList<>();
+    @Mixin StoredOutputs toStore;
 
     @Override
     void run(TaktClient client) throws IOException {
       Map<String, String> options = code.options();
-      Map<String, String> stored = byName("--sink", toStore);
-      if (stored.containsKey("") || !stored.values().stream().allMatch("store"::equals)) {
-        throw misuse(
-            "an upgrade takes only --sink OUTPUT=store; for another sink, export the job and submit"
-                + " it with --from");
-      }
+      List<String> stored = toStore.names(this);
       if (!stored.isEmpty()) {
-        options.put(SinkRoute.STORED_OPTION, String.join(",", stored.keySet()));
+        options.put(SinkRoute.STORED_OPTION, String.join(",", stored));
       }
       String sinks = client.job(name).sink();
       JobStatus job = client.upgrade(name, code.name(), code.jar(), options);

@@ -94,6 +94,14 @@ public final class SubmitCommand extends JobCommand {
   @Nullable LastChange lastChange;
 
   @Option(
+      names = "--shadow-of",
+      paramLabel = "NAME",
+      order = 4,
+      description =
+          "Runs the job behind a live one, on the same sources, batches and parameters, and without a sink. See 'takt compare' and 'takt promote'.")
+  @Nullable String shadowOf;
+
+  @Option(
       names = "--wait",
       order = 4,
       description = "Returns when the job has ended, and fails unless it has finished.")
@@ -119,16 +127,23 @@ public final class SubmitCommand extends JobCommand {
                 code.options(),
                 source,
                 sink,
-                folder == null ? settings.settings() : settingsAfter(folder.export()))
+                folder == null
+                    ? settings.settings(usualIntervalMs(client))
+                    : settingsAfter(folder.export()))
             .withArchive(archive == null ? "" : S3Address.parse(archive).toString())
             .withOriginalStopped(originalStopped)
             .withSources(namedSources)
             .withSinks(namedSinks)
-            .withValues(values.read());
+            .withValues(values.read())
+            .shadowing(requireNonNullElse(shadowOf, ""));
     if (folder == null) {
       client.submit(submission, this::notice);
-      tell(name + ": submitted");
-      new WarmUpWait(client, name, this::tell).await();
+      if (shadowOf == null) {
+        tell(name + ": submitted");
+        new WarmUpWait(client, name, this::tell).await();
+      } else {
+        tell(name + ": submitted; 'takt status' shows when it is level with " + shadowOf);
+      }
     } else {
       requireWhatExportsLack(folder.export());
       client.submit(submission, folder, this::notice);
@@ -148,6 +163,13 @@ public final class SubmitCommand extends JobCommand {
                 + " before its end; 'takt resume' goes on with it");
       }
     }
+  }
+
+  private long usualIntervalMs(TaktClient client) {
+    return (shadowOf == null
+            ? Settings.DEFAULT
+            : client.catalog().jobOrThrow(shadowOf).spec().settings())
+        .intervalMs();
   }
 
   private @Nullable ExportFolder openExport() throws IOException {

@@ -52,6 +52,9 @@ final class KafkaReader implements SourceReader, ReaderPartitions.Listener {
     this.context = context;
     ReaderPartitions held = new ReaderPartitions(from, rules, cuts != null, this, keptBytes);
     partitions = held;
+    if (context.follows()) {
+      held.takeOnlyStoredSeals();
+    }
     AtomicLong roomBytes = new AtomicLong(keptBytes / 2);
     from.forEach(at -> decoding.put(at.partition(), new EarlyDecoding(roomBytes)));
     replayer = new Replayer(topic, from.size());

@@ -218,7 +218,7 @@ public record JobRecord(
 
   /** For a reader whose records give this job's output. */
   public ReaderContext readerContext(LongSupplier clockMs, Runnable wake) {
-    return new ReaderContext(originMs, clockMs, wake, 0, traits.submittedAtMs);
+    return new ReaderContext(originMs, clockMs, wake, 0, traits.submittedAtMs, spec.isShadow());
   }
 
   /** Whether its batches are due by the clock, and it is known from when. */

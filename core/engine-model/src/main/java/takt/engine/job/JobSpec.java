@@ -2,10 +2,14 @@ package takt.engine.job;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Added;
 import takt.base.Since;
+import takt.store.BlockId;
 
 /**
  * All that a worker needs to load a job.
@@ -15,6 +19,8 @@ import takt.base.Since;
  * @param predecessors the code of batches that no checkpoint covers yet, if the job was upgraded as
  *     it ran; oldest first
  * @param archiving present if the job has an archive
+ * @param shadowOf present if the job is a shadow
+ * @param promotions oldest first; at least those whose batches' lineage is kept
  */
 public record JobSpec(
     long id,
@@ -25,7 +31,9 @@ public record JobSpec(
     Settings settings,
     @Nullable Descent descent,
     @Since(2) List<Predecessor> predecessors,
-    @Since(4) @Nullable Archiving archiving) {
+    @Since(4) @Nullable Archiving archiving,
+    @Since(6) @Added(6) @Nullable Shadowing shadowOf,
+    @Since(6) @Added(6) List<Promotion> promotions) {
   private static final int RANDOM_BITS = 40;
 
   /** A revision that runs the batches up to its last, on the same state as the next. */
@@ -39,7 +47,7 @@ public record JobSpec(
       Endpoint sink,
       Settings settings,
       @Nullable Descent descent) {
-    this(id, name, code, source, sink, settings, descent, List.of(), null);
+    this(id, name, code, source, sink, settings, descent, List.of(), null, null, List.of());
   }
 
   public static long newId(long epoch, RandomGenerator random) {
@@ -79,20 +87,67 @@ public record JobSpec(
   }
 
   private JobSpec with(Code next, List<Predecessor> before) {
-    return new JobSpec(id, name, next, source, sink, settings, descent, before, archiving);
+    return edit(
+        draft -> {
+          draft.code = next;
+          draft.predecessors = before;
+        });
   }
 
   public JobSpec with(Settings next) {
-    return new JobSpec(id, name, code, source, sink, next, descent, predecessors, archiving);
+    return edit(draft -> draft.settings = next);
   }
 
   public JobSpec withArchiving(@Nullable Archiving next) {
-    return new JobSpec(id, name, code, source, sink, settings, descent, predecessors, next);
+    return edit(draft -> draft.archiving = next);
   }
 
   public JobSpec with(JobLoader.Pinned pinned) {
-    return new JobSpec(
-        id, name, code, pinned.source(), pinned.sink(), settings, descent, predecessors, archiving);
+    return edit(
+        draft -> {
+          draft.source = pinned.source();
+          draft.sink = pinned.sink();
+        });
+  }
+
+  public JobSpec with(Shadowing next) {
+    return edit(draft -> draft.shadowOf = next);
+  }
+
+  public JobSpec withPromotions(List<Promotion> next) {
+    return edit(draft -> draft.promotions = next);
+  }
+
+  public boolean isShadow() {
+    return shadowOf != null;
+  }
+
+  /** The promotion that gave this job another job's state, and so some of that one's blocks. */
+  public Optional<Promotion> promotionOf(long shadowId) {
+    return promotions.stream().filter(one -> one.shadowId() == shadowId).findAny();
+  }
+
+  /** The earliest batch whose state can lead to this one's. */
+  public long earliestBaseOf(long batch) {
+    return promotions.stream()
+        .mapToLong(Promotion::afterBatch)
+        .filter(after -> after < batch)
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  /** The last batch to which the state before this one can lead. */
+  public long lastReachableFrom(long batch) {
+    return promotions.stream()
+        .mapToLong(Promotion::afterBatch)
+        .filter(after -> after >= batch)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** The batch of the checkpoint layer that has one of the job's chunks. */
+  public long layerOf(BlockId chunk) {
+    return promotionOf(chunk.job()).map(Promotion::afterBatch).orElse(chunk.batch());
   }
 
   /** Changes when the connectors are pinned anew, after which every node loads the job again. */
@@ -116,5 +171,38 @@ public record JobSpec(
   /** The first batch whose output is this job's own, as users count them. */
   public long firstBatch() {
     return descent == null ? 0 : descent.firstBatch();
+  }
+
+  private JobSpec edit(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
+    return draft.finish();
+  }
+
+  /** A copy whose components can be changed. */
+  private final class Draft {
+    Code code = JobSpec.this.code;
+    Endpoint source = JobSpec.this.source;
+    Endpoint sink = JobSpec.this.sink;
+    Settings settings = JobSpec.this.settings;
+    List<Predecessor> predecessors = JobSpec.this.predecessors;
+    @Nullable Archiving archiving = JobSpec.this.archiving;
+    @Nullable Shadowing shadowOf = JobSpec.this.shadowOf;
+    List<Promotion> promotions = JobSpec.this.promotions;
+
+    JobSpec finish() {
+      return new JobSpec(
+          id,
+          name,
+          code,
+          source,
+          sink,
+          settings,
+          descent,
+          predecessors,
+          archiving,
+          shadowOf,
+          promotions);
+    }
   }
 }

@@ -152,9 +152,13 @@ public record Pack(String name, String file, List<BlockRef> blocks, BitSet passe
     return blocks.stream().mapToInt(BlockRef::sizeBytes).sum();
   }
 
-  /** Whether this job has stored all its blocks, and so can write it again. */
-  public boolean isMadeOf(long job) {
-    return blocks.stream().allMatch(block -> block.id().job() == job);
+  /**
+   * Whether this job or its promoted shadow has stored all its blocks, so it can be written again.
+   */
+  public boolean isMadeOf(JobSpec job) {
+    return blocks.stream()
+        .map(block -> block.id().job())
+        .allMatch(its -> its == job.id() || job.promotionOf(its).isPresent());
   }
 
   /** Unnamed packs with only those of its blocks that are parts of its file. */

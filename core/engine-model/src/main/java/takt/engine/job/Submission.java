@@ -1,6 +1,7 @@
 package takt.engine.job;
 
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param archive the address of the archive that the job is to keep, or empty
  * @param fromArchive the address of the archive that {@code from} describes, or empty
  * @param originalStopped the operator's word that the archived job can commit no more
+ * @param shadowOf the name of the live job, if this one is to be its shadow; else empty
  */
 public record Submission(
     String name,
@@ -33,7 +35,8 @@ public record Submission(
     String archive,
     String fromArchive,
     boolean originalStopped,
-    FirstValues values) {
+    FirstValues values,
+    String shadowOf) {
   public static final int MAX_JAR_BYTES = 128 << 20;
 
   public Submission {
@@ -89,122 +92,42 @@ public record Submission(
         "",
         "",
         false,
-        FirstValues.NONE);
+        FirstValues.NONE,
+        "");
   }
 
   /** The address is empty unless the export describes an archive there. */
   public Submission startingFrom(Export export, String address) {
-    return new Submission(
-        name,
-        code,
-        jar,
-        options,
-        source,
-        sink,
-        settings,
-        token,
-        export,
-        sources,
-        sinks,
-        archive,
-        address,
-        originalStopped,
-        values);
+    return edit(
+        draft -> {
+          draft.from = export;
+          draft.fromArchive = address;
+        });
   }
 
   public Submission withOriginalStopped(boolean isStopped) {
-    return new Submission(
-        name,
-        code,
-        jar,
-        options,
-        source,
-        sink,
-        settings,
-        token,
-        from,
-        sources,
-        sinks,
-        archive,
-        fromArchive,
-        isStopped,
-        values);
+    return edit(draft -> draft.originalStopped = isStopped);
   }
 
   public Submission withArchive(String address) {
-    return new Submission(
-        name,
-        code,
-        jar,
-        options,
-        source,
-        sink,
-        settings,
-        token,
-        from,
-        sources,
-        sinks,
-        address,
-        fromArchive,
-        originalStopped,
-        values);
+    return edit(draft -> draft.archive = address);
   }
 
   public Submission withSources(Map<String, String> named) {
-    return new Submission(
-        name,
-        code,
-        jar,
-        options,
-        source,
-        sink,
-        settings,
-        token,
-        from,
-        named,
-        sinks,
-        archive,
-        fromArchive,
-        originalStopped,
-        values);
+    return edit(draft -> draft.sources = named);
   }
 
   public Submission withSinks(Map<String, String> named) {
-    return new Submission(
-        name,
-        code,
-        jar,
-        options,
-        source,
-        sink,
-        settings,
-        token,
-        from,
-        sources,
-        named,
-        archive,
-        fromArchive,
-        originalStopped,
-        values);
+    return edit(draft -> draft.sinks = named);
   }
 
   public Submission withValues(FirstValues given) {
-    return new Submission(
-        name,
-        code,
-        jar,
-        options,
-        source,
-        sink,
-        settings,
-        token,
-        from,
-        sources,
-        sinks,
-        archive,
-        fromArchive,
-        originalStopped,
-        given);
+    return edit(draft -> draft.values = given);
+  }
+
+  /** The shadow of the live job with this name, or no shadow if that is empty. */
+  public Submission shadowing(String live) {
+    return edit(draft -> draft.shadowOf = live);
   }
 
   public static void checkName(String name) {
@@ -231,5 +154,43 @@ public record Submission(
   @Override
   public String toString() {
     return name;
+  }
+
+  private Submission edit(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
+    return draft.finish();
+  }
+
+  /** A copy whose components can be changed. */
+  private final class Draft {
+    @Nullable Export from = Submission.this.from;
+    Map<String, String> sources = Submission.this.sources;
+    Map<String, String> sinks = Submission.this.sinks;
+    String archive = Submission.this.archive;
+    String fromArchive = Submission.this.fromArchive;
+    boolean originalStopped = Submission.this.originalStopped;
+    FirstValues values = Submission.this.values;
+    String shadowOf = Submission.this.shadowOf;
+
+    Submission finish() {
+      return new Submission(
+          name,
+          code,
+          jar,
+          options,
+          source,
+          sink,
+          settings,
+          token,
+          from,
+          sources,
+          sinks,
+          archive,
+          fromArchive,
+          originalStopped,
+          values,
+          shadowOf);
+    }
   }
 }

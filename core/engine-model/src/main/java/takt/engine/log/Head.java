@@ -1,6 +1,7 @@
 package takt.engine.log;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -254,6 +255,43 @@ public record Head(
   /** The head in which the last checkpoint stays as an anchor, whatever anchors it has. */
   public Head anchored() {
     return withPast(firstOutput, Stream.concat(anchors.stream(), Stream.of(checkpoint)).toList());
+  }
+
+  /**
+   * The head in which the state after the last batch is a shadow's. No earlier state leads to that,
+   * so it is an anchor. The job's own checkpoints stay as anchors too, for the output before it.
+   */
+  public Head promoting(Checkpoint shadows) {
+    List<Checkpoint> nextAnchors =
+        Stream.of(
+                anchors.stream(),
+                Stream.of(older, checkpoint)
+                    .filter(own -> !own.layers().isEmpty())
+                    .map(Checkpoint::base))
+            .flatMap(some -> some)
+            .filter(own -> own.batch() < committed)
+            .distinct()
+            .sorted(Comparator.comparingLong(Checkpoint::batch))
+            .toList();
+    return new Head(
+            writtenBy,
+            committed,
+            ended,
+            firstIteration,
+            totals,
+            shadows,
+            shadows,
+            pages,
+            tail,
+            tailBytes,
+            firstOutput,
+            nextAnchors,
+            released().batch() < committed ? released() : null,
+            budgets,
+            heldForHost,
+            counts,
+            basis)
+        .anchored();
   }
 
   public Head withLog(List<SegmentRef> nextPages, long[] nextTail, long nextTailBytes) {

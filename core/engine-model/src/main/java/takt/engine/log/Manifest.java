@@ -85,6 +85,10 @@ public record Manifest(
     return edit(draft -> draft.counts = sums);
   }
 
+  public Manifest withCarry(byte[] next) {
+    return edit(draft -> draft.carry = next);
+  }
+
   public Manifest withOwners(byte[] packed) {
     return edit(draft -> draft.owners = packed);
   }

@@ -66,6 +66,15 @@ public interface Admin {
    */
   CompletableFuture<Void> upgrade(String job, String code, byte[] jar, Map<String, String> options);
 
+  /**
+   * Has a shadow's live job go on with the shadow's code and state from a batch boundary, and gives
+   * the first batch of that code. If it is refused, both jobs run on. A repeat gets the same
+   * answer.
+   *
+   * @param options those by which an upgrade drops outputs and parameters, or stores new outputs
+   */
+  CompletableFuture<Long> promote(String shadow, Map<String, String> options);
+
   /** Changes how long a job's output is kept. What is older then goes, whatever the job's state. */
   CompletableFuture<Void> retain(String job, long retainMs);
 

@@ -1,5 +1,7 @@
 package takt.engine.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -206,6 +208,11 @@ public final class AdminRequests implements Admin {
   }
 
   @Override
+  public CompletableFuture<Long> promote(String shadow, Map<String, String> options) {
+    return inTerm((leader, done) -> leader.shadows().promote(find(leader, shadow), options, done));
+  }
+
+  @Override
   public CompletableFuture<Void> retain(String job, long retainMs) {
     return change(job, (term, its, done) -> its.retain(retainMs, token, done));
   }
@@ -325,6 +332,7 @@ public final class AdminRequests implements Admin {
               JobState.FAILED,
               JobState.CANCELLED,
               JobState.IMPORTING);
+          requireNonNull(current.get()).shadows().requireOwnParameter(its, name);
           decideValue(
               its,
               kind,

@@ -15,6 +15,7 @@ import takt.engine.coordinator.admission.SinkUpkeep;
 import takt.engine.coordinator.admission.SourceUpkeep;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Jobs;
+import takt.engine.coordinator.shadow.Shadows;
 import takt.engine.job.JobSpec;
 import takt.engine.meta.Coordinators;
 import takt.engine.meta.MetastoreCalls;
@@ -35,10 +36,12 @@ final class LeadingCoordinator {
             new SemanticsUpgrader(term, job).review();
             new SinkUpkeep(term, job).begin();
             new SourceUpkeep(term, job).begin();
+            shadows().added(job);
           });
   private final LeaderTerm term;
   private final Reign reign;
   private final HeartbeatRounds rounds;
+  private final Shadows shadows;
   private final Set<CompletableFuture<?>> open = new LinkedHashSet<>();
 
   /** Jobs of which workers hold blocks, and the metastore knows nothing. */
@@ -50,6 +53,7 @@ final class LeadingCoordinator {
     this.reign = reign;
     term = new LeaderTerm(reign, jobs.all());
     rounds = new HeartbeatRounds(term, jobs);
+    shadows = new Shadows(term, jobs);
     MetastoreCalls meta = new MetastoreCalls(reign.scope());
     term.tombstones().load(meta, () -> load(meta));
   }
@@ -60,6 +64,10 @@ final class LeadingCoordinator {
 
   Jobs jobs() {
     return jobs;
+  }
+
+  Shadows shadows() {
+    return shadows;
   }
 
   void handOver(CompletableFuture<Boolean> done) {

@@ -138,6 +138,7 @@ public record AttemptStart(
 
   /** Whether the attempt is only to take a checkpoint, because the job stops or pauses. */
   public boolean runsNoBatch() {
-    return plan.throughBatch() <= committed.batch();
+    // A shadow's plan can end before its group of batches, and goes on with the live job.
+    return Math.max(plan.throughBatch(), plan.batchGroupEnd()) <= committed.batch();
   }
 }

@@ -56,6 +56,9 @@ final class Recomputation {
   private final Head head;
   private final long firstBatch;
 
+  /** The last that it can reach. */
+  private final long lastBatch;
+
   /** Whether it makes the state before {@link #firstBatch}, and no output. */
   private final boolean makesState;
 
@@ -119,7 +122,13 @@ final class Recomputation {
     trying = new Scope(recomputeContext.world());
     allBases = head.bases(job.spec().beganEmpty());
     long before = makesState ? firstBatch - 1 : firstBatch;
-    bases = new ArrayDeque<>(allBases.stream().filter(base -> base.batch() < before).toList());
+    long earliest = job.spec().earliestBaseOf(firstBatch);
+    bases =
+        new ArrayDeque<>(
+            allBases.stream()
+                .filter(base -> base.batch() >= earliest && base.batch() < before)
+                .toList());
+    lastBatch = Math.min(head.committed(), job.spec().lastReachableFrom(firstBatch));
     storedThrough = firstBatch - 1;
     wantedThrough = makesState ? firstBatch - 1 : firstBatch;
     ahead = makesState ? 0 : RecomputeTuning.BATCHES_AHEAD;
@@ -160,7 +169,7 @@ final class Recomputation {
     long covered = reached - (bases.isEmpty() ? 0 : bases.element().batch());
     return !makesState
         && batch >= firstBatch
-        && batch <= head.committed()
+        && batch <= lastBatch
         && allBases.stream()
             .noneMatch(
                 b ->
@@ -296,9 +305,12 @@ final class Recomputation {
 
   private void troubled(Trouble trouble, int seat) {
     if (trouble.kind() == Trouble.Kind.EARLIER_STATE) {
+      Checkpoint tried = bases.peek();
       bases.removeIf(
           base ->
               base.layers().stream().anyMatch(l -> l.index().id().batch() == trouble.subject()));
+      // A promoted shadow's chunks have other batches than their layer.
+      bases.removeIf(base -> base.equals(tried) && base.revision() == Checkpoint.IMPORTED);
       begin(trouble.why());
     } else if (takers.mayMend(trouble, seat)) {
       LOG.info("A replay of job {} begins anew, as {}", job.spec().name(), trouble.why());
@@ -316,7 +328,7 @@ final class Recomputation {
             .mapToLong(Checkpoint::batch)
             .filter(b -> b >= from)
             .min()
-            .orElse(head.committed());
+            .orElse(lastBatch);
     String remedy =
         switch (trouble.kind()) {
           case MEMORY ->
@@ -407,7 +419,7 @@ final class Recomputation {
   }
 
   private boolean isDue(long batch) {
-    return batch <= wantedThrough || (ahead > 0 && batch <= head.committed());
+    return batch <= wantedThrough || (ahead > 0 && batch <= lastBatch);
   }
 
   /**

@@ -17,6 +17,7 @@ import takt.api.connector.SourceReader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.Parameter;
+import takt.engine.job.Promotion;
 import takt.engine.job.Settings;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
@@ -131,6 +132,15 @@ public final class Rerun implements Closeable {
     Revision before = current;
     if (before != null && before.number == number) {
       return before;
+    }
+    for (Promotion promotion : job.spec().promotions()) {
+      if (before != null
+          && before.number < promotion.revision()
+          && promotion.revision() <= number) {
+        throw new Mismatch(
+            "the job took the state of its shadow %s after batch %d, and no replay leads across that; replay the batches before and after it apart"
+                .formatted(promotion.shadowName(), promotion.afterBatch()));
+      }
     }
     LocalRun.Checkpoint state = before == null ? null : before.run.fullCheckpoint();
     close();

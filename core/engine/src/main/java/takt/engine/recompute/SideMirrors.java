@@ -186,7 +186,8 @@ final class SideMirrors {
     }
 
     private boolean isImported(BlockRef chunk) {
-      return imported.stream().anyMatch(layer -> layer.batch() == chunk.id().batch());
+      return chunk.id().job() != job
+          || imported.stream().anyMatch(layer -> layer.batch() == chunk.id().batch());
     }
 
     private void split(List<BlockRef> chunks) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -203,10 +204,10 @@ public final class Worker {
   /**
    * Frees memory when the heap is full, unless a job has just freed its own. It stops the
    * recomputations if there are any, and otherwise one job. The heap does not tell which job owns
-   * an object, so that is the first of these: a job whose lane ran out of memory; one whose
-   * broadcast tables take over a fifth of what is used, since state makes way for them; the job
-   * with most state, if state takes over a third of what is used or no job has a jar; the job whose
-   * jar was loaded last.
+   * an object, so that is the first of these: a job whose lane ran out of memory; a shadow; one
+   * whose broadcast tables take over a fifth of what is used, since state makes way for them; the
+   * job with most state, if state takes over a third of what is used or no job has a jar; the job
+   * whose jar was loaded last.
    */
   public void shedJob(long usedBytes) {
     if (recomputations.parts().shed()) {
@@ -219,6 +220,15 @@ public final class Worker {
     if (held.isEmpty()
         || held.stream().anyMatch(JobHost::maybeGiveUp)
         || node.world().loop().millis() < freedAtMs + FailureTuning.FREEING_MS) {
+      return;
+    }
+    Optional<JobHost> shadow = held.stream().filter(job -> job.spec().isShadow()).findFirst();
+    if (shadow.isPresent()) {
+      shadow
+          .get()
+          .giveUp(
+              "Its heap was full at %d MB, and a shadow gives way to all other jobs."
+                  .formatted(usedBytes >> 20));
       return;
     }
     JobHost byTables = Collections.max(held, Comparator.comparingLong(JobHost::tableBytes));

@@ -49,7 +49,12 @@ final class CombinedReader implements SourceReader {
 
   static ReaderContext withPartitions(ReaderContext context, int partitions) {
     return new ReaderContext(
-        context.originMs(), context.clockMs(), context.wake(), partitions, context.submittedAtMs());
+        context.originMs(),
+        context.clockMs(),
+        context.wake(),
+        partitions,
+        context.submittedAtMs(),
+        context.follows());
   }
 
   /** Asks all, since being asked is what sets a reader to work on a batch. */

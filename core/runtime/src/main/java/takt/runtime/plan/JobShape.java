@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
 import takt.runtime.Drops;
@@ -67,6 +68,38 @@ public record JobShape(
 
   public static List<OutputSchema> outputsOf(String json) {
     return parse(json).outputs;
+  }
+
+  /**
+   * The first shape's state and what only the second has, with the second's outputs and parameters.
+   */
+  public static String stateBehind(String json, String liveJson) {
+    JobShape own = parse(json);
+    JobShape live = parse(liveJson);
+    List<StoreShape> stores = Stream.concat(own.stores.stream(), live.storesNotIn(own)).toList();
+    return new JobShape(
+            own.version,
+            stores,
+            own.carry,
+            live.parameters,
+            live.outputs,
+            own.oneZero,
+            null,
+            own.counters)
+        .toJson();
+  }
+
+  /**
+   * The user's names for the states, windows and joins of which only the first shape has a store.
+   */
+  public static List<String> statesOnlyIn(String json, String otherJson) {
+    JobShape shape = parse(json);
+    return shape.storesNotIn(parse(otherJson)).map(shape::ownerOf).distinct().toList();
+  }
+
+  private Stream<StoreShape> storesNotIn(JobShape other) {
+    return stores.stream()
+        .filter(own -> other.stores.stream().noneMatch(its -> its.name().equals(own.name())));
   }
 
   public static KeyLookup lookup(String json, DropCounts drops, String state, String key) {

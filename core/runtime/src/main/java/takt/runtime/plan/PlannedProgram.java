@@ -192,8 +192,13 @@ final class PlannedProgram implements Program {
   }
 
   @Override
+  public boolean hasParameter(String name) {
+    return parameters.containsKey(name) || files.containsKey(name);
+  }
+
+  @Override
   public boolean dropsParameter(String name) {
-    if (parameters.containsKey(name) || files.containsKey(name)) {
+    if (hasParameter(name)) {
       return false;
     }
     Definition.require(

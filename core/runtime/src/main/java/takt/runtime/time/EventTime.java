@@ -24,11 +24,15 @@ public record EventTime(long closedMs, long watermarkMs) {
   public static final int BYTES = 1 + 2 * Long.BYTES;
 
   public static EventTime of(Step step) {
-    if (step.carry().length == 0) {
+    return of(step.carry());
+  }
+
+  public static EventTime of(byte[] stored) {
+    if (stored.length == 0) {
       // An upgrade has given the job its first window or timer.
       return new EventTime(NONE, NONE);
     }
-    ByteBuffer carry = ByteBuffer.wrap(step.carry()).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer carry = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN);
     if (carry.remaining() != BYTES || !hasOurVersion(carry.get())) {
       throw new DamagedDataException(
           "A watermark is damaged, or of a version unknown to this release");
@@ -65,7 +69,7 @@ public record EventTime(long closedMs, long watermarkMs) {
         .array();
   }
 
-  boolean hasBegun() {
+  public boolean hasBegun() {
     return watermarkMs != NONE;
   }
 

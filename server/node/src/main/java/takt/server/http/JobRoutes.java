@@ -60,6 +60,7 @@ final class JobRoutes {
         "/v1/jobs/{name}/accept-replay",
         request -> act(request, name -> once(request).resume(name, true)));
     routes.add("POST", "/v1/jobs/{name}/upgrade", withJar(this::upgrade));
+    routes.add("POST", "/v1/jobs/{name}/promote", this::promote);
     routes.add("POST", "/v1/jobs/{name}/retain", this::retain);
     routes.add("POST", "/v1/jobs/{name}/reconnect", this::reconnect);
     routes.add(
@@ -116,6 +117,19 @@ final class JobRoutes {
             || new UpgradeWait(catalog, before, catalog.jobOrThrow(name).latestCode().revision())
                 .isDoneWithin(Duration.ofMillis(ArchiveTuning.CHANGE_PATIENCE_MS));
     request.reply(isSafe ? 200 : 202, Map.of());
+  }
+
+  private void promote(Request request) throws IOException {
+    Api.Promote body = request.json(Api.Promote.class, MAX_JSON_BYTES);
+    MetastoreReads catalog = client.catalog();
+    JobRecord shadow = catalog.jobOrThrow(request.path("name"));
+    long batch = Answers.toChange(once(request).promote(shadow.spec().name(), body.options()));
+    JobRecord live = catalog.liveJobOf(shadow);
+    boolean isSafe =
+        live.spec().archiving() == null
+            || UpgradeWait.ofPromotion(catalog, live, shadow)
+                .isDoneWithin(Duration.ofMillis(ArchiveTuning.CHANGE_PATIENCE_MS));
+    request.reply(isSafe ? 200 : 202, new Api.Applied(batch));
   }
 
   private void retain(Request request) throws IOException {

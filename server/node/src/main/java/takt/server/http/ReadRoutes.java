@@ -8,10 +8,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.client.Batch;
 import takt.client.BatchExport;
+import takt.client.Comparison;
 import takt.client.CsvRows;
 import takt.client.Explanation;
 import takt.client.JobReader;
@@ -96,12 +99,32 @@ final class ReadRoutes {
     routes.add("GET", "/v1/jobs/{name}/batches", this::batches, QUERY);
     routes.add("GET", "/v1/jobs/{name}/outputs/{output}", this::rows, QUERY);
     routes.add("GET", "/v1/jobs/{name}/explanation", this::explain, "last", "late_ms");
+    routes.add(
+        "GET",
+        "/v1/jobs/{name}/comparison",
+        this::compare,
+        "from_batch",
+        "through_batch",
+        "output",
+        "show");
   }
 
   private void explain(Request request) throws IOException {
     long last = request.number("last", Explanation.USUAL_BATCHES, Long.MAX_VALUE);
     long lateMs = request.number("late_ms", Explanation.USUAL_LATE_MS, Long.MAX_VALUE);
     request.reply(200, client.explain(existing(request).name(), last, lateMs, request.room()));
+  }
+
+  private void compare(Request request) throws IOException {
+    Function<String, @Nullable Long> batch =
+        name -> request.query(name).isEmpty() ? null : request.number(name, 0, Long.MAX_VALUE);
+    var asked =
+        new Comparison.Request(
+            batch.apply("from_batch"),
+            batch.apply("through_batch"),
+            request.query("output").orElse(null),
+            request.number("show", Comparison.Request.USUAL_SHOWN, Comparison.Request.MOST_SHOWN));
+    request.reply(200, client.compare(existing(request).name(), asked, request.room()));
   }
 
   private void batches(Request request) throws IOException {

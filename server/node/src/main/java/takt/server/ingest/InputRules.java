@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
+import takt.engine.job.Shadowing;
 import takt.kafka.KafkaAddress;
 import takt.kafka.ingest.KeyReusedException;
 import takt.kafka.ingest.NotStoredException;
@@ -42,6 +43,13 @@ public final class InputRules {
   /** The place among a job's sources of the one with this name, which must read Kafka. */
   public static int kafkaSource(JobRecord job, String source) {
     String name = job.spec().name();
+    Shadowing shadowOf = job.spec().shadowOf();
+    if (shadowOf != null) {
+      throw new HttpError(
+          409,
+          "job '%s' is a shadow, and reads what is sent to job '%s'"
+              .formatted(name, shadowOf.liveName()));
+    }
     List<Endpoint.Member> parts = job.spec().source().parts();
     List<String> names = parts.stream().map(Endpoint.Member::name).toList();
     int index = names.indexOf(source);

@@ -133,7 +133,7 @@ final class SourceBacklog {
 
   /** The bytes a second to which plain producers should be slowed for this job. */
   double quota() {
-    return job.state().isActive() ? quota : TopicIngest.NO_QUOTA;
+    return job.state().isActive() && !job.spec().isShadow() ? quota : TopicIngest.NO_QUOTA;
   }
 
   long records() throws IOException {

@@ -92,7 +92,7 @@ function drawJobs(jobs, chosen) {
               : element('span', { class: job.state }, job.state),
         ],
         ['Code', (job) => job.job + (job.revision > 0 ? `, revision ${job.revision}` : '')],
-        ['Source', (job) => job.source, 'long'],
+        ['Source', (job) => (job.shadow ? `shadow of ${job.shadow.of}` : job.source), 'long'],
         ['Batch', (job) => whole(job.committed_batch), 'number'],
         ['Records', (job) => whole(job.records), 'number'],
         ['Rejects', (job) => whole(job.rejects), 'number'],

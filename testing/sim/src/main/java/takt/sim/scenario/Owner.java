@@ -1,5 +1,6 @@
 package takt.sim.scenario;
 
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -68,6 +69,10 @@ public final class Owner {
 
   public CommitJudge ledger() {
     return ledger;
+  }
+
+  Optional<ArchiveJudge> archive() {
+    return Optional.ofNullable(archive);
   }
 
   public void request(Wish next) {

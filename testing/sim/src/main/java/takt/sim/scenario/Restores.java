@@ -44,7 +44,7 @@ final class Restores {
     }
   }
 
-  private static void tryOne(
+  static void tryOne(
       Simulation lost,
       SimJob archived,
       ArchiveJudge.Snapshot snapshot,

@@ -97,6 +97,13 @@ public final class CutLog {
   }
 
   /**
+   * Whether to read on although nothing is appended; see {@link ReaderPartitions#awaitStoredSeals}.
+   */
+  boolean awaitsStoredSeals() {
+    return members.stream().anyMatch(its -> its.held.awaitStoredSeals(its.numbers));
+  }
+
+  /**
    * The entry to append now, if any. There is none until it would have a seal for every partition
    * that holds up the earliest batch, so that a batch takes one append.
    */

@@ -160,6 +160,9 @@ final class SealKeeper {
     List<Cursor> behind = new ArrayList<>();
     Map<Node, Request> requests = new HashMap<>();
     for (Log log : logs.values()) {
+      if (log.task == Task.APPEND && log.content.awaitsStoredSeals()) {
+        log.task = Task.CATCH_UP;
+      }
       if (log.content.isOutgrown() || (log.task == Task.CATCH_UP && !log.content.wantsSeals())) {
         fetches.rest(log.partition);
       } else if (log.task == Task.CATCH_UP) {

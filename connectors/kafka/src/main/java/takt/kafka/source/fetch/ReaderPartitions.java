@@ -163,7 +163,7 @@ public final class ReaderPartitions {
       if (madeAhead != null) {
         return true;
       }
-      if (foreseen == null && storesSeals && cutPartitions == 0) {
+      if (foreseen == null && storesSeals && !follows && cutPartitions == 0) {
         foreseen = sealer.foresee(next, at, leastGraceMs);
       }
       return foreseen != null || canCut(next);
@@ -231,6 +231,9 @@ public final class ReaderPartitions {
   /** Up to this time the job is known to have read all partitions that there were. */
   private long countedUntilMs = Long.MAX_VALUE;
 
+  /** Whether it proposes nothing, since another job has sealed all that it is asked for. */
+  private boolean follows;
+
   private @Nullable IOException failure;
 
   /**
@@ -253,6 +256,19 @@ public final class ReaderPartitions {
     shareRecords = Math.max(1, keptBytes / BARE_RECORD_BYTES / Math.max(1, from.size()));
   }
 
+  /**
+   * Makes it a shadow's. Its own seals could win against those with which the live job has begun a
+   * batch.
+   */
+  public synchronized void takeOnlyStoredSeals() {
+    follows = true;
+  }
+
+  /** Whether a shadow waits for seals, which no append of its own will make it look for. */
+  public synchronized boolean awaitStoredSeals(List<Integer> numbers) {
+    return follows && awaited && needSeals(numbers);
+  }
+
   public boolean ready(long batch) {
     boolean ready;
     boolean proposed;
@@ -271,6 +287,7 @@ public final class ReaderPartitions {
       makeRoom();
       ready = isReady();
       awaited = !ready;
+      proposed |= follows && awaited;
     }
     if (proposed) {
       listener.proposed();
@@ -371,6 +388,9 @@ public final class ReaderPartitions {
   }
 
   public synchronized Proposal proposal(List<Integer> numbers) {
+    if (follows) {
+      return new Proposal(Proposal.NO_BATCH, true, Map.of(), 0);
+    }
     long batch = Proposal.NO_BATCH;
     for (int number : numbers) {
       if (failure == null && partition(number).needsSeal()) {
@@ -562,7 +582,7 @@ public final class ReaderPartitions {
         for (Seal seal; (seal = sealer.proposal(next)) != null; ) {
           sealer.add(List.of(seal));
         }
-      } else if (partition.needsSeal() && partition.proposal() != null) {
+      } else if (partition.needsSeal() && (follows ? awaited : partition.proposal() != null)) {
         return true;
       }
     }

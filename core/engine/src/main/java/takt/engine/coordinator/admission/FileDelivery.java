@@ -27,11 +27,17 @@ import takt.store.placement.Shelves;
  * Stores a parameter's file, and has the workers open it while the job runs on. Only then is it set
  * like any value.
  */
-record FileDelivery(LeaderTerm term, JobSupervisor job, String name) {
+public record FileDelivery(LeaderTerm term, JobSupervisor job, String name) {
   /**
    * @param set takes the file's reference
    */
   void deliver(byte[] file, Consumer<String> set, Consumer<IllegalArgumentException> refused) {
+    store(file, reference -> openEverywhere(reference, set), refused);
+  }
+
+  /** Only stores it, and gives its reference. */
+  public void store(
+      byte[] file, Consumer<String> done, Consumer<IllegalArgumentException> refused) {
     JobRecord seen = job.record();
     JarBlocks blocks = new JarBlocks(term.scope(), term.context().blocks());
     RandomGenerator random = term.scope().world().random();
@@ -43,8 +49,7 @@ record FileDelivery(LeaderTerm term, JobSupervisor job, String name) {
             seen.latestCode().revision(),
             Shelves.wide(random.nextInt(256)),
             random.nextInt(1 << 30));
-    Consumer<List<BlockRef>> open =
-        stored -> openEverywhere(new StoredFile(stored).reference(), set);
+    Consumer<List<BlockRef>> open = stored -> done.accept(new StoredFile(stored).reference());
     StoreWaits.Wait wait = term.storeWaits().begin(seen.spec().name(), "its file");
     blocks.store(file, first, wait.stored(open), wait.dropped(refused));
   }

@@ -20,6 +20,7 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.admission.CodeTrial.Tried;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Jobs;
+import takt.engine.coordinator.shadow.ShadowAdmission;
 import takt.engine.job.Archiving;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
@@ -29,6 +30,7 @@ import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.JobState;
+import takt.engine.job.Parameter;
 import takt.engine.job.Settings;
 import takt.engine.job.SinkTopics;
 import takt.engine.job.Submission;
@@ -90,6 +92,13 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
               "--twin on needs 2 workers or more; add some, or use --twin auto"));
       return;
     }
+    ShadowAdmission shadow;
+    try {
+      shadow = ShadowAdmission.of(term, jobs, submission);
+    } catch (IllegalArgumentException refusal) {
+      done.completeExceptionally(refusal);
+      return;
+    }
     long id = JobSpec.newId(term.epoch(), term.scope().world().random());
     ExportImporter importer =
         submission.from() == null ? null : new ExportImporter(submission.from());
@@ -116,7 +125,9 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
     Callable<Tried> trial =
         () -> {
           Settings asked =
-              importer == null ? submission.settings() : importer.fit(submission.settings());
+              shadow != null
+                  ? shadow.fit(submission.settings())
+                  : importer == null ? submission.settings() : importer.fit(submission.settings());
           Settings settings =
               asked.keyGroups() == Settings.AUTOMATIC ? asked.withKeyGroups(keyGroups) : asked;
           term.context().loader().recallCuts(submission, otherSources);
@@ -140,6 +151,9 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                   job -> {
                     keepsTime.set(job.program().feedsBack());
                     values.check(job.program());
+                    if (shadow != null) {
+                      shadow.check(job, pinned.source());
+                    }
                     if (importer != null) {
                       importer.check(job, pinned.source());
                       EarlierFields.requireFor(
@@ -174,12 +188,29 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                   importer == null ? List.of() : importer.cuts(),
                   keepsTime.get());
           new SinkTurns(term, refused)
-              .beforeSubmit(newcomer, () -> create(tried, importer, archive, values, done));
+              .beforeSubmit(
+                  newcomer,
+                  () ->
+                      create(
+                          tried,
+                          importer,
+                          archive,
+                          values.over(
+                              importer == null ? List.of() : importer.parameters(), tried.spec()),
+                          done));
         };
+    Consumer<Tried> next =
+        shadow == null
+            ? admit
+            : tried ->
+                shadow.join(
+                    tried.spec(),
+                    (spec, followed) ->
+                        create(tried.with(spec), null, archive, values.over(followed, spec), done));
     codeTrial.run(
         trial,
         () -> null,
-        tried -> values.storeFiles(tried.spec(), () -> admit.accept(tried), refused),
+        tried -> values.storeFiles(tried.spec(), () -> next.accept(tried), refused),
         refused);
   }
 
@@ -209,7 +240,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
       Tried tried,
       @Nullable ExportImporter importer,
       ArchiveChoice archive,
-      SubmittedValues values,
+      List<Parameter> values,
       CompletableFuture<Void> done) {
     JobSpec spec = tried.spec();
     JobRecord record =
@@ -220,8 +251,7 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                     tried.traits(),
                     new Fence(term.epoch(), 0),
                     importer == null ? JobState.RUNNING : JobState.IMPORTING))
-            .withParameters(
-                values.over(importer == null ? List.of() : importer.parameters(), spec));
+            .withParameters(values);
     List<Metastore.Create> entries = archive.entriesOf(record, term.context().clock().millis());
     int sizeBytes = record.sizeBytes();
     int limitBytes = importer == null ? MAX_NEW_BYTES : MAX_IMPORTED_BYTES;

@@ -9,6 +9,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.engine.coordinator.JobStates;
@@ -34,6 +36,7 @@ import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
+import takt.runtime.Programs;
 import takt.store.BlockRef;
 
 /**
@@ -41,12 +44,28 @@ import takt.store.BlockRef;
  * sinks, and changes the record only if those are still the same by then.
  */
 public final class JobUpgrade {
+  /**
+   * What makes an upgrade a promotion.
+   *
+   * @param code the shadow's, which has written the state
+   * @param ownValues of the parameters that only the shadow has set
+   * @param ready gets the change of the record, which the upgrade itself then does not store
+   */
+  public record FromShadow(
+      Code code, List<Parameter> ownValues, Consumer<UnaryOperator<JobRecord>> ready) {}
+
   private final LeaderTerm term;
   private final JobSupervisor job;
   private final ChangeToken token;
   private final CompletableFuture<Void> done;
   private final JobRecord old;
   private final Code from;
+  private final @Nullable FromShadow shadow;
+
+  /** The code whose state the new code takes, and the shape that it must be able to follow. */
+  private final Code stateOf;
+
+  private final String olderShape;
 
   // The trial's thread writes these two before it calls back.
   private boolean sharesState;
@@ -65,12 +84,28 @@ public final class JobUpgrade {
 
   public JobUpgrade(
       LeaderTerm term, JobSupervisor job, ChangeToken token, CompletableFuture<Void> done) {
+    this(term, job, token, null, done);
+  }
+
+  /**
+   * @param done for a promotion, it gets only a refusal
+   */
+  public JobUpgrade(
+      LeaderTerm term,
+      JobSupervisor job,
+      ChangeToken token,
+      @Nullable FromShadow shadow,
+      CompletableFuture<Void> done) {
+    this.shadow = shadow;
     this.term = term;
     this.job = job;
     this.token = token;
     this.done = done;
     old = job.record();
     from = old.latestCode();
+    stateOf = shadow == null ? from : shadow.code();
+    olderShape =
+        shadow == null ? from.shape() : Programs.shapeAtPromotion(stateOf.shape(), from.shape());
   }
 
   public void apply(String name, byte[] jar, Map<String, String> given) {
@@ -81,17 +116,17 @@ public final class JobUpgrade {
     JobSpec next =
         old.spec()
             .with(
-                Code.following(from.shape(), name, options, from.revision() + 1)
+                Code.following(olderShape, name, options, from.revision() + 1)
                     .forLevelOf(term.roster()));
     // A rollback gives an earlier revision's options as they were.
-    Set<String> earlier = new TreeSet<>(from.options().keySet());
+    Set<String> earlier = new TreeSet<>(stateOf.options().keySet());
     old.listedCode().forEach(had -> earlier.addAll(had.options().keySet()));
     Fingerprint.requireMarks(next, earlier);
     requireRoom(old.withCode(next.code(), null).withoutSurplusCode(from.revision()));
     EarlierFields.find(
         term,
         job.scope(),
-        old.spec().with(from),
+        old.spec().with(stateOf),
         next.code(),
         fields -> {
           earlierFields = fields;
@@ -128,7 +163,7 @@ public final class JobUpgrade {
           next.code(),
           jar,
           input -> {
-            UpgradeTrial onInput = new UpgradeTrial(term, old, input);
+            UpgradeTrial onInput = new UpgradeTrial(term, withShadowsValues(old), input);
             onInput.fetchFiles(
                 job.scope(),
                 term.context().blocks(),
@@ -153,7 +188,7 @@ public final class JobUpgrade {
                     onInput.check(loaded);
                   });
           return fitOutputs(
-              tried.with(tried.spec().code().replacing(from.shape(), from.dropped(), inputFields)),
+              tried.with(tried.spec().code().replacing(olderShape, stateOf.dropped(), inputFields)),
               jar);
         },
         onInput::activity,
@@ -186,17 +221,15 @@ public final class JobUpgrade {
   /** Blocks. */
   private void check(LoadedJob loaded, Code code, Head head) {
     Program program = loaded.program();
-    program.checkUpgrade(from.shape());
-    program.checkOptionsAfter(from.options());
+    program.checkUpgrade(olderShape);
+    program.checkOptionsAfter(stateOf.options());
     program.checkCountersAfter(head.counts());
     inputFields = loaded.inputFieldsAfter(earlierFields);
     var unused = OutputSchema.afterUpgrade(old.traits().outputs(), program.outputs());
     List<Parameter> coming =
         Parameter.notDropped(Parameter.neededFrom(old.parameters(), head.committed() + 1));
     List<String> kept =
-        ParameterChange.keptBy(program, from.shape(), coming).stream()
-            .map(Parameter::name)
-            .toList();
+        ParameterChange.keptBy(program, olderShape, coming).stream().map(Parameter::name).toList();
     droppedParameters =
         coming.stream().map(Parameter::name).distinct().filter(p -> !kept.contains(p)).toList();
     // Workers learn of a parameter's end only from a new attempt.
@@ -243,7 +276,16 @@ public final class JobUpgrade {
   }
 
   private void preload(Tried tried) {
-    Preloading.run(term, job.record(), tried.spec(), preload -> install(tried, preload));
+    Preloading.run(
+        term, withShadowsValues(job.record()), tried.spec(), preload -> install(tried, preload));
+  }
+
+  /** The record that the new code is tried and warmed up with. */
+  private JobRecord withShadowsValues(JobRecord live) {
+    return shadow == null
+        ? live
+        : live.withParameters(
+            Stream.concat(live.parameters().stream(), shadow.ownValues().stream()).toList());
   }
 
   private JobRecord withArchive(JobRecord now) {
@@ -254,7 +296,9 @@ public final class JobUpgrade {
     Code code = tried.spec().code();
     Runnable withAStop = () -> job.change(token, now -> replaced(now, tried), done);
     // An archive has one revision, which must run every batch after its checkpoint.
-    if (sharesState
+    if (shadow != null) {
+      shadow.ready().accept(now -> replaced(now, tried));
+    } else if (sharesState
         && keepsSink(tried)
         && tried.spec().source().equals(old.spec().source())
         && old.spec().archiving() == null) {
@@ -293,7 +337,8 @@ public final class JobUpgrade {
             .withOutputs(tried.traits().outputs())
             .withParameters(parameters);
     // Unless it is settled, the old code still has batches to replay and a checkpoint to take.
-    boolean settled = now.state() == JobState.STOPPED || now.originMs() == JobRecord.NO_ORIGIN;
+    boolean settled =
+        shadow != null || now.state() == JobState.STOPPED || now.originMs() == JobRecord.NO_ORIGIN;
     next = settled ? next.withCode(code, null) : next.withCode(now.spec().code(), code);
     if (!settled && term.roster().hasLevel(5) && hasRoom(next.displacing(now.upgrade()))) {
       next = next.displacing(now.upgrade());

@@ -335,10 +335,15 @@ public final class Archiver {
           scope,
           job.record(),
           term.context().clock().millis(),
-          now ->
+          now -> {
+            if (now.missesPromotion()) {
+              endRound();
+            } else {
               probation.review(
                   now.head(),
-                  () -> weighChanges(now, before, refusal -> draft(now, found, before, refusal))));
+                  () -> weighChanges(now, before, refusal -> draft(now, found, before, refusal)));
+            }
+          });
     }
   }
 

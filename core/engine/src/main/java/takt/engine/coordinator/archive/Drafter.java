@@ -164,7 +164,7 @@ final class Drafter {
     wanted.addAll(files);
     wanted.addAll(pages);
     Stream.of(state, coming).filter(Objects::nonNull).forEach(its -> wanted.addAll(its.packs()));
-    wanted.removeIf(pack -> !uploads.isStored(pack) && !pack.isMadeOf(job.id()));
+    wanted.removeIf(pack -> !uploads.isStored(pack) && !pack.isMadeOf(job.spec()));
     uploads.want(wanted, described == null ? List.of() : described.packs());
     Stream.of(indexes, points, sums, references, facts, fingerprints, taken)
         .forEach(Lookups::endRound);
@@ -252,7 +252,7 @@ final class Drafter {
   private List<Pack> mended(List<Pack> packs, Pack.Origin origin, List<Pack> wanted) {
     List<Pack> all = new ArrayList<>();
     for (Pack pack : packs) {
-      boolean isLost = !uploads.isStored(pack) && !pack.isMadeOf(origin.job());
+      boolean isLost = !uploads.isStored(pack) && !pack.isMadeOf(owner.record().spec());
       List<Pack> own = isLost ? uploads.name(pack.repacked(), origin) : List.of();
       wanted.addAll(own);
       all.addAll(isLost && own.stream().allMatch(uploads::isStored) ? own : List.of(pack));

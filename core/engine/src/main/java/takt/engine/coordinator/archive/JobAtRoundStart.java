@@ -54,6 +54,14 @@ record JobAtRoundStart(
                 }));
   }
 
+  /** Whether the head has a shadow's state, and the record still the code from before that. */
+  boolean missesPromotion() {
+    long batch = head.checkpoint().batch();
+    return head.checkpoint().revision() == Checkpoint.IMPORTED
+        && job.spec().earliestBaseOf(batch + 1) != batch
+        && (job.spec().descent() == null || job.spec().descent().checkpointBatch() != batch);
+  }
+
   /** The latest state that a job can go on from. */
   Checkpoint checkpoint() {
     return Stream.of(head.checkpoint(), head.older())

@@ -212,6 +212,13 @@ public final class AttemptSupervisor {
     return underWay.started().clusterView(term, now, waitingFor, twinWorkers, twinInStep);
   }
 
+  void allowMore() {
+    if (phase instanceof UnderWay now && now.started().planner().allowMore()) {
+      plannedAtMs = scope.millis();
+      now.started().sendPlan(term);
+    }
+  }
+
   void tellCommitter(Record message) {
     if (phase instanceof UnderWay now) {
       term.send(now.started().committerSeat(), message);
@@ -271,7 +278,13 @@ public final class AttemptSupervisor {
   }
 
   long lagMs() {
-    return phase.lagMs(job, term.context().clock().millis());
+    long lagMs = phase.lagMs(job, term.context().clock().millis());
+    if (!job.spec().isShadow()) {
+      return lagMs;
+    }
+    // A shadow is always somewhat late, and no remedy helps while it waits for its live job.
+    long owedMs = (owner.allowedThrough() - committed()) * job.spec().settings().intervalMs();
+    return Math.min(lagMs, owedMs) < LagTuning.BEHIND_MS ? 0 : lagMs;
   }
 
   BitSet holders() {
@@ -411,6 +424,7 @@ public final class AttemptSupervisor {
         term.context().clock(),
         term.room().pausesJobs() || owner.onlyPublishes(),
         second ? Long.MAX_VALUE : owner.held().runsThrough(committed),
+        owner::allowedThrough,
         term.room()::tailBytes);
   }
 

@@ -15,6 +15,7 @@ import takt.engine.protocol.Control;
 final class GroupPlanner {
   private final JobRecord job;
   private final ClusterClock clock;
+  private final LongSupplier allowedThrough;
   private final LongSupplier tailBytes;
   private final boolean goesOn;
   private final long firstThrough;
@@ -25,9 +26,13 @@ final class GroupPlanner {
   private long groupSize;
   private Control.Plan plan;
 
+  /** How far the plan would go if the job were no shadow. */
+  private long wantedThrough;
+
   /**
    * @param paused whether the attempt is to run no batch, as when the job stops
    * @param firstThrough see {@link HeldBatch#runsThrough}
+   * @param allowedThrough see {@link AttemptOwner#allowedThrough}
    * @param tailBytes see {@link Control.Plan#tailBytes}
    */
   GroupPlanner(
@@ -37,7 +42,9 @@ final class GroupPlanner {
       ClusterClock clock,
       boolean paused,
       long firstThrough,
+      LongSupplier allowedThrough,
       LongSupplier tailBytes) {
+    this.allowedThrough = allowedThrough;
     this.tailBytes = tailBytes;
     this.firstThrough = firstThrough;
     goesOn = job.state() == JobState.RUNNING && !paused;
@@ -48,6 +55,7 @@ final class GroupPlanner {
             ? 1.0 / job.spec().settings().intervalMs()
             : CommitTuning.FIRST_GUESS_BATCHES_A_MS;
     measuredBatch = committed;
+    wantedThrough = committed;
     measuredAtMs = clock.millis();
     plan =
         new Control.Plan(epoch, job.id(), job.fence(), committed, committed, tailBytes.getAsLong());
@@ -82,6 +90,13 @@ final class GroupPlanner {
     return true;
   }
 
+  /** Returns whether there is a new plan, now that a shadow is allowed further. */
+  boolean allowMore() {
+    long before = plan.throughBatch();
+    planThrough(plan.batchGroupEnd());
+    return plan.throughBatch() > before;
+  }
+
   private void extend(long committed) {
     Settings settings = job.spec().settings();
     boolean fixed = settings.group() != Settings.AUTOMATIC;
@@ -104,6 +119,12 @@ final class GroupPlanner {
       batchGroupEnd = Math.min(batchGroupEnd, firstThrough);
       through = Math.min(through, firstThrough);
     }
+    wantedThrough = Math.max(wantedThrough, through);
+    planThrough(batchGroupEnd);
+  }
+
+  private void planThrough(long batchGroupEnd) {
+    long through = Math.min(wantedThrough, allowedThrough.getAsLong());
     plan =
         new Control.Plan(
             plan.epoch(),

@@ -80,12 +80,12 @@ final class JobEntry {
   }
 
   void store(JobRecord next, Runnable done) {
-    store(
-        next,
-        List.of(),
-        MetastorePaths.job(next.spec().name()),
-        JobRecord.FORMAT.encode(next),
-        done);
+    store(next, List.of(), done);
+  }
+
+  /** Makes other changes in the same write. */
+  void store(JobRecord next, List<Metastore.Change> also, Runnable done) {
+    store(next, also, MetastorePaths.job(next.spec().name()), JobRecord.FORMAT.encode(next), done);
   }
 
   /** Changes the log of a job that does not run, on the condition that the record is the same. */

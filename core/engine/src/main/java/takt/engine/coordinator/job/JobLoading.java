@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.Descent;
 import takt.engine.job.JobRecord;
+import takt.engine.job.Shadowing;
 import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
@@ -158,7 +159,11 @@ final class JobLoading implements SourceWatch.Job {
   public void inputIs(long sourceOriginMs, PartitionSet partitions) {
     stale = false;
     Descent descent = record().spec().descent();
-    long originMs = descent == null ? sourceOriginMs : descent.originMs();
+    Shadowing shadowOf = record().spec().shadowOf();
+    long originMs =
+        shadowOf != null
+            ? shadowOf.originMs()
+            : descent == null ? sourceOriginMs : descent.originMs();
     PartitionSet known = record().partitionSet();
     if (record().originMs() == JobRecord.NO_ORIGIN || !known.union(partitions).equals(known)) {
       owner.change(

@@ -72,6 +72,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private final RecordEdits edits = new RecordEdits();
   private final JobEntry entry;
   private final ParameterChanges parameters;
+  private final ShadowLimits shadowLimits;
   private final @Nullable Archiver archiver;
   private final SlowCatchUp catchUp = new SlowCatchUp();
   private final OpenRequests requests = new OpenRequests();
@@ -86,12 +87,15 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   /** Why a new attempt is wanted; null if none is. */
   private @Nullable RestartRequest request;
 
+  private @Nullable Pause pause;
+
   JobSupervisor(
       LeaderTerm term, SupervisorReplacement.Registry jobs, JobRecord stored, int version) {
     this.term = term;
     this.jobs = jobs;
     scope = term.scope().containing(this::broke);
     entry = new JobEntry(term, scope, stored, version);
+    shadowLimits = new ShadowLimits(term, this::record);
     parameters = new ParameterChanges(entry, new ValueMover(term, scope, this::record));
     readyWorkers = ReadyWorkers.of(term, scope, this::record);
     fallback = new CheckpointFallback(term, scope, record().id(), this::restart);
@@ -168,7 +172,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
    */
   public void change(
       ChangeToken token, UnaryOperator<JobRecord> change, CompletableFuture<Void> done) {
-    edits.add(token, change, done);
+    edits.add(token, now -> shadowLimits.allowing(change.apply(now)), done);
     scope.run(this::proceed);
   }
 
@@ -236,6 +240,66 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   public void skip(SkipChange change) {
     parameters.add(change);
     restartFor(change.skip().text() + " is skipped");
+  }
+
+  /** Stores values of a shadow's live job. */
+  public void follow(FollowedValues change) {
+    parameters.add(change);
+    restartFor("it takes its live job's parameters");
+  }
+
+  public ShadowLimits shadowLimits() {
+    return shadowLimits;
+  }
+
+  /** Lets a shadow run up to this batch. */
+  public void allowThrough(long batch) {
+    shadowLimits.allowThrough(batch);
+    attempts.forEach(AttemptSupervisor::allowMore);
+  }
+
+  @Override
+  public long allowedThrough() {
+    return shadowLimits.allowedThrough();
+  }
+
+  /** Fences the job, and starts no attempt until the pause is ended. */
+  public void beginPause(Pause its, RestartRequest why) {
+    pause = its;
+    scope.run(() -> restart(why));
+  }
+
+  /** Has the job go on as it was. */
+  public void endPause(RestartRequest why) {
+    pause = null;
+    scope.run(() -> restart(why));
+  }
+
+  /**
+   * Ends the pause with one write of the record and the log. Returns false, and does nothing, while
+   * other changes of the record go first.
+   *
+   * @param change may throw {@link IllegalArgumentException}
+   */
+  public boolean endPauseWith(
+      UnaryOperator<JobRecord> change,
+      List<Metastore.Change> log,
+      RestartRequest why,
+      Runnable stored) {
+    if (writing || !edits.isEmpty() || !parameters.isEmpty() || !scope.isOpen()) {
+      return false;
+    }
+    JobRecord next = change.apply(record());
+    pause = null;
+    request = why;
+    held.mayBeMended();
+    raiseFence(next, log, stored);
+    return true;
+  }
+
+  /** Whether its record is being written. */
+  public boolean isWriting() {
+    return writing;
   }
 
   /** Stores a change of a pinned sink. */
@@ -322,6 +386,8 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     } else if (writing) {
       // In the term's scope, since another request may delete the job meanwhile.
       term.scope().after(Intervals.QUICK_LOOK_MS, () -> delete(token, options, published, done));
+    } else if (shadowLimits.refusal().isPresent()) {
+      done.completeExceptionally(new IllegalArgumentException(shadowLimits.refusal().get()));
     } else if (record().state().isActive()) {
       done.completeExceptionally(
           new IllegalArgumentException(
@@ -554,10 +620,13 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     if (tolerantWait.lasts()) {
       return tolerantWait.cause();
     }
+    if (pause != null) {
+      return pause.cause();
+    }
     AttemptSupervisor attempt = attempts.first();
     WaitCause own =
         attempt != null && !onlyPublishes
-            ? attempt.cause()
+            ? shadowLimits.causeAfter(attempt.committed()).orElseGet(attempt::cause)
             : writing && entry.storingMs() >= FailureTuning.METASTORE_SLOW_MS
                 ? WaitCause.METASTORE
                 : awaitsArchive() && loading.mayStartAttempt()
@@ -571,7 +640,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   private boolean mayStartAttempt() {
-    return loading.mayStartAttempt() && (archiver == null || archiver.allowsAttempt());
+    return pause == null
+        && loading.mayStartAttempt()
+        && (archiver == null || archiver.allowsAttempt());
   }
 
   private void takeOn() {
@@ -602,14 +673,16 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
               !next.partitionSet().equals(record().partitionSet())
                   ? "the source has " + next.partitionSet().size() + " partitions"
                   : "the job is " + JobStates.word(next.state()));
-      raiseFence(next, edited::stored);
+      raiseFence(next, List.of(), edited::stored);
       return;
     }
     if (!edited.granted().isEmpty()) {
       // Also with nothing to change, since only a write shows that no later leader has changed it.
       storeInPlace(next, edited::stored);
-    } else if (!parameters.isEmpty() || (request != null && mayStartAttempt())) {
-      raiseFence(next, () -> {});
+    } else if (!parameters.isEmpty()
+        || (pause != null && pause.point() == null)
+        || (request != null && mayStartAttempt())) {
+      raiseFence(next, List.of(), () -> {});
     } else if (attempts.first() != null) {
       if (!maybeAmend()) {
         writing = attempts.maybeRenameTwins(entry, this::renamed, this::proceed);
@@ -629,11 +702,12 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
    * Stores the record with a new fence. After that no earlier attempt can commit, so the head that
    * is read next is final.
    */
-  private void raiseFence(JobRecord next, Runnable stored) {
+  private void raiseFence(JobRecord next, List<Metastore.Change> also, Runnable stored) {
     writing = true;
     JobRecord before = record();
     entry.store(
         next.withAttempts(entry.newFence(), null),
+        also,
         () -> {
           fitToState();
           stored.run();
@@ -687,6 +761,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
             fitToState();
           }
           writing = false;
+          if (pause != null) {
+            pause.reached(new Pause.Point(record().fence(), head, headVersion));
+          }
           RestartRequest why = request;
           if (edits.isEmpty() && parameters.isEmpty() && why != null && mayStartAttempt()) {
             request = null;

@@ -114,7 +114,12 @@ public final class CheckpointFallback {
 
   /** The newest state that may be whole. If there is none, the attempt waits for the checkpoint. */
   public Checkpoint choose(JobRecord record, Head head) {
-    return choose(head, head.bases(record.spec().beganEmpty()));
+    long earliest = record.spec().earliestBaseOf(head.committed() + 1);
+    return choose(
+        head,
+        head.bases(record.spec().beganEmpty()).stream()
+            .filter(base -> base.batch() >= earliest)
+            .toList());
   }
 
   /** The same among these states, of which the newest comes first. */
@@ -325,7 +330,7 @@ public final class CheckpointFallback {
         block,
         bytes -> {
           missingSinceMs.remove(id);
-          if (lost.remove(id.batch(), id)) {
+          if (lost.values().remove(id)) {
             again("a copy of the checkpoint after batch " + id.batch() + " is back");
           }
         });
@@ -346,7 +351,8 @@ public final class CheckpointFallback {
           if (sinceMs <= nowMs - RecoveryTuning.LOST_AFTER_MS) {
             recomputed =
                 recomputed != null && id.fence().equals(fenceOf(recomputed)) ? null : recomputed;
-            lost.putIfAbsent(id.batch(), id);
+            // A promoted shadow's chunks are all in one layer of this job's.
+            lost.putIfAbsent(id.job() == job ? id.batch() : now.base.baseBatch(), id);
           }
         });
     reviewLineage(now, missing, nowMs);

@@ -173,7 +173,9 @@ final class BatchSchedule implements StationChain.Listener {
       beginPipeline();
       return;
     }
-    closed = Math.max(closed, Math.min(lastClosed(running), Math.min(heldAfter, lastOfRevision)));
+    // Empty batches pass beyond the plan, but a shadow may pass none before its live job.
+    long last = Math.min(heldAfter, context.job.spec().isShadow() ? plannedThrough : heldAfter);
+    closed = Math.max(closed, Math.min(lastClosed(running), Math.min(last, lastOfRevision)));
     running.proceed(closed, Math.min(limit, plannedThrough), committed);
     receipts.holdAfter(carries.endedThrough());
     long through = running.ripeThrough(handedOn);

@@ -289,7 +289,7 @@ public final class JobHost {
 
   public void hastenCheckpoint() {
     if (attempt != null) {
-      attempt.hastenCheckpoint(spec.firstBatchOfCode() - 1);
+      attempt.hastenCheckpoint(spec.isShadow() ? attempt.done() : spec.firstBatchOfCode() - 1);
     }
   }
 

@@ -1,0 +1,124 @@
+package takt.engine.coordinator.shadow;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Metastore;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.job.FollowedValues;
+import takt.engine.coordinator.job.JobSupervisor;
+import takt.engine.coordinator.job.Jobs;
+import takt.engine.job.ChangeToken;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.job.Parameter;
+import takt.engine.job.Promotion;
+import takt.engine.job.Shadowing;
+import takt.engine.log.Head;
+import takt.engine.meta.MetastoreCalls;
+import takt.engine.meta.MetastorePaths;
+import takt.engine.policy.Intervals;
+import takt.engine.policy.ShadowTuning;
+
+/**
+ * Keeps a shadow behind its live job, with that job's parameters. It only reads the live job's
+ * record and head, so that job never waits for it. Once the shadow is promoted, it deletes it as
+ * soon as the live job has let go of its checkpoint.
+ */
+final class ShadowUpkeep {
+  private final LeaderTerm term;
+  private final Jobs jobs;
+  private final JobSupervisor shadow;
+  private CompletableFuture<?> storing = CompletableFuture.allOf();
+
+  ShadowUpkeep(LeaderTerm term, Jobs jobs, JobSupervisor shadow) {
+    this.term = term;
+    this.jobs = jobs;
+    this.shadow = shadow;
+  }
+
+  /**
+   * Lets a shadow run as far as its record has the live job's values, and gives those that it
+   * lacks. Only values that a batch was committed with count, since others can still be taken back.
+   */
+  static List<Parameter> allow(JobSupervisor shadow, JobRecord live, long committed) {
+    long followed = Shadowing.of(shadow.record().spec()).followedThrough();
+    List<Parameter> lacking =
+        live.parameters().stream()
+            .filter(value -> value.fromBatch() > followed && value.fromBatch() <= committed)
+            .toList();
+    shadow.allowThrough(
+        lacking.stream().mapToLong(value -> value.fromBatch() - 1).min().orElse(committed));
+    return lacking;
+  }
+
+  void begin() {
+    shadow.scope().run(this::look);
+  }
+
+  private void look() {
+    Shadowing shadowOf = Shadowing.of(shadow.record().spec());
+    JobSupervisor live = jobs.get(shadowOf.liveId());
+    if (live == null) {
+      if (shadow.record().state() == JobState.RUNNING) {
+        shadow.fail(shadowOf.orphaned());
+      }
+      shadow.scope().after(Intervals.UPKEEP_MS, this::look);
+      return;
+    }
+    // Taken before the head, which is then no older than the promotion.
+    Optional<Promotion> promotion = live.record().spec().promotionOf(shadow.record().id());
+    MetastoreCalls meta = new MetastoreCalls(shadow.scope());
+    String path = MetastorePaths.head(shadowOf.liveId());
+    Consumer<Metastore.@Nullable Found> read =
+        found -> {
+          if (found != null && storing.isDone()) {
+            Head head = Head.FORMAT.decode(found.data());
+            promotion.ifPresentOrElse(its -> maybeDelete(its, head), () -> follow(live, head));
+          }
+          shadow
+              .scope()
+              .after(
+                  promotion.isPresent() ? Intervals.UPKEEP_MS : ShadowTuning.FOLLOW_MS, this::look);
+        };
+    if (promotion.isPresent()) {
+      meta.latest(path, read);
+    } else {
+      meta.recent(path, read);
+    }
+  }
+
+  /** The record is taken after the head, and so has the values of all its batches. */
+  private void follow(JobSupervisor live, Head head) {
+    List<Parameter> lacking = allow(shadow, live.record(), head.committed());
+    if (!lacking.isEmpty()) {
+      CompletableFuture<Long> done = new CompletableFuture<>();
+      storing =
+          done.whenComplete(
+              (from, refusal) -> {
+                if (refusal != null) {
+                  term.scope().execute(() -> shadow.fail(String.valueOf(refusal.getMessage())));
+                }
+              });
+      shadow.follow(new FollowedValues(lacking, head.committed(), done));
+    }
+  }
+
+  private void maybeDelete(Promotion promotion, Head live) {
+    boolean isInUse =
+        Stream.concat(
+                live.anchors().stream(),
+                Stream.of(live.checkpoint(), live.older(), live.released()))
+            .anyMatch(kept -> kept.baseBatch() == promotion.afterBatch());
+    if (!isInUse) {
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      storing = done;
+      shadow.shadowLimits().release();
+      shadow.delete(ChangeToken.NONE, Set.of(), done);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package takt.engine.policy;
+
+/** How closely a shadow follows its live job, and how long a promotion may take. */
+public final class ShadowTuning {
+  /** The leader reads a live job's head this often. Each look may cost a plan for each worker. */
+  public static final long FOLLOW_MS = 100;
+
+  /** A shadow that is no further behind catches up within the pause of its promotion. */
+  public static final long LEVEL_MS = 1000;
+
+  /** A promotion waits this long for a shadow that is behind, as after a recovery. */
+  public static final long CATCH_UP_MS = 20_000;
+
+  /**
+   * It waits this long for a fresh checkpoint, which leaves the pause less to write. Workers keep
+   * the code that they have loaded ahead for longer.
+   */
+  public static final long CHECKPOINT_MS = 20_000;
+
+  /** The live job stands still for at most this long, and then goes on with its own code. */
+  public static final long LONGEST_PAUSE_MS = 8000;
+
+  /** Each step of the pause is looked for this often, since the live job waits. */
+  public static final long PAUSE_LOOK_MS = 10;
+
+  private ShadowTuning() {}
+}
