@@ -19,6 +19,7 @@
     <module>connectors/builtin</module>
     <module>connectors/kafka</module>
     <module>connectors/s3</module>
+    <module>connectors/parquet</module>
     <module>server/node</module>
     <module>server/broker</module>
     <module>server/jobs</module>
@@ -57,6 +58,7 @@
       <dependency><groupId>dev.takt</groupId><artifactId>takt-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-engine-model</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-engine</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.takt</groupId><artifactId>takt-parquet</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-s3</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-connectors</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.takt</groupId><artifactId>takt-broker</artifactId><version>${project.version}</version></dependency>

@@ -34,6 +34,7 @@
       <groupId>dev.takt</groupId>
       <artifactId>takt-engine</artifactId>
     </dependency>
+    <dependency><groupId>dev.takt</groupId><artifactId>takt-parquet</artifactId></dependency>
     <dependency><groupId>dev.takt</groupId><artifactId>takt-s3</artifactId></dependency>
   </dependencies>
 </project>

@@ -38,6 +38,15 @@ public interface ShardWriter extends Closeable {
   default void whole(WholeBatch batch) throws IOException {}
 
   /**
+   * Asked several times a second while there is something to commit. A sink of one shard may say
+   * false to gather more batches, as for larger files: the job keeps their rows meanwhile. A job
+   * that ends or stops commits without asking. Must not block.
+   */
+  default boolean wantsCommit() {
+    return true;
+  }
+
+  /**
    * Stores all that was written since the last commit, with this progress and the {@link
    * SinkContext#writer}, or none of it.
    */

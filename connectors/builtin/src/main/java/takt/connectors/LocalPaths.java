@@ -14,6 +14,10 @@ public final class LocalPaths {
 
   private LocalPaths() {}
 
+  public static boolean isOne(String text) {
+    return !REMOTE.matcher(text).lookingAt();
+  }
+
   /** The message shows only the start of an address, since the rest may hold a password. */
   public static Path of(String text) {
     Matcher remote = REMOTE.matcher(text);

@@ -1,5 +1,6 @@
 package takt.connectors;
 
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.function.Function;
@@ -8,6 +9,12 @@ import takt.api.connector.SourceProvider;
 
 /** Picks the connector for an address, or for its scheme alone. */
 public final class Providers {
+  /**
+   * These have always been Takt's own. For any other, a jar's connector, which is a proxy, comes
+   * first, since its job may be older than Takt's connector.
+   */
+  private static final List<String> FIRST_SCHEMES = List.of("files", "synthetic", "kafka");
+
   private Providers() {}
 
   /** Among Takt's own. */
@@ -36,10 +43,12 @@ public final class Providers {
   private static <P> P pick(
       List<P> all, Function<P, String> schemeOf, String address, String rule) {
     String scheme = scheme(address);
-    for (P provider : all) {
-      if (schemeOf.apply(provider).equals(scheme)) {
-        return provider;
-      }
+    List<P> found = all.stream().filter(each -> schemeOf.apply(each).equals(scheme)).toList();
+    if (!found.isEmpty()) {
+      return found.stream()
+          .filter(each -> !FIRST_SCHEMES.contains(scheme) && Proxy.isProxyClass(each.getClass()))
+          .findFirst()
+          .orElse(found.get(0));
     }
     List<String> known = all.stream().map(each -> schemeOf.apply(each) + ":").sorted().toList();
     throw new IllegalArgumentException(

@@ -4,6 +4,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -77,7 +79,7 @@ public final class Bucket implements ArchiveStore {
         .maxConnections(MOST_CONNECTIONS);
   }
 
-  static synchronized ArchiveStore withUsualSettings(S3Address address) throws IOException {
+  static synchronized Bucket withUsualSettings(S3Address address) throws IOException {
     if (usual == null) {
       // The SDK has no setting for this, and few other stores have a host name for each bucket.
       boolean hasOwnEndpoint =
@@ -112,9 +114,14 @@ public final class Bucket implements ArchiveStore {
     if (length == 0) {
       return new byte[0];
     }
+    return readVersioned(name, offset, length).bytes();
+  }
+
+  /** Like {@link #read} of at least one byte, with the version that has those. */
+  public Versioned readVersioned(String name, long offset, int length) throws IOException {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
-    return ask(() -> get(name, range).bytes(), NOT_FOUND, RANGE_NOT_SATISFIABLE)
-        .orElse(new byte[0]);
+    return ask(() -> get(name, range), NOT_FOUND, RANGE_NOT_SATISFIABLE)
+        .orElse(new Versioned(new byte[0], ABSENT));
   }
 
   @Override
@@ -139,6 +146,51 @@ public final class Bucket implements ArchiveStore {
   @Override
   public void write(String name, byte[] bytes) throws IOException {
     var unused = ask(() -> put(name, bytes, PutObjectRequest.builder()));
+  }
+
+  /** Writes an object that is too large for the heap. */
+  public void write(String name, FileChannel content) throws IOException {
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () -> streamOf(content), content.size(), "application/octet-stream");
+    var unused =
+        ask(
+            () ->
+                client.putObject(to -> to.bucket(address.bucket()).key(address.keyOf(name)), body));
+  }
+
+  /** Each try gets one of its own, and closing it leaves the channel open. */
+  private static InputStream streamOf(FileChannel content) {
+    return new InputStream() {
+      private long position;
+
+      @Override
+      public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+      }
+
+      @Override
+      public int read(byte[] into, int start, int length) throws IOException {
+        int count = content.read(ByteBuffer.wrap(into, start, length), position);
+        position += Math.max(0, count);
+        return count;
+      }
+    };
+  }
+
+  /** The store does the work, and the copy appears whole. */
+  public void copy(String from, String to) throws IOException {
+    var unused =
+        ask(
+            () ->
+                client.copyObject(
+                    request ->
+                        request
+                            .sourceBucket(address.bucket())
+                            .sourceKey(address.keyOf(from))
+                            .destinationBucket(address.bucket())
+                            .destinationKey(address.keyOf(to))));
   }
 
   /** A try whose answer is late or lost has the next one refused. */

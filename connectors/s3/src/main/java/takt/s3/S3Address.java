@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import takt.engine.job.ArchiveStore;
 
 /**
  * {@code s3://BUCKET/PREFIX}. Nothing of the AWS SDK is loaded until one is opened.
@@ -39,7 +38,7 @@ public record S3Address(String bucket, String prefix) {
   }
 
   /** With the SDK's usual settings. Does not wait for the store. */
-  public ArchiveStore open() throws IOException {
+  public Bucket open() throws IOException {
     return Bucket.withUsualSettings(this);
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import takt.api.connector.Source;
 import takt.runtime.input.InputSchema;
+import takt.runtime.rows.Output;
 
 /**
  * A job as the engine sees it: a straight line of stages with a shuffle between each two. Stage 0
@@ -23,6 +24,9 @@ public interface Program {
 
   /** The job's outputs in the order of their definition, then {@code rejects}. */
   List<OutputSchema> outputs();
+
+  /** The same with their Java types, which no record of the job keeps. */
+  List<Output> typedOutputs();
 
   /** Whether a batch needs the carry of the one before. If not, every carry is empty. */
   boolean feedsBack();

@@ -36,7 +36,7 @@ public final class SubmitCommand extends JobCommand {
       paramLabel = "[NAME=]SRC",
       order = 2,
       description =
-          "synthetic:PROFILE.json, files:DIR or kafka://HOST:PORT/TOPIC?format=json. Give it once for each of the job's sources.")
+          "synthetic:PROFILE.json, files:DIR, parquet:PLACE or kafka://HOST:PORT/TOPIC?format=json. Give it once for each of the job's sources.")
   List<String> sources;
 
   @Option(
@@ -44,7 +44,7 @@ public final class SubmitCommand extends JobCommand {
       paramLabel = "[OUTPUT=]SINK",
       order = 3,
       description =
-          "store (the default), discard or kafka://HOST:PORT/TOPIC?format=json. Without OUTPUT, it takes the outputs that have no sink of their own.")
+          "store (the default), discard, parquet:PLACE or kafka://HOST:PORT/TOPIC?format=json. Without OUTPUT, it takes the outputs that have no sink of their own.")
   List<String> sinks = new ArrayList<>();
 
   @Option(

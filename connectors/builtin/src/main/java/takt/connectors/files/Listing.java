@@ -15,10 +15,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
+import takt.connectors.Globs;
 
 /** Chooses a folder's input files. What might hold input is either listed or refused by name. */
 final class Listing extends SimpleFileVisitor<Path> {
@@ -46,12 +45,6 @@ final class Listing extends SimpleFileVisitor<Path> {
   /** Mostly notes too, but not where a pattern asks for the name. Capitals may be Maryland's MD. */
   private static final Pattern MARKUP = Pattern.compile("(?s).*\\.(md|rst)");
 
-  /** Any number of folders. To the JDK that is at least one, unlike to a shell. */
-  private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|[/{,])\\*\\*/");
-
-  /** Each doubles the patterns that are tried. */
-  private static final int MOST_ANY_FOLDERS = 8;
-
   private final Path folder;
   private final @Nullable PathMatcher include;
   private final boolean descends;
@@ -70,30 +63,7 @@ final class Listing extends SimpleFileVisitor<Path> {
     this.asksForUnderscores =
         include != null && UNDERSCORED.matcher(include.replaceAll("[{,]", "/")).find();
     this.descends = include == null || include.contains("/") || include.contains("**");
-    try {
-      this.include = include == null ? null : matcher(folder, include, 0, 0);
-    } catch (PatternSyntaxException e) {
-      throw new IllegalArgumentException(
-          "include is '" + include + "', which is not a pattern: " + e.getDescription(), e);
-    }
-  }
-
-  /** Tries the glob with and without each "any folders" from this index on. */
-  private static PathMatcher matcher(Path folder, String glob, int from, int passed) {
-    Matcher any = ANY_FOLDERS.matcher(glob);
-    if (!any.find(from)) {
-      return folder.getFileSystem().getPathMatcher("glob:" + glob);
-    } else if (passed == MOST_ANY_FOLDERS) {
-      throw new PatternSyntaxException("it has over " + MOST_ANY_FOLDERS + " of **/", glob, from);
-    }
-    PathMatcher some = matcher(folder, glob, any.end(), passed + 1);
-    PathMatcher none =
-        matcher(
-            folder,
-            glob.substring(0, any.start()) + glob.substring(any.end()),
-            any.start(),
-            passed + 1);
-    return path -> some.matches(path) || none.matches(path);
+    this.include = include == null ? null : Globs.matcher(include);
   }
 
   /**

@@ -192,7 +192,7 @@ final class AvroReaders {
             written instanceof String text ? Conversions.parsed(mapping.key(), text) : written;
         read.add(new Conversions.Entry(written, key, value.read(in)));
       }
-      return Conversions.map(read, strict);
+      return Conversions.map(read, strict, mapping.takesNulls());
     };
   }
 

@@ -101,10 +101,10 @@ final class Conversions {
   }
 
   static Object sequence(ValueType.Sequence type, List<@Nullable Object> read) {
-    List<Object> elements = new ArrayList<>(read.size());
+    List<@Nullable Object> elements = new ArrayList<>(read.size());
     try {
       for (Object each : read) {
-        elements.add(element(each));
+        elements.add(each == null && type.takesNulls() ? null : element(each));
       }
     } catch (DecodeException e) {
       return e;
@@ -121,12 +121,16 @@ final class Conversions {
    * @param strict whether keys that were written differently must stay apart
    */
   static Object map(List<Entry> read, boolean strict) {
-    Map<Object, Object> map = new TreeMap<>();
+    return map(read, strict, false);
+  }
+
+  static Object map(List<Entry> read, boolean strict, boolean takesNulls) {
+    Map<Object, @Nullable Object> map = new TreeMap<>();
     Map<Object, Object> written = new TreeMap<>();
     try {
       for (Entry entry : read) {
         Object key = element(entry.key);
-        map.put(key, element(entry.value));
+        map.put(key, entry.value == null && takesNulls ? null : element(entry.value));
         Object before = written.put(key, element(entry.written));
         if (strict && before != null && !before.equals(entry.written)) {
           return ValueType.Mapping.givenTwice(key);

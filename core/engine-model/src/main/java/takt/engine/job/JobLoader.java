@@ -62,6 +62,11 @@ public interface JobLoader {
     return false;
   }
 
+  /** For how long a job's sinks may put a commit off. This call does not block. */
+  default long gatheringMs(Endpoint sink) {
+    return 0;
+  }
+
   default SinkTopics sinkTopics() {
     return SinkTopics.NONE;
   }

@@ -115,6 +115,11 @@ public final class FileLoader implements JobLoader {
   }
 
   @Override
+  public long gatheringMs(Endpoint sink) {
+    return loader.gatheringMs(sink);
+  }
+
+  @Override
   public boolean isTended(SinkRoute sink) {
     return loader.isTended(sink);
   }

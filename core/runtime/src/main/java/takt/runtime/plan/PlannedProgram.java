@@ -57,10 +57,7 @@ final class PlannedProgram implements Program {
     this.plan = plan;
     this.parameters = parameters;
     this.nanoClock = nanoClock;
-    outputs =
-        Stream.concat(plan.outputs().stream(), Stream.of(plan.rejects()))
-            .map(Output::schema)
-            .toList();
+    outputs = typedOutputs().stream().map(Output::schema).toList();
     stageNames =
         plan.phases().stream()
             .map(stages -> stages.stream().map(PlannedProgram::stageName).toList())
@@ -76,6 +73,11 @@ final class PlannedProgram implements Program {
   @Override
   public List<InputSchema> inputs() {
     return plan.inputs();
+  }
+
+  @Override
+  public List<Output> typedOutputs() {
+    return Stream.concat(plan.outputs().stream(), Stream.of(plan.rejects())).toList();
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class Addresses {
     int start = scheme.length() + 1;
     int question = address.lastIndexOf('?');
     int end = question < 0 ? address.length() : question;
-    if (!PATH_SCHEMES.contains(scheme) || start >= end || isInline(address)) {
+    if (start >= end || isInline(address) || !hasPath(scheme, address.substring(start, end))) {
       return address;
     }
     String path = workingDirectory.resolve(LocalPaths.of(address.substring(start, end))).toString();
@@ -51,6 +51,10 @@ public final class Addresses {
     return name.isEmpty()
         ? e
         : new IllegalArgumentException("%s '%s': %s".formatted(kind, name, e.getMessage()), e);
+  }
+
+  private static boolean hasPath(String scheme, String target) {
+    return PATH_SCHEMES.contains(scheme) || (scheme.equals("parquet") && LocalPaths.isOne(target));
   }
 
   private static boolean isInline(String address) {

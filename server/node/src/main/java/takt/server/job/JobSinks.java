@@ -31,6 +31,7 @@ import takt.engine.job.Submission;
 import takt.kafka.KafkaAddress;
 import takt.kafka.sink.OwnInput;
 import takt.kafka.source.InputName;
+import takt.parquet.write.ParquetSinkProvider;
 import takt.runtime.OutputSchema;
 
 /** Matches a job's outputs with the addresses of their sinks. */
@@ -279,6 +280,9 @@ final class JobSinks {
   }
 
   private SinkProvider provider(String address) {
-    return Providers.sink(code.providers(SinkProvider.class), address);
+    SinkProvider provider = Providers.sink(code.providers(SinkProvider.class), address);
+    return provider instanceof ParquetSinkProvider files
+        ? files.knowing(code.program().typedOutputs())
+        : provider;
   }
 }

@@ -29,6 +29,7 @@ import takt.engine.job.SinkTopics;
 import takt.engine.job.Submission;
 import takt.kafka.KafkaAddress;
 import takt.kafka.sink.KafkaSinkProvider;
+import takt.parquet.write.ParquetSinkProvider;
 import takt.runtime.input.PartitionSet;
 import takt.s3.S3Address;
 
@@ -171,6 +172,14 @@ public final class Loader implements JobLoader {
   @Override
   public SinkTopics sinkTopics() {
     return new KafkaSinkTopics();
+  }
+
+  @Override
+  public long gatheringMs(Endpoint sink) {
+    return sink.partsOf(ParquetSinkProvider.SCHEME).stream()
+        .mapToLong(part -> ParquetSinkProvider.gatheringMs(part.pinned()))
+        .max()
+        .orElse(0);
   }
 
   @Override

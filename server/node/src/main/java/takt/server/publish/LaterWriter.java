@@ -29,6 +29,11 @@ record LaterWriter(ShardWriter writer, long firstBatch) implements ShardWriter {
   }
 
   @Override
+  public boolean wantsCommit() {
+    return writer.wantsCommit();
+  }
+
+  @Override
   public void commit(ShardProgress progress) throws IOException {
     writer.commit(progress);
   }

@@ -10,6 +10,7 @@ import takt.api.connector.Sink;
 import takt.client.JobReader;
 import takt.client.Reading;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
 import takt.engine.job.SinkRoute;
 
 /**
@@ -128,9 +129,14 @@ final class ShardPublisher implements RepeatingTask.Work {
               LogFiller.memoryBytes(log.job()) / shards,
               batch -> !takesTurns || batch % shards == shard);
       new ShardPump(reader, order, writer, permit, shard, sink.shards(), this::wholeBefore)
-          .run(isFirstOfSeveral() ? title::won : () -> {});
+          .run(this::isAwaited, isFirstOfSeveral() ? title::won : () -> {});
     }
     return takesTurns || turnsFrom == Turns.NEVER;
+  }
+
+  private boolean isAwaited(long nextBatch) {
+    JobRecord job = log.job();
+    return job.state() != JobState.RUNNING && nextBatch > log.head().shownCommitted(job.mode());
   }
 
   private boolean isFirstOfSeveral() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import takt.api.connector.ShardProgress;
 import takt.api.connector.ShardWriter;
 import takt.api.connector.WholeBatch;
@@ -78,8 +79,14 @@ final class ShardPump {
     afterCommittedRows = nextBatch;
   }
 
-  /** Returns once the job has ended and all is committed. */
-  void run(RepeatingTask.Work afterCommit) throws IOException, InterruptedException {
+  /**
+   * Returns once the job has ended and all is committed.
+   *
+   * @param isAwaited whether the job waits for the sink to have the batches before this one, and no
+   *     more; the sink may then not put their commit off
+   */
+  void run(LongPredicate isAwaited, RepeatingTask.Work afterCommit)
+      throws IOException, InterruptedException {
     tellWholeBefore();
     boolean more = true;
     while (more || !untold.isEmpty()) {
@@ -93,7 +100,8 @@ final class ShardPump {
       }
       boolean due = !more || System.nanoTime() - committedNanos >= IDLE_COMMIT.toNanos();
       boolean rowsWait = afterRows > afterCommittedRows || (hasUntoldRows() && isNextWhole());
-      if (rowsWait || (due && (nextBatch > committed.nextBatch() || isNextWhole()))) {
+      if ((rowsWait || (due && (nextBatch > committed.nextBatch() || isNextWhole())))
+          && (!isAlone || !more || writer.wantsCommit() || isAwaited.test(nextBatch))) {
         commit();
         afterCommit.run();
       }

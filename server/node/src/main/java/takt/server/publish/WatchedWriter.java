@@ -96,6 +96,11 @@ final class WatchedWriter implements ShardWriter {
   }
 
   @Override
+  public boolean wantsCommit() {
+    return writer().wantsCommit();
+  }
+
+  @Override
   public void commit(ShardProgress progress) throws IOException {
     watchWriter(writer -> writer.commit(progress));
     failure = null;

@@ -139,7 +139,10 @@ final class StandstillWatch {
     if (isStill(record)) {
       return seen(cause.get(), stillSinceMs(record));
     }
-    return scope.millis() - sinkMovedAtMs >= PublishTuning.SINK_STILL_MS
+    long overdueMs = scope.millis() - sinkMovedAtMs - PublishTuning.SINK_STILL_MS;
+    return overdueMs >= 0
+            && (record.state() != JobState.RUNNING
+                || overdueMs >= term.context().loader().gatheringMs(record.spec().sink()))
         ? seen(WaitCause.SINK, asClusterMs(sinkMovedAtMs))
         : null;
   }
