@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  *
  * @param shuffleBuffers for the next stage
  * @param setAside records of hot keys, for the next stage's {@linkplain Lane#runSplit second round}
+ * @param asideDigest covers the origins and keys of those records
  * @param handedOut for this stage's second round; not empty if this lane owns a key that is split
  * @param splitKeys names the keys of this lane that senders have split
  * @param rows output rows; the rows of several results may be joined end to end
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 public record StageResult(
     List<ShuffleBuffer> shuffleBuffers,
     List<ShuffleBuffer> setAside,
+    long asideDigest,
     List<ShuffleBuffer> handedOut,
     long[] splitKeys,
     ByteBuf rows,

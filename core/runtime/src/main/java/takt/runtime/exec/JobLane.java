@@ -30,6 +30,7 @@ import takt.runtime.codec.Words;
 import takt.runtime.disk.Lender;
 import takt.runtime.disk.StateRoom;
 import takt.runtime.scan.Handouts;
+import takt.runtime.scan.Splitter;
 import takt.runtime.shuffle.Inbox;
 import takt.runtime.shuffle.Router;
 import takt.runtime.shuffle.Router.Diversion;
@@ -305,6 +306,22 @@ public final class JobLane implements Lane {
       router.flush(held.computeIfAbsent(routedTo, address -> new ArrayList<>()));
       routedTo = null;
     }
+  }
+
+  /** Sets aside the records of hot keys, once a stage has sent all that it has for the next. */
+  void split(long batch, int stage, Splitter splitter) {
+    BitSet owners = splitter.ownersOfHotKeys(routing);
+    if (owners.isEmpty()) {
+      return;
+    }
+    flushRouter();
+    List<ShuffleBuffer> made = requireNonNull(held.get(new Address(batch, stage)));
+    List<ShuffleBuffer> hot = made.stream().filter(each -> owners.get(each.lane())).toList();
+    List<ShuffleBuffer> parted = router.reroute(hot, routing, splitter.settingAside);
+    made.removeIf(each -> owners.get(each.lane()));
+    made.addAll(parted);
+    hot.forEach(each -> each.bytes().release());
+    send(batch, stage, splitter.sums, Diversion.NONE);
   }
 
   List<ShuffleBuffer> takeShuffleBuffers(long batch, int stage) {

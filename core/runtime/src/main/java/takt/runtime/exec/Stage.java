@@ -183,10 +183,7 @@ public final class Stage {
 
   private void send(int stage, Words records) {
     Splitter hot = stage == depth + 1 ? splitter : null;
-    addWork(lane.send(frame.batch(), stage, records, hot == null ? Diversion.NONE : hot));
-    if (hot != null) {
-      sendUndigested(stage, hot.sums);
-    }
+    addWork(lane.send(frame.batch(), stage, records, hot == null ? Diversion.NONE : hot.sampling));
   }
 
   /** Sends records to this stage's second round. See {@link Handouts#toHelpers}. */
@@ -424,6 +421,9 @@ public final class Stage {
     startOn("");
     tapes.forEach(Tape::drain);
     endings.forEach(Runnable::run);
+    if (splitter != null) {
+      lane.split(step.batch(), depth + 1, splitter);
+    }
     if (semantics.atLeastV3()) {
       ResourceFaults.throwFirst();
     }
@@ -436,6 +436,7 @@ public final class Stage {
     return new StageResult(
         made,
         setAside,
+        splitter == null ? 0 : splitter.asideDigest(),
         lane.removeDiverted(lane.takeShuffleBuffers(step.batch(), depth)),
         Arrays.copyOf(splitKeys.array, splitKeys.size),
         rows.take(lane.allocator),

@@ -6,12 +6,16 @@ import takt.runtime.Step;
 import takt.runtime.codec.Words;
 
 /**
- * Guesses, from a sample of what one sender sends, which keys are too much for their owners. No
- * result depends on the guess.
+ * Guesses, from a sample of what one sender sends in a batch, which keys are too much for their
+ * owners. No result depends on the guess.
+ *
+ * <p>Each record has a <em>lot</em>, which is a hash of its origin and key. The sample has the
+ * records whose lots begin with the fewest zeros that leave it small enough. So it does not depend
+ * on their order, and two lanes that send the same records guess alike.
  */
 final class HotKeys {
-  private static final int SAMPLE = 512;
-  private static final int SLOTS = 2 * SAMPLE;
+  private static final int MOST_SAMPLED = 1024;
+  private static final int SLOTS = 2 * MOST_SAMPLED;
 
   /** A hot key has this many times a lane's even share of the records, or else most of them. */
   private static final double EVEN_SHARES = 2.5;
@@ -21,52 +25,88 @@ final class HotKeys {
   /** A replay runs flat out, so a key's owner gets its records about this many times as fast. */
   private static final int PACE_OF_A_REPLAY = 8;
 
+  // The sample.
+  private final long[] lots = new long[MOST_SAMPLED + 1];
+  private final long[] keys = new long[MOST_SAMPLED + 1];
+  private int sampled;
+
+  /** The leading bits that are zero in the sample's lots. */
+  private long zeros;
+
   private final long[] hashes = new long[SLOTS];
   private final int[] counts = new int[SLOTS];
-  private final Words found = new Words();
+
+  /** The hashes of the hot keys. */
+  final Words found = new Words();
 
   /** Has the bit that the low six bits of each found hash name. */
   private long filter;
 
-  private long sentBefore;
-  private long sent;
+  /** The lot of the record that starts here. It is odd, so that enough zeros leave none. */
+  static long lotOf(long keyHash, long[] words, int start) {
+    return (keyHash + words[start] + words[start + 1] + Long.rotateLeft(words[start + 2], 32))
+            * 0x9E3779B97F4A7C15L
+        | 1;
+  }
 
   void nextBatch() {
-    sentBefore = sent;
-    sent = 0;
+    sampled = 0;
+    zeros = 0;
+  }
+
+  boolean wants(long lot) {
+    return (lot & zeros) == 0;
+  }
+
+  /** Takes a record that it {@link #wants}. */
+  void add(long lot, long keyHash) {
+    lots[sampled] = lot;
+    keys[sampled++] = keyHash;
+    while (sampled > MOST_SAMPLED) {
+      halve();
+    }
+  }
+
+  private void halve() {
+    zeros = zeros >> 1 | Long.MIN_VALUE;
+    int kept = 0;
+    for (int i = 0; i < sampled; i++) {
+      lots[kept] = lots[i];
+      keys[kept] = keys[i];
+      kept += wants(lots[i]) ? 1 : 0;
+    }
+    sampled = kept;
   }
 
   /**
-   * Looks at some records' key hashes, and returns whether any is hot.
+   * Looks at the batch's sample, and returns whether any key is hot.
    *
    * @param part the part of all senders' records that this one is likely to have
    */
-  boolean find(long[] keyHashes, int count, Splitting splitting, double part, Step step) {
-    sent += count;
+  boolean find(Splitting splitting, double part, Step step) {
     found.clear();
     filter = 0;
-    int sample = Math.min(count, SAMPLE);
+    if (sampled < 2) {
+      return false;
+    }
+    double sent = Math.scalb((double) sampled, Long.bitCount(zeros));
     int pace = step.purpose() == Step.Purpose.REPLAY ? PACE_OF_A_REPLAY : 1;
     double hotRecords = part * splitting.hotRecordsPerMs() * step.intervalMs() / pace;
     double share =
-        Math.max(
-            Math.min(MOST, EVEN_SHARES / splitting.helpers().length),
-            hotRecords / Math.max(sent, sentBefore));
+        Math.max(Math.min(MOST, EVEN_SHARES / splitting.helpers().length), hotRecords / sent);
     // Any one of hundreds of senders can start a split, so chance must seldom be enough.
-    double hits = share * sample + 2 * Math.sqrt(share * sample * Math.max(0, 1 - share)) + 2;
+    double hits = share * sampled + 2 * Math.sqrt(share * sampled * Math.max(0, 1 - share)) + 2;
     int needed = splitting.hotRecordsPerMs() == Splitting.EAGER ? 2 : (int) hits;
-    if (needed <= sample) {
-      count(keyHashes, count / sample, sample, needed);
+    if (needed <= sampled) {
+      count(needed);
     }
     return found.size > 0;
   }
 
-  private void count(long[] keyHashes, int step, int sample, int needed) {
+  private void count(int needed) {
     Arrays.fill(counts, 0);
-    for (int i = 0; i < sample; i++) {
-      // An uneven step, so that keys which take turns are all seen.
-      long hash =
-          keyHashes[i * step + (int) ((Integer.toUnsignedLong(i * 0x9E3779B9) * step) >>> 32)];
+    for (int i = 0; i < sampled; i++) {
+      long hash = keys[i];
       int slot = (int) hash & (SLOTS - 1);
       while (counts[slot] != 0 && hashes[slot] != hash) {
         slot = (slot + 1) & (SLOTS - 1);

@@ -1,38 +1,49 @@
 package takt.runtime.scan;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import takt.runtime.ContextLoader;
+import takt.runtime.Routing;
 import takt.runtime.Splitting;
+import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Frame;
 import takt.runtime.exec.Plan;
 import takt.runtime.shuffle.Envelope;
 import takt.runtime.shuffle.Router;
 
-/** The sender's part: sets aside the records of hot keys among those for the next stage. */
-public final class Splitter implements Router.Diversion {
-  /** What the last diversion leaves for the keys' owners. */
+/**
+ * The sender's part. It samples the records for the next stage as they are routed. If the whole
+ * batch shows hot keys, the shuffle buffers for their owners are routed again, and it sets their
+ * records aside. So what is set aside depends on nothing but that batch's records.
+ */
+public final class Splitter {
+  /** For the first routing. It diverts nothing. */
+  public final Router.Diversion sampling = this::sample;
+
+  /** For the second, with the job's class loader as the context's. */
+  public final Router.Diversion settingAside = this::setAside;
+
+  /** What that leaves for the keys' owners. */
   public final Words sums = new Words();
 
   /** Its own, which the stage begins along with it. */
   public final Frame frame;
 
   private final HotKeys hot = new HotKeys();
-  private final ClassLoader classes;
 
   /** By edge. */
   private final @Nullable Summer[] summers;
 
   private Splitting splitting = Splitting.NEVER;
   private double part;
+  private long asideDigest;
 
   /**
    * @param scans those of the next stage
    */
   public Splitter(Plan plan, List<Splittable> scans, Frame frame) {
     this.frame = frame;
-    classes = plan.classes();
     summers = new Summer[plan.edges().length];
     scans.forEach(each -> summers[each.scan().edge().id()] = each.newSummer(frame));
   }
@@ -42,18 +53,56 @@ public final class Splitter implements Router.Diversion {
    */
   public void begin(Splitting how, double itsPart) {
     hot.nextBatch();
+    sums.clearAndTrim();
+    asideDigest = 0;
     splitting = how;
     part = itsPart;
   }
 
-  @Override
-  public boolean divert(long[] words, int[] starts, long[] keyHashes, int count, Router.Aside to) {
-    sums.clear();
-    if (!splitting.seeksHotKeys() || !hot.find(keyHashes, count, splitting, part, frame.step())) {
-      return false;
+  /** The lanes that own the batch's hot keys, once all its records have been sampled. */
+  public BitSet ownersOfHotKeys(Routing routing) {
+    BitSet owners = new BitSet();
+    if (hot.find(splitting, part, frame.step())) {
+      int[] laneOfGroup = routing.laneOfGroup();
+      for (int i = 0; i < hot.found.size; i++) {
+        int lane = laneOfGroup[Hashes.group(hot.found.array[i], laneOfGroup.length)];
+        if (lane != Routing.NOWHERE) {
+          owners.set(lane);
+        }
+      }
     }
-    try (var unused = new ContextLoader(classes)) {
-      setAside(words, starts, keyHashes, count, to);
+    return owners;
+  }
+
+  /** See {@link takt.runtime.StageResult#asideDigest}. */
+  public long asideDigest() {
+    return asideDigest;
+  }
+
+  private boolean sample(long[] words, int[] starts, long[] keyHashes, int count, Router.Aside to) {
+    if (splitting.seeksHotKeys()) {
+      for (int i = 0; i < count; i++) {
+        long lot = HotKeys.lotOf(keyHashes[i], words, starts[i]);
+        if (hot.wants(lot) && summers[Envelope.edge(words[starts[i] + 1])] != null) {
+          hot.add(lot, keyHashes[i]);
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean setAside(
+      long[] words, int[] starts, long[] keyHashes, int count, Router.Aside to) {
+    try {
+      for (int i = 0; i < count; i++) {
+        if (hot.has(keyHashes[i])) {
+          Summer summer = summers[Envelope.edge(words[starts[i] + 1])];
+          if (summer != null && summer.add(keyHashes[i], words, starts[i])) {
+            to.put(i, Ranges.helper(splitting.helpers(), keyHashes[i], words, starts[i]));
+            asideDigest += Hashes.finish(HotKeys.lotOf(keyHashes[i], words, starts[i]));
+          }
+        }
+      }
       for (Summer summer : summers) {
         if (summer != null) {
           summer.writeTo(sums);
@@ -67,16 +116,5 @@ public final class Splitter implements Router.Diversion {
       }
     }
     return true;
-  }
-
-  private void setAside(long[] words, int[] starts, long[] keyHashes, int count, Router.Aside to) {
-    for (int i = 0; i < count; i++) {
-      if (hot.has(keyHashes[i])) {
-        Summer summer = summers[Envelope.edge(words[starts[i] + 1])];
-        if (summer != null && summer.add(keyHashes[i], words, starts[i])) {
-          to.put(i, Ranges.helper(splitting.helpers(), keyHashes[i], words, starts[i]));
-        }
-      }
-    }
   }
 }

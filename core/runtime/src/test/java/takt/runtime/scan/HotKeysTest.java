@@ -2,11 +2,17 @@ package takt.runtime.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.runtime.Splitting;
 import takt.runtime.Step;
 import takt.runtime.input.PartitionSet;
@@ -42,8 +48,41 @@ class HotKeysTest {
     for (int lane = 0; lane < lanes; lane++) {
       long[] hashes = random.longs(count).map(h -> random.nextDouble() < share ? 7 : h).toArray();
       HotKeys hot = new HotKeys();
-      found += hot.find(hashes, count, splitting, 1.0 / lanes, step) && hot.has(7) ? 1 : 0;
+      IntStream.range(0, count).forEach(offset -> offer(hot, hashes[offset], offset));
+      found += hot.find(splitting, 1.0 / lanes, step) && hot.has(7) ? 1 : 0;
     }
     assertThat(found).isEqualTo(finders);
+  }
+
+  /** With two sightings enough, every difference between two samples would show. */
+  @ParameterizedTest
+  @ValueSource(ints = {900, 1025, 40_000})
+  void theGuessDependsNeitherOnTheRecordsOrderNorOnEarlierBatches(int count) {
+    long[] hashes = new SplittableRandom(count).longs(count, 0, 2000).toArray();
+    List<Integer> offsets = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+    HotKeys used = new HotKeys();
+    List<Long> first = guess(used, hashes, offsets);
+    assertThat(first).hasSizeGreaterThan(20);
+
+    guess(used, new long[100_000], IntStream.range(0, 100_000).boxed().toList());
+    Collections.shuffle(offsets, new Random(1));
+    assertThat(guess(used, hashes, offsets)).isEqualTo(first);
+  }
+
+  private static List<Long> guess(HotKeys hot, long[] hashes, List<Integer> offsets) {
+    hot.nextBatch();
+    offsets.forEach(offset -> offer(hot, hashes[offset], offset));
+    hot.find(
+        new Splitting(new int[] {0, 1}, PartitionSet.of(1), Splitting.EAGER, new long[0]),
+        1,
+        new Step(0, 100, new byte[0], Map.of()));
+    return Arrays.stream(hot.found.array, 0, hot.found.size).sorted().boxed().toList();
+  }
+
+  private static void offer(HotKeys hot, long keyHash, long offset) {
+    long lot = HotKeys.lotOf(keyHash, new long[] {offset, 0, keyHash}, 0);
+    if (hot.wants(lot)) {
+      hot.add(lot, keyHash);
+    }
   }
 }

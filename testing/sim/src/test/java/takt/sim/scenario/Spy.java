@@ -88,6 +88,7 @@ final class Spy {
         ? new StageResult(
             r.shuffleBuffers(),
             r.setAside(),
+            r.asideDigest(),
             r.handedOut(),
             r.splitKeys(),
             rows.apply(r.rows()),
