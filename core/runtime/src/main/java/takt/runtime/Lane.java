@@ -45,6 +45,13 @@ public interface Lane extends AutoCloseable {
   /** Lets the coming batches split hot keys. Called after each {@link #assign}, which ends that. */
   void allow(Splitting splitting);
 
+  /**
+   * Has stage 0 learn nothing from a batch's carry until the batch before is {@link #committed}.
+   * With pairs, the carry of a misled lane may be wrong, while what its stage 0 sends is used.
+   * Called after each {@link #assign}, which ends that.
+   */
+  void distrustCarriesAfter(long committed);
+
   /** From now on rows are only digested, and {@link StageResult#rows} is empty. */
   void discardRows();
 

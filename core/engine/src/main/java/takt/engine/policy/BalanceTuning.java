@@ -83,6 +83,15 @@ public final class BalanceTuning {
   /** What one lane may have copied that its takers have not loaded yet. */
   public static final long OPEN_COPY_BYTES = 8 << 20;
 
+  /** A member that joins repeats its ask this often, which also tells its partner that it lives. */
+  public static final long JOIN_ASK_MS = 250;
+
+  /** The partner gives the copy up when no ask has come for this long. */
+  public static final long JOIN_SILENT_MS = 2000;
+
+  /** It sends its snapshot again if asks still come this much later. */
+  public static final long SNAPSHOT_REPEAT_MS = 1000;
+
   /** A giver starts anew when none of its pieces has been loaded for this long. */
   public static final long COPY_STALL_MS = 3000;
 

@@ -36,6 +36,48 @@ public final class ShuffleTuning {
    */
   public static final long QUICK_ASK_MS = 20;
 
+  /**
+   * With hedged pairs, the partner of a frame's sender is asked once the frame lags by this, plus
+   * 1.25 x the usual lag. Bare traffic on 256 machines then had few more bytes than with twins.
+   */
+  public static final long HEDGE_MS = 10;
+
+  /** A member that was asked sends its next frames too, so that a stall costs one such wait. */
+  public static final long HEDGE_LASTS_MS = 1000;
+
+  /**
+   * With pairs, a member keeps this much of the frames that it made for committed batches. The main
+   * job on 256 workers fills it in 8 s, and a member that is later has long been replaced.
+   */
+  public static final long RING_BYTES = 64 << 20;
+
+  /** The ring takes no more of the heap than one part in this many. */
+  public static final long HEAP_TO_RING_BYTES = 32;
+
+  /** A member that has this many rings' worth of committed batches to run gives up, and joins. */
+  public static final long RINGS_OF_A_LAGGARD = 2;
+
+  /** So it does once this many routine asks have not brought a frame of a committed batch. */
+  public static final int VAIN_ASKS = 10;
+
+  /**
+   * A worker has at most this many ranges of one hop beyond what has been delivered to itself. With
+   * one, a late frame also delays the next batch. With many, a backlog would not fuse.
+   */
+  public static final int RANGES_UNDER_WAY = 1;
+
+  /** Partners compare digests unless one is more than this many batch ranges ahead. */
+  public static final int UNCOMPARED_REPORTS = 1024;
+
+  /**
+   * A member that has met another basis than its own ends the attempt if that batch is not
+   * committed this much later. The wrong guesser would do so itself, but it may have died.
+   */
+  public static final long DOUBT_MS = 300;
+
+  /** A member is in step while it is one batch behind the commits, or this much of the schedule. */
+  public static final long IN_STEP_MS = 200;
+
   /** usual lag = max(this x usual lag, (usual lag + latest lag) / 2), at each frame. */
   public static final double LAG_DECAY = 0.95;
 

@@ -36,6 +36,8 @@ import takt.store.TrimMarks;
  *     of memory
  * @param members present if the layout is paired
  * @param joins whether this worker lacks its place's state, and gets it from its partner
+ * @param byMarks whether frames name ranges of batches. Workers of version 5 vote on each range
+ *     instead.
  */
 @Message(tag = 121)
 public record AttemptStart(
@@ -57,7 +59,8 @@ public record AttemptStart(
     @Added(5) boolean waitsForWindow,
     @Added(6) long singlyBefore,
     @Added(6) @Nullable Members members,
-    @Added(6) boolean joins) {
+    @Added(6) boolean joins,
+    @Added(6) boolean byMarks) {
   /**
    * The lineage after a batch, as far as this worker needs it.
    *

@@ -28,6 +28,8 @@ import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.policy.RecomputeTuning;
 import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.Members;
+import takt.engine.protocol.PlaceMembers;
 import takt.engine.recompute.RecomputeMessages.Invite;
 import takt.engine.recompute.RecomputeMessages.Outcome;
 import takt.engine.recompute.RecomputeMessages.Round;
@@ -106,14 +108,16 @@ final class RecomputePart {
     ShuffleRoutes routes = new ShuffleRoutes(layout, seat);
     transport =
         new FrameTransport(
-            scope,
-            recomputeContext.messenger(),
-            recomputeContext.clock(),
-            job,
-            recomputeContext.roster(),
-            routes,
-            recomputeContext.wholeFrameBytes(),
-            this::doubt);
+            new FrameTransport.Setting(
+                scope,
+                recomputeContext.messenger(),
+                recomputeContext.clock(),
+                job,
+                recomputeContext.roster(),
+                routes,
+                new PlaceMembers(Members.single(layout.places()), seat),
+                recomputeContext.wholeFrameBytes(),
+                this::doubt));
     tree = new MergeTree(transport);
     puts = new RecomputePuts(scope, recomputeContext.blocks());
     RecomputeLanes lanes =

@@ -2,7 +2,9 @@ package takt.engine.shuffle;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +16,13 @@ final class AwaitedFrames {
   final long key;
   final Map<Integer, ShuffleFrame> frames = new TreeMap<>();
 
-  /** The large frames that are on their way, by their senders' rank. */
-  final Map<Integer, FrameAssembly> assemblies = new TreeMap<>();
+  /** The seats that have been asked in their partners' stead. */
+  final Set<Integer> hedged = new HashSet<>();
+
+  /** Whether the frames' batch is committed, so that all of them have been made. */
+  boolean isMade;
+
+  private int turnsSinceMade;
 
   Holdup slowest = Holdup.NONE;
   int[] senders = new int[0];
@@ -71,15 +78,22 @@ final class AwaitedFrames {
     return Arrays.stream(senders).anyMatch(sender -> sender == rank);
   }
 
-  /** Whether the pieces of a sender's frame keep coming, so that it need not be asked for. */
-  boolean isArriving(int sender) {
-    FrameAssembly assembly = assemblies.get(sender);
-    return assembly != null && !assembly.isStalled();
+  /**
+   * Whether a frame of a committed batch has been asked for so often that nobody seems to have it.
+   */
+  boolean isInVain(FrameAssemblies assemblies) {
+    return turnsSinceMade >= ShuffleTuning.VAIN_ASKS
+        && Arrays.stream(senders)
+            .anyMatch(sender -> lacks(sender) && !assemblies.isArriving(key, sender));
   }
 
   void release() {
-    frames.values().forEach(frame -> ShuffleBuffers.release(frame.shuffleBuffers()));
-    assemblies.values().forEach(FrameAssembly::release);
+    for (ShuffleFrame frame : frames.values()) {
+      // The others belong to RangeFrames.
+      if (!frame.isOfRange()) {
+        ShuffleBuffers.release(frame.shuffleBuffers());
+      }
+    }
   }
 
   long waitedMs(long nowMs) {
@@ -110,7 +124,7 @@ final class AwaitedFrames {
 
   /** Whether a backlog explains the wait so far, so that an ask would only add to the load. */
   boolean isMerelyLate(long nowMs) {
-    return waitedMs(nowMs) < quietMs;
+    return !isMade && waitedMs(nowMs) < quietMs;
   }
 
   /**
@@ -121,14 +135,15 @@ final class AwaitedFrames {
     if (nowMs < slowTurnMs) {
       return false;
     }
+    turnsSinceMade += isMade ? 1 : 0;
     slowTurnMs = (Math.floorDiv(nowMs, slowPauseMs()) + 1) * slowPauseMs();
     return true;
   }
 
   /** No missing frame is asked for before this, so the worker need not wake up for them. */
-  long nextLookMs(long nowMs) {
+  long nextLookMs(long nowMs, long firstAskMs) {
     boolean mayBeUrgent = isOfBatch() && waitedMs(nowMs) < ShuffleTuning.SLOW_ASK_MS;
-    long untilLateMs = Math.max(ShuffleTuning.TICK_MS, ShuffleTuning.QUICK_ASK_MS - lagMs(nowMs));
+    long untilLateMs = Math.max(ShuffleTuning.TICK_MS, isMade ? 0 : firstAskMs - lagMs(nowMs));
     return mayBeUrgent ? Math.min(slowTurnMs, nowMs + untilLateMs) : slowTurnMs;
   }
 
@@ -139,6 +154,6 @@ final class AwaitedFrames {
   }
 
   private boolean isOfBatch() {
-    return key != FrameKeys.NEWS && key < FrameKeys.FIRST_CHECKPOINT;
+    return FrameKeys.isOfBatch(key);
   }
 }

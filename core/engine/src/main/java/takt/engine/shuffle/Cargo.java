@@ -30,6 +30,38 @@ final class Cargo {
     final List<ShuffleBuffer> sealed = new ArrayList<>();
   }
 
+  /** What a load has for some of its batches. */
+  static final class Share {
+    final List<ShuffleBuffer> load;
+    long last;
+
+    // The load's first and last batch.
+    private final long base;
+    private final long end;
+
+    private final long first;
+
+    Share(List<ShuffleBuffer> load, long base, long end, long first, long last) {
+      this.load = load;
+      this.base = base;
+      this.end = end;
+      this.first = first;
+      this.last = last;
+    }
+
+    static Share whole(List<ShuffleBuffer> load) {
+      return new Share(load, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE);
+    }
+
+    boolean isWhole() {
+      return first == base && last == end;
+    }
+
+    boolean has(long ahead) {
+      return base + ahead >= first && base + ahead <= last;
+    }
+  }
+
   private final ByteBufAllocator allocator;
   private final IntBinaryOperator nextToLane;
   private final Map<Integer, Load> loadOfRank = new HashMap<>();
@@ -82,14 +114,28 @@ final class Cargo {
 
   /** Adds the loads of the hop before. */
   void forward(List<ShuffleBuffer> arrived) {
-    for (Iterator<ShuffleBuffer> rest = arrived.iterator(); rest.hasNext(); ) {
+    forward(Share.whole(arrived), 0);
+  }
+
+  /**
+   * Adds a share of a load of the hop before.
+   *
+   * @param base the first batch of this hop's frames
+   */
+  void forward(Share share, long base) {
+    for (Iterator<ShuffleBuffer> rest = share.load.iterator(); rest.hasNext(); ) {
       reader.open(next(rest, ENVELOPE).bytes());
       while (reader.next()) {
-        if (reader.size < 0) {
-          add(next(rest, reader.lane), reader.ahead);
+        ShuffleBuffer loose = reader.size < 0 ? next(rest, reader.lane) : null;
+        if (!share.has(reader.ahead)) {
+          continue;
+        }
+        long ahead = share.base + reader.ahead - base;
+        if (loose != null) {
+          add(loose, ahead);
         } else {
           Load load = loadFor(reader.lane);
-          load.envelope.add(reader.lane, reader.ahead, reader.shuffleBuffer, reader.size);
+          load.envelope.add(reader.lane, ahead, reader.shuffleBuffer, reader.size);
           sealIfFull(load);
         }
       }
@@ -98,21 +144,44 @@ final class Cargo {
 
   /** Gives each shuffle buffer of the loads of the last hop, with its batch less the shuffle's. */
   void unpack(long itsKey, List<ShuffleBuffer> arrived, ObjLongConsumer<ShuffleBuffer> into) {
+    unpack(itsKey, Share.whole(arrived), into);
+  }
+
+  /** Gives each shuffle buffer of a share of such a load, with its batch. */
+  void unpack(long itsKey, Share share, ObjLongConsumer<ShuffleBuffer> into) {
     key = itsKey;
-    for (Iterator<ShuffleBuffer> rest = arrived.iterator(); rest.hasNext(); ) {
-      int size = reader.open(next(rest, ENVELOPE).bytes());
+    for (Iterator<ShuffleBuffer> rest = share.load.iterator(); rest.hasNext(); ) {
+      ByteBuf envelope = next(rest, ENVELOPE).bytes();
+      int size = share.isWhole() ? reader.open(envelope) : openPart(envelope, share);
       ByteBuf all = own(allocator.buffer(size, size));
       while (reader.next()) {
-        if (reader.size < 0) {
-          into.accept(next(rest, reader.lane), reader.ahead);
+        ShuffleBuffer loose = reader.size < 0 ? next(rest, reader.lane) : null;
+        if (!share.has(reader.ahead)) {
+          continue;
+        }
+        if (loose != null) {
+          into.accept(loose, share.base + reader.ahead);
         } else {
           Envelope.require(reader.size <= all.writableBytes());
           int start = all.writerIndex();
           all.writeBytes(reader.shuffleBuffer, 0, reader.size);
-          into.accept(new ShuffleBuffer(reader.lane, all.slice(start, reader.size)), reader.ahead);
+          into.accept(
+              new ShuffleBuffer(reader.lane, all.slice(start, reader.size)),
+              share.base + reader.ahead);
         }
       }
     }
+  }
+
+  /** Returns the size of the envelope's shuffle buffers that belong to the share. */
+  private int openPart(ByteBuf envelope, Share share) {
+    int size = 0;
+    reader.open(envelope);
+    while (reader.next()) {
+      size += share.has(reader.ahead) ? Math.max(0, reader.size) : 0;
+    }
+    reader.open(envelope);
+    return size;
   }
 
   private static ShuffleBuffer next(Iterator<ShuffleBuffer> rest, int lane) {

@@ -55,6 +55,10 @@ final class FrameAssembly {
     pullMore(way);
   }
 
+  ShuffleFrame head() {
+    return offer.head();
+  }
+
   boolean isStalled() {
     return scope.millis() - movedAtMs >= patienceMs;
   }

@@ -8,6 +8,9 @@ public final class FrameKeys {
   /** The committer's latest news, of which only the newest matters. */
   static final long NEWS = -1;
 
+  /** A message to the other member of a place, which is not kept. */
+  static final long PARTNER = -2;
+
   /** Checkpoints outlast their batch's commit, so their keys lie above all batches'. */
   static final long FIRST_CHECKPOINT = 1L << 62;
 
@@ -41,6 +44,34 @@ public final class FrameKeys {
 
   static long batchOf(long key) {
     return key / POINTS;
+  }
+
+  /** Which point of its batch's life a key names. */
+  static int pointOf(long key) {
+    return (int) (key % POINTS);
+  }
+
+  /** The same point of the last of so many batches, if there are any. */
+  static long lastOf(long key, long batches) {
+    return key + Math.max(0, batches - 1) * POINTS;
+  }
+
+  static boolean isOfBatch(long key) {
+    return key >= 0 && key < FIRST_CHECKPOINT;
+  }
+
+  /** Whether its frames are of a shuffle or a handover, and so may be large. */
+  static boolean hasRecords(long key) {
+    return isOfBatch(key) && pointOf(key) < POINTS / 2 && key != carry(batchOf(key));
+  }
+
+  /** The batch whose code makes a key's frames, or -1 if none does. */
+  static long madeIn(long key) {
+    long batch = batchOf(key);
+    if (!isOfBatch(key) || key == handover(batch)) {
+      return -1;
+    }
+    return key == carry(batch) ? batch - 1 : batch;
   }
 
   /** A batch's last key. */

@@ -1,42 +1,38 @@
 package takt.engine.shuffle;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import takt.base.EventLoop;
+import takt.base.MessageCodec;
 import takt.base.Messenger;
 import takt.base.Network;
 import takt.base.Roster;
+import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Holdup;
 import takt.engine.meta.Scope;
-import takt.engine.policy.FailureTuning;
 import takt.engine.policy.LagTuning;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.ClusterClock;
+import takt.engine.protocol.Members;
+import takt.engine.protocol.PlaceMembers;
 import takt.runtime.JobFailedException;
 import takt.runtime.ShuffleBuffer;
 
 /**
- * Delivers an attempt's frames, even if links stall, break or never open.
+ * Delivers an attempt's frames from place to place, even if links stall, break or never open. Where
+ * a place has two members, a frame reaches both, and is taken from whichever sends it first.
  *
- * <p>Nothing is acknowledged. A sender keeps each frame until its batch is committed, and a
- * receiver that has waited too long asks for it through a third worker. It waits longer in a
- * backlog, where a late frame is seldom a lost one. A peer that answers on no path is reported to
- * the coordinator. A {@link LargeFrame} goes in pieces. Shuffle buffers that are sent are only
- * lent, and those that arrive stay valid, until their key is {@linkplain #forgetThrough forgotten}.
+ * <p>Nothing is acknowledged. The sender's {@link FrameOutbox} keeps each frame, and the receiver's
+ * {@link FrameAsker} asks for one that is late. A {@link LargeFrame} goes in pieces. Shuffle
+ * buffers that arrive stay valid until their frame's last key is {@linkplain #forgetThrough
+ * forgotten}.
  */
 public final class FrameTransport {
   /** The most that a frame's body may have. The rest of a message is for what frames it. */
@@ -56,6 +52,22 @@ public final class FrameTransport {
   }
 
   /**
+   * What a transport works with.
+   *
+   * @param wholeBytes see {@link ShuffleTuning#WHOLE_FRAME_BYTES}
+   */
+  public record Setting(
+      Scope scope,
+      Messenger messenger,
+      ClusterClock clock,
+      JobRecord job,
+      Supplier<Roster> roster,
+      ShuffleRoutes routes,
+      PlaceMembers members,
+      int wholeBytes,
+      Doubts doubts) {}
+
+  /**
    * The frames of one key, by their senders' rank.
    *
    * @param slowest the one that was longest on its way
@@ -69,43 +81,50 @@ public final class FrameTransport {
   private final ClusterClock clock;
   private final JobRecord job;
   private final ShuffleRoutes routes;
-  private final PeerPaths[] peers;
+  private final Peers peers;
   private final FrameOutbox outbox;
-  private final ThirdWorkers detours;
-  private final Doubts doubts;
+  private final FrameAsker asker;
+  private final FrameAssemblies assemblies;
+  private final RangeFrames ranges = new RangeFrames();
   private final NavigableMap<Long, AwaitedFrames> waits = new TreeMap<>();
+  private final Map<Class<?>, Consumer<byte[]>> ofPartner = new HashMap<>();
+  private final long ringBytes;
   private Consumer<byte[]> onNews = body -> {};
   private Transits transits = (fromSeat, ms) -> {};
+  private LongToIntFunction revisionAt = batch -> 0;
   private long forgottenBatches = FrameKeys.NEWS;
   private long forgottenCheckpoints = FrameKeys.FIRST_CHECKPOINT - 1;
-  private EventLoop.Timer nextTick = EventLoop.Timer.NONE;
-  private long nextTickMs = Long.MAX_VALUE;
 
-  /**
-   * @param wholeBytes see {@link ShuffleTuning#WHOLE_FRAME_BYTES}
-   */
-  public FrameTransport(
-      Scope scope,
-      Messenger messenger,
-      ClusterClock clock,
-      JobRecord job,
-      Supplier<Roster> roster,
-      ShuffleRoutes routes,
-      int wholeBytes,
-      Doubts doubts) {
-    this.scope = scope;
-    this.messenger = messenger;
-    this.clock = clock;
-    this.job = job;
-    this.routes = routes;
-    this.doubts = doubts;
-    cargo = new Cargo(scope.world().allocator(), routes.self(), routes::nextToLane);
-    detours = new ThirdWorkers(routes, roster, scope.world().random());
-    peers = new PeerPaths[routes.size()];
-    Arrays.setAll(peers, rank -> new PeerPaths(roster.get().member(routes.seat(rank)).address()));
-    outbox = new FrameOutbox(scope, messenger, peers, wholeBytes);
+  /** The last key of the last batch that is known to be committed. */
+  private long committed = FrameKeys.NEWS;
+
+  public FrameTransport(Setting setting) {
+    scope = setting.scope();
+    messenger = setting.messenger();
+    clock = setting.clock();
+    job = setting.job();
+    routes = setting.routes();
+    World world = scope.world();
+    cargo = new Cargo(world.allocator(), routes.self(), routes::nextToLane);
+    peers = new Peers(setting.members(), routes.pairing(), setting.roster());
+    long roomBytes =
+        Math.min(ShuffleTuning.RING_BYTES, world.heapBytes() / ShuffleTuning.HEAP_TO_RING_BYTES);
+    ringBytes = peers.isPaired ? roomBytes / world.recordScale() : 0;
+    outbox = new FrameOutbox(scope, messenger, peers, setting.wholeBytes(), ringBytes);
+    assemblies = new FrameAssemblies(scope, messenger, routes.self());
+    asker = new FrameAsker(setting, peers, waits.values(), assemblies);
+    connect();
+    setting.members().onChange(this::connect);
+  }
+
+  private void connect() {
     for (int rank : routes.peers()) {
-      scope.world().network().connect(peers[rank].address);
+      for (int side = 0; side < Members.SIDES; side++) {
+        PeerPaths peer = peers.at(rank, side);
+        if (peer != null) {
+          scope.world().network().connect(peer.address);
+        }
+      }
     }
   }
 
@@ -117,102 +136,250 @@ public final class FrameTransport {
     transits = listener;
   }
 
-  /** Sends a frame, to this worker itself if need be. */
+  /**
+   * Has frames name the code that made them, and only those taken that name this worker's. With
+   * pairs, a member can miss an upgrade and run on.
+   */
+  public void checkRevisions(LongToIntFunction revisionOfBatch) {
+    revisionAt = revisionOfBatch;
+  }
+
+  /** Drops what has come for batches after this one, which have just been given other code. */
+  public void revisedAfter(long batch) {
+    long key = FrameKeys.carry(batch + 1);
+    ranges.refuseAfter(key);
+    drop(waits.subMap(key, false, FrameKeys.FIRST_CHECKPOINT, false));
+    for (AwaitedFrames wait : List.copyOf(waits.values())) {
+      if (wait.frames.values().removeIf(frame -> frame.isOfRange() && frame.lastKey() > key)) {
+        fill(wait, wait.senders);
+      }
+    }
+  }
+
+  /** Sends a frame, to this worker itself if need be. Its shuffle buffers are retained. */
   public void send(int rank, long key, List<ShuffleBuffer> shuffleBuffers, byte[] body) {
-    ShuffleFrame frame =
-        new ShuffleFrame(
-            job.id(),
-            job.fence(),
-            key,
-            routes.self(),
-            clock.millis(),
-            false,
-            shuffleBuffers,
-            body,
-            rank + 1);
+    send(rank, frame(rank, key, 0, shuffleBuffers, body));
+  }
+
+  /**
+   * Likewise a frame for the same point of all batches from that of the key through a later one.
+   */
+  public void sendRange(
+      int rank, long key, long lastBatch, List<ShuffleBuffer> shuffleBuffers, byte[] body) {
+    send(rank, frame(rank, key, lastBatch + 1 - FrameKeys.batchOf(key), shuffleBuffers, body));
+  }
+
+  private void send(int rank, ShuffleFrame frame) {
     if (rank == routes.self()) {
       receive(frame);
       return;
     }
-    if (body.length > MOST_BYTES) {
+    if (frame.body().length > MOST_BYTES) {
       throw new JobFailedException(
           "one batch sends "
-              + (body.length >> 20)
+              + (frame.body().length >> 20)
               + " MiB besides its records from one worker to another, and the limit is 1023 MiB;"
               + " use a shorter batch interval");
     }
-    if (!isForgotten(key)) {
-      outbox.send(rank, frame);
+    if (!isForgotten(frame.lastKey())) {
+      outbox.send(rank, frame, !isCommitted(frame.lastKey()));
     }
+  }
+
+  private ShuffleFrame frame(
+      int rank, long key, long batches, List<ShuffleBuffer> shuffleBuffers, byte[] body) {
+    return new ShuffleFrame(
+        job.id(),
+        job.fence(),
+        key,
+        routes.self(),
+        clock.millis(),
+        false,
+        shuffleBuffers,
+        body,
+        rank + 1,
+        batches,
+        peers.isPaired ? peers.members.seat() : 0,
+        revisionOf(FrameKeys.lastOf(key, batches)));
+  }
+
+  private int revisionOf(long key) {
+    long batch = FrameKeys.madeIn(key);
+    return batch < 0 ? 0 : revisionAt.applyAsInt(batch);
+  }
+
+  /** Sends a message to the other member of this worker's place, once, if there is one. */
+  public void toPartner(Record message) {
+    PeerPaths partner = peers.of(peers.members.partner());
+    if (partner != null) {
+      messenger.send(
+          partner.address,
+          frame(routes.self(), FrameKeys.PARTNER, 0, List.of(), MessageCodec.encode(message)));
+    }
+  }
+
+  /** Sets the handler of one type of those. They may come from an earlier partner too. */
+  public <M extends Record> void onPartner(Class<M> type, Consumer<M> handler) {
+    MessageCodec.prepare(type);
+    ofPartner.put(type, body -> handler.accept(MessageCodec.decode(type, body)));
   }
 
   /** Calls back, perhaps at once, when each of the senders' frames for the key has come. */
   public void expect(long key, int[] senders, Consumer<Arrived> done) {
-    AwaitedFrames wait = waits.computeIfAbsent(key, AwaitedFrames::new);
-    long lagMs = lagMs(key);
-    wait.open(senders, scope.millis(), lagMs < LagTuning.BEHIND_MS ? 0 : lagMs, done);
-    if (!finishIfComplete(wait)) {
-      tickBy(wait.nextLookMs(scope.millis()));
+    open(waits.computeIfAbsent(key, AwaitedFrames::new), senders, done);
+  }
+
+  /**
+   * Likewise for frames of ranges, which may begin earlier and end later. One key of a point is
+   * waited for at a time, and none before the last.
+   */
+  public void expectRange(long key, int[] senders, Consumer<Arrived> done) {
+    AwaitedFrames wait = new AwaitedFrames(key);
+    ranges.want(key);
+    waits.put(key, wait);
+    fill(wait, senders);
+    open(
+        wait,
+        senders,
+        arrived -> {
+          waits.remove(key);
+          done.accept(arrived);
+        });
+  }
+
+  private void fill(AwaitedFrames wait, int[] senders) {
+    for (int sender : senders) {
+      RangeFrames.Arrival arrival = ranges.find(wait.key, sender);
+      if (arrival != null) {
+        use(arrival, wait);
+      }
     }
   }
 
-  private void tickBy(long atMs) {
-    if (atMs < nextTickMs) {
-      nextTick.cancel();
-      nextTickMs = atMs;
-      nextTick = scope.after(Math.max(0, atMs - scope.millis()), this::tick);
+  /** Ends a wait for frames of ranges. */
+  public void stopExpecting(long key) {
+    waits.remove(key);
+  }
+
+  /** Asks a member for a sign of life. If that is repeated in vain, it is reported as silent. */
+  public void probe(int seat) {
+    PeerPaths peer = peers.of(seat);
+    if (peer != null) {
+      asker.probe(peer);
+    }
+  }
+
+  /** Has a frame of a range count for nothing from now on. Its partner's is waited for instead. */
+  public void refuse(ShuffleFrame frame) {
+    ranges.refuse(frame);
+  }
+
+  private void open(AwaitedFrames wait, int[] senders, Consumer<Arrived> done) {
+    long lagMs = lagMs(wait.key);
+    wait.open(senders, scope.millis(), lagMs < LagTuning.BEHIND_MS ? 0 : lagMs, done);
+    wait.isMade = isCommitted(wait.key);
+    if (!finishIfComplete(wait)) {
+      asker.watch(wait);
     }
   }
 
   /** How long ago the batch closed that waits for this key. News is of the oldest one here. */
   private long lagMs(long key) {
     long waiting = key == FrameKeys.NEWS && forgottenBatches >= 0 ? forgottenBatches + 1 : key;
-    return waiting == FrameKeys.NEWS || waiting >= FrameKeys.FIRST_CHECKPOINT
-        ? 0
-        : job.lagMs(FrameKeys.batchOf(waiting) - 1, clock.millis());
+    return FrameKeys.isOfBatch(waiting)
+        ? job.lagMs(FrameKeys.batchOf(waiting) - 1, clock.millis())
+        : 0;
   }
 
   public void receive(ShuffleFrame frame) {
     if (isAnother(frame.receiver())) {
       return;
     }
-    heard(frame.sender(), frame.detoured());
+    heard(peers.senderOf(frame), frame.detoured());
     if (frame.key() == FrameKeys.NEWS) {
       onNews.accept(frame.body());
-      return;
+    } else if (frame.key() == FrameKeys.PARTNER) {
+      ofPartner.getOrDefault(MessageCodec.typeOf(frame.body()), body -> {}).accept(frame.body());
+    } else if (isOfUse(frame)) {
+      take(frame, clock.millis() - frame.sentAtMs());
     }
-    if (isForgotten(frame.key())) {
-      return;
+  }
+
+  private boolean isOfUse(ShuffleFrame frame) {
+    if (isForgotten(frame.lastKey()) || frame.revision() != revisionOf(frame.lastKey())) {
+      return false;
+    } else if (frame.isOfRange()) {
+      return !ranges.isSpent(frame);
     }
-    AwaitedFrames wait = waits.computeIfAbsent(frame.key(), AwaitedFrames::new);
-    if (wait.add(frame, scope.millis())) {
-      ShuffleBuffers.retain(frame.shuffleBuffers());
-      long tookMs = clock.millis() - frame.sentAtMs();
-      if (frame.key() < FrameKeys.FIRST_CHECKPOINT) {
-        transits.took(routes.seat(frame.sender()), tookMs);
+    AwaitedFrames wait = waits.get(frame.key());
+    return wait == null || !wait.frames.containsKey(frame.sender());
+  }
+
+  private void take(ShuffleFrame frame, long tookMs) {
+    AwaitedFrames wait;
+    if (frame.isOfRange()) {
+      RangeFrames.Arrival arrival = new RangeFrames.Arrival(frame, scope.millis(), tookMs);
+      ranges.add(arrival);
+      wait = waits.get(ranges.wantedAt(frame.key()));
+      if (wait == null || !frame.has(wait.key) || wait.frames.containsKey(frame.sender())) {
+        return;
       }
-      boolean linkWasLate = frame.detoured() || tookMs >= ShuffleTuning.STALL_MS;
-      peers[frame.sender()].lagged(wait.lagMs(scope.millis()) - (linkWasLate ? tookMs : 0));
-      wait.slowest =
-          wait.slowest.max(
-              new Holdup(
-                  Holdup.Kind.LINK,
-                  tookMs,
-                  routes.seat(routes.self()),
-                  routes.seat(frame.sender()),
-                  0));
-      finishIfComplete(wait);
+      use(arrival, wait);
+    } else {
+      wait = waits.computeIfAbsent(frame.key(), AwaitedFrames::new);
+      ShuffleBuffers.retain(frame.shuffleBuffers());
+      wait.add(frame, scope.millis());
+      noteWay(frame, tookMs, wait);
     }
+    finishIfComplete(wait);
+  }
+
+  private void use(RangeFrames.Arrival arrival, AwaitedFrames wait) {
+    wait.add(arrival.frame, arrival.atMs);
+    if (!arrival.wasUsed) {
+      arrival.wasUsed = true;
+      noteWay(arrival.frame, arrival.tookMs, wait);
+    }
+  }
+
+  private void noteWay(ShuffleFrame frame, long tookMs, AwaitedFrames wait) {
+    int seat = peers.senderOf(frame);
+    if (isCommitted(wait.key)) {
+      // It may have waited in a ring.
+      return;
+    }
+    if (frame.key() < FrameKeys.FIRST_CHECKPOINT) {
+      transits.took(seat, tookMs);
+    }
+    PeerPaths usual = peers.usual(frame.sender());
+    if (usual != null) {
+      boolean linkWasLate = frame.detoured() || tookMs >= ShuffleTuning.STALL_MS;
+      usual.lagged(wait.lagMs(scope.millis()) - (linkWasLate ? tookMs : 0));
+    }
+    wait.slowest =
+        wait.slowest.max(new Holdup(Holdup.Kind.LINK, tookMs, peers.members.seat(), seat, 0));
   }
 
   public void receive(Messenger.Route from, LargeFrame message) {
     if (message instanceof LargeFrame.Offer offer && !isAnother(offer.head().receiver())) {
-      offered(from, offer);
+      heard(peers.senderOf(offer.head()), from.via() != null);
+      if (isOfUse(offer.head()) && !isHere(offer.head())) {
+        assemblies.offered(from, offer);
+      }
     } else if (message instanceof LargeFrame.Pull pull) {
       outbox.sendPiece(from, pull);
     } else if (message instanceof LargeFrame.Piece piece && !isAnother(piece.receiver())) {
-      assemble(from, piece);
+      heard(
+          peers.isPaired ? piece.seat() : peers.members.seatAt(piece.sender(), 0),
+          from.via() != null);
+      assemblies.add(from, piece, this::receive);
     }
+  }
+
+  /** Whether a frame of its place has all the batches of this one. */
+  private boolean isHere(ShuffleFrame head) {
+    RangeFrames.Arrival other = head.isOfRange() ? ranges.find(head.key(), head.sender()) : null;
+    return other != null && other.frame.has(head.lastKey());
   }
 
   /** This worker may have an address that another of the attempt had. */
@@ -220,58 +387,49 @@ public final class FrameTransport {
     return receiver != 0 && receiver != routes.self() + 1;
   }
 
-  private void offered(Messenger.Route from, LargeFrame.Offer offer) {
-    int sender = offer.head().sender();
-    heard(sender, from.via() != null);
-    if (isForgotten(offer.head().key())) {
-      return;
+  private void heard(int seat, boolean detoured) {
+    PeerPaths peer = peers.of(seat);
+    if (peer != null) {
+      peer.delivered(detoured);
     }
-    AwaitedFrames wait = waits.computeIfAbsent(offer.head().key(), AwaitedFrames::new);
-    FrameAssembly assembly = wait.assemblies.get(sender);
-    if (assembly != null) {
-      assembly.offeredAgain(from);
-    } else if (!wait.frames.containsKey(sender)) {
-      wait.assemblies.put(sender, new FrameAssembly(scope, messenger, routes.self(), from, offer));
-    }
-  }
-
-  private void assemble(Messenger.Route from, LargeFrame.Piece piece) {
-    heard(piece.sender(), from.via() != null);
-    AwaitedFrames wait = waits.get(piece.key());
-    FrameAssembly assembly = wait == null ? null : wait.assemblies.get(piece.sender());
-    if (wait != null && assembly != null && assembly.add(from, piece)) {
-      wait.assemblies.remove(piece.sender());
-      try {
-        receive(assembly.frame(from.via() != null));
-      } finally {
-        assembly.release();
-      }
-    }
-  }
-
-  private void heard(int rank, boolean detoured) {
-    peers[rank].delivered(detoured);
   }
 
   public void receive(Messenger.Route from, ShuffleFrame.Ask ask) {
     if (outbox.resend(from, ask) && from.via() != null) {
-      askBack(from, ask.asker());
-    }
-  }
-
-  /**
-   * Asks a peer for its missing frames along the detour that it has just used, since a link mostly
-   * stalls both ways.
-   */
-  private void askBack(Messenger.Route way, int rank) {
-    long[] keys = keys(rank, waits.values().stream().filter(wait -> wait.lacks(rank)));
-    if (keys.length > 0) {
-      messenger.send(way, newAsk(keys, false));
+      asker.askBack(from, ask.asker());
     }
   }
 
   public void receive(ShuffleFrame.NotYet answer) {
-    peers[routes.rankOfPlace(answer.seat())].heard();
+    PeerPaths peer = peers.of(answer.seat());
+    if (peer != null) {
+      peer.heard();
+    }
+  }
+
+  /**
+   * Hears that the batches through this one are committed, which this member may not have run. All
+   * their frames have been made, so it asks at once for those that it lacks.
+   */
+  public void committedThrough(long batch) {
+    committed = Math.max(committed, FrameKeys.receipt(batch));
+    for (AwaitedFrames wait : waits.subMap(FrameKeys.NEWS, false, committed, true).values()) {
+      if (wait.done != null && !wait.isMade) {
+        wait.isMade = true;
+        asker.watch(wait);
+      }
+    }
+  }
+
+  /**
+   * Whether this member cannot catch up: it has long asked in vain for a frame of a committed
+   * batch, or has more of those than the rings would hold.
+   */
+  public boolean hasLostTouch() {
+    return committed > forgottenBatches
+        && (ranges.bytesThrough(committed) > ShuffleTuning.RINGS_OF_A_LAGGARD * ringBytes
+            || waits.subMap(FrameKeys.NEWS, false, committed, true).values().stream()
+                .anyMatch(wait -> wait.isInVain(assemblies)));
   }
 
   /** Drops the frames of this key and of all earlier ones of its kind: batches, or checkpoints. */
@@ -284,16 +442,24 @@ public final class FrameTransport {
       first = FrameKeys.FIRST_CHECKPOINT;
       forgottenCheckpoints = Math.max(forgottenCheckpoints, key);
     }
-    if (key >= first) {
+    if (key < first) {
+      return;
+    } else if (first == 0) {
+      outbox.retireThrough(key);
+      ranges.forgetThrough(key);
+    } else {
       outbox.forget(first, key);
-      cargo.forget(first, key);
-      drop(waits.subMap(first, true, key, true));
     }
+    cargo.forget(first, key);
+    assemblies.drop(head -> isForgotten(head.lastKey()));
+    drop(waits.subMap(first, true, key, true));
   }
 
   public void close() {
     outbox.forget(FrameKeys.NEWS, Long.MAX_VALUE);
+    ranges.forgetThrough(Long.MAX_VALUE);
     cargo.forget(0, Long.MAX_VALUE);
+    assemblies.drop(head -> true);
     drop(waits);
   }
 
@@ -301,7 +467,7 @@ public final class FrameTransport {
     onNews = handler;
   }
 
-  /** Starts to wait for news from a worker, unless it does so already. */
+  /** Starts to wait for news from a place, unless it does so already. */
   void expectNews(int sender) {
     if (!waits.containsKey(FrameKeys.NEWS)) {
       expect(FrameKeys.NEWS, new int[] {sender}, arrived -> {});
@@ -310,6 +476,10 @@ public final class FrameTransport {
 
   void stopExpectingNews() {
     waits.remove(FrameKeys.NEWS);
+  }
+
+  private boolean isCommitted(long key) {
+    return key >= 0 && key <= committed;
   }
 
   private boolean isForgotten(long key) {
@@ -330,99 +500,5 @@ public final class FrameTransport {
     wait.done = null;
     done.accept(new Arrived(wait.framesOfSenders(), wait.slowest));
     return true;
-  }
-
-  private void tick() {
-    long nowMs = scope.millis();
-    long nextLookMs = Long.MAX_VALUE;
-    nextTickMs = Long.MAX_VALUE;
-    Map<Integer, List<AwaitedFrames>> lacking = new TreeMap<>();
-    Set<Integer> due = new TreeSet<>();
-    Set<Integer> merelyLate = new TreeSet<>();
-    for (AwaitedFrames wait : waits.values()) {
-      if (wait.done == null) {
-        continue;
-      }
-      boolean slowTurn = wait.takeSlowTurn(nowMs);
-      nextLookMs = Math.min(nextLookMs, wait.nextLookMs(nowMs));
-      for (int sender : wait.senders) {
-        if (sender == routes.self() || wait.frames.containsKey(sender)) {
-          continue;
-        }
-        if (wait.isMerelyLate(nowMs) && !peers[sender].mayBeCut()) {
-          if (slowTurn) {
-            merelyLate.add(sender);
-          }
-        } else {
-          List<AwaitedFrames> its = lacking.computeIfAbsent(sender, rank -> new ArrayList<>());
-          boolean isOldest = its.stream().allMatch(earlier -> earlier.key == FrameKeys.NEWS);
-          if (slowTurn
-              || (isOldest
-                  && wait.isUrgent(nowMs)
-                  && peers[sender].isWorthAsking(wait.lagMs(nowMs), nowMs))) {
-            due.add(sender);
-          }
-          if (slowTurn || wait.key != FrameKeys.NEWS) {
-            its.add(wait);
-          }
-        }
-      }
-    }
-    tickBy(Math.max(nextLookMs, nowMs + ShuffleTuning.TICK_MS));
-    boolean anySilent = false;
-    for (int rank : due) {
-      List<AwaitedFrames> its = requireNonNull(lacking.get(rank));
-      boolean needsAnswer =
-          its.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= FailureTuning.NEEDS_ANSWER_MS);
-      String via = detours.via(rank, peers[rank].asked(nowMs), its.get(0)::cameDirectlyFrom);
-      anySilent |= ask(rank, via, keys(rank, its.stream()), needsAnswer);
-    }
-    for (int rank : merelyLate) {
-      // A backlog explains a late frame, but not a silent peer. This asks only for a sign of life.
-      if (peers[rank].isDueForAnAsk(nowMs)) {
-        peers[rank].asked(nowMs);
-        anySilent |= ask(rank, null, new long[0], true);
-      }
-    }
-    if (anySilent) {
-      // Asks some other peers too. If two workers accuse only each other, the coordinator cannot
-      // tell which is cut off.
-      Arrays.stream(routes.peers())
-          .filter(rank -> !due.contains(rank))
-          .limit(FailureTuning.WITNESSES)
-          .forEach(rank -> ask(rank, detours.anyVia(rank), new long[0], true));
-    }
-  }
-
-  /** Returns whether the peer is silent, and has been reported. */
-  private boolean ask(int rank, @Nullable String via, long[] keys, boolean needsAnswer) {
-    // Now and then directly, in case it is the third workers that are out of reach.
-    boolean direct = needsAnswer && peers[rank].isDirectTurn();
-    messenger.send(
-        new Messenger.Route(peers[rank].address, direct ? null : via), newAsk(keys, needsAnswer));
-    boolean silent = needsAnswer && peers[rank].askedAndIsSilent(scope.millis());
-    // Reports early, so that the coordinator's pings overlap with the further asks.
-    if (silent || (needsAnswer && peers[rank].hasMissedAnAsk())) {
-      doubts.report(routes.seat(rank), silent);
-    }
-    return silent;
-  }
-
-  private ShuffleFrame.Ask newAsk(long[] keys, boolean needsAnswer) {
-    return new ShuffleFrame.Ask(
-        job.id(),
-        job.fence(),
-        routes.self(),
-        routes.seat(routes.self()),
-        keys,
-        clock.millis(),
-        needsAnswer);
-  }
-
-  private static long[] keys(int sender, Stream<AwaitedFrames> some) {
-    return some.filter(wait -> !wait.isArriving(sender))
-        .limit(ShuffleTuning.KEYS_AN_ASK)
-        .mapToLong(wait -> wait.key)
-        .toArray();
   }
 }

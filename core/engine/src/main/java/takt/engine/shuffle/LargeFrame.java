@@ -85,7 +85,16 @@ public sealed interface LargeFrame {
             ByteBuf bytes = frame.shuffleBuffers().get(shuffleBuffer).bytes();
             slices.add(bytes.slice(bytes.readerIndex() + offset, length));
           });
-      return new Piece(job(), fence(), head.key(), head.sender(), index, slices, head.receiver());
+      return new Piece(
+          job(),
+          fence(),
+          head.key(),
+          head.sender(),
+          index,
+          slices,
+          head.receiver(),
+          head.seat(),
+          head.sentAtMs());
     }
   }
 
@@ -96,7 +105,8 @@ public sealed interface LargeFrame {
   /**
    * Answers a {@link Pull}, with a slice of each shuffle buffer that has bytes in the piece.
    *
-   * @param receiver as in its {@link ShuffleFrame}
+   * @param receiver as in its {@link ShuffleFrame}, like the next two
+   * @param sentAtMs 0 before version 6
    */
   @Message(tag = 22)
   record Piece(
@@ -106,6 +116,16 @@ public sealed interface LargeFrame {
       int sender,
       int index,
       List<ByteBuf> slices,
-      @Added(5) int receiver)
-      implements LargeFrame {}
+      @Added(5) int receiver,
+      @Added(6) int seat,
+      @Added(6) long sentAtMs)
+      implements LargeFrame {
+    /** A place's members, and a member's processes, have other bytes under the same key. */
+    boolean isOf(ShuffleFrame head) {
+      return key == head.key()
+          && sender == head.sender()
+          && seat == head.seat()
+          && (sentAtMs == 0 || sentAtMs == head.sentAtMs());
+    }
+  }
 }

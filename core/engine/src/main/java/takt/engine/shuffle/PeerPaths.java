@@ -8,6 +8,7 @@ import takt.engine.policy.ShuffleTuning;
 
 /** What a worker knows of its paths to another. */
 final class PeerPaths {
+  final int seat;
   final String address;
   private Detour forFrames = Detour.NONE;
   private Detour forNews = forFrames;
@@ -18,12 +19,14 @@ final class PeerPaths {
   private boolean comesByDetour;
   private double usualLagMs;
   private long askedAtMs = Long.MIN_VALUE;
+  private long hedgesUntilMs = Long.MIN_VALUE;
   private int tries;
   private int unanswered;
   private long firstAskMs;
   private long lastAskMs;
 
-  PeerPaths(String address) {
+  PeerPaths(int seat, String address) {
+    this.seat = seat;
     this.address = address;
   }
 
@@ -59,12 +62,24 @@ final class PeerPaths {
   }
 
   /**
-   * Whether to ask for a frame that lags this much. The first ask comes at QUICK_ASK_MS + 1.25 ×
-   * the usual lag, since a peer that is merely slow lags about as much each time. The pauses
-   * between further asks start at QUICK_ASK_MS, and then double.
+   * How much later a frame is than a first ask needs: some time, plus 1.25 × the usual lag, since a
+   * peer that is merely slow lags about as much each time.
    */
-  boolean isWorthAsking(long lagMs, long nowMs) {
-    long overdueMs = lagMs - ShuffleTuning.QUICK_ASK_MS - (long) (1.25 * usualLagMs);
+  long overdueMs(long lagMs, long firstAskMs) {
+    return lagMs - firstAskMs - (long) (1.25 * usualLagMs);
+  }
+
+  /** Notes that it has asked for a frame, and so wants this worker's next ones too. */
+  void hedges(long nowMs) {
+    hedgesUntilMs = nowMs + ShuffleTuning.HEDGE_LASTS_MS;
+  }
+
+  boolean isHedging(long nowMs) {
+    return nowMs < hedgesUntilMs;
+  }
+
+  /** Whether to ask for a frame. The pauses between asks start at QUICK_ASK_MS, and then double. */
+  boolean isWorthAsking(long overdueMs, long nowMs) {
     return overdueMs >= 0
         && askedAtMs <= nowMs - Math.max(ShuffleTuning.QUICK_ASK_MS, overdueMs / 2);
   }

@@ -42,6 +42,22 @@ final class ShuffleGrid {
     rankAt = indexesOf(places);
   }
 
+  private ShuffleGrid(int[] spans, int width, int[] places) {
+    this.spans = spans;
+    this.width = width;
+    this.places = places;
+    rankAt = places;
+  }
+
+  /** A grid without an empty place, in which each place reaches each other on exactly one path. */
+  static ShuffleGrid full(int[] sides, int columns) {
+    int[] spans = sides.clone();
+    for (int hop = 1; hop < spans.length; hop++) {
+      spans[hop] *= spans[hop - 1];
+    }
+    return new ShuffleGrid(spans, columns, IntStream.range(0, spans[spans.length - 1]).toArray());
+  }
+
   /** Each value's index, and -1 for numbers that are not among them. */
   static int[] indexesOf(int[] values) {
     int[] indexes = new int[Arrays.stream(values).max().orElseThrow() + 1];

@@ -3,7 +3,9 @@ package takt.engine.shuffle;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.Pairing;
 
 /**
  * Who sends to whom, by rank, as one worker sees it. Shuffle buffers cross the {@link ShuffleGrid},
@@ -22,7 +24,11 @@ public final class ShuffleRoutes {
 
   public ShuffleRoutes(AttemptLayout layout, int place) {
     this.layout = layout;
-    shuffleGrid = new ShuffleGrid(layout.cells(), layout.columns());
+    Pairing pairing = layout.pairing();
+    shuffleGrid =
+        pairing == null
+            ? new ShuffleGrid(layout.cells(), layout.columns())
+            : ShuffleGrid.full(pairing.sides(), layout.columns());
     rankOfPlace = ShuffleGrid.indexesOf(layout.places());
     self = rankOfPlace[place];
     targets = new int[shuffleGrid.hops()][];
@@ -78,6 +84,10 @@ public final class ShuffleRoutes {
     return framesAShuffle;
   }
 
+  @Nullable Pairing pairing() {
+    return layout.pairing();
+  }
+
   int hops() {
     return shuffleGrid.hops();
   }
@@ -99,7 +109,7 @@ public final class ShuffleRoutes {
     return children;
   }
 
-  int parent() {
+  public int parent() {
     return parentOf(self);
   }
 

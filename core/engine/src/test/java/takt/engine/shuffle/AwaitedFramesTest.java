@@ -21,6 +21,6 @@ class AwaitedFramesTest {
   }
 
   private static ShuffleFrame from(int sender) {
-    return new ShuffleFrame(1, Fence.NONE, 0, sender, 0, false, List.of(), new byte[0], 1);
+    return new ShuffleFrame(1, Fence.NONE, 0, sender, 0, false, List.of(), new byte[0], 1, 0, 0, 0);
   }
 }

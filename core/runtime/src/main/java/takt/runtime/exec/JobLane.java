@@ -73,6 +73,9 @@ public final class JobLane implements Lane {
   /** See {@link Stage#horizon}. */
   @Nullable Horizon horizon;
 
+  /** The last batch whose carry the horizon may follow from. */
+  private long trustedThrough = Long.MAX_VALUE;
+
   /** Whether a step of the job may pass on only some of its records. */
   boolean narrows;
 
@@ -145,6 +148,7 @@ public final class JobLane implements Lane {
     successor.routing = routing;
     successor.addresses = addresses;
     successor.keepsRows = keepsRows;
+    successor.trustedThrough = trustedThrough;
     successor.allow(splitting);
     successor.lastEarlierBatch = lastBatch;
     successor.earlier = this;
@@ -177,6 +181,13 @@ public final class JobLane implements Lane {
     state.assign(groups, replaying);
     addresses = new LaneAddresses(routing, state.groups());
     splitting = Splitting.NEVER;
+    trustedThrough = Long.MAX_VALUE;
+  }
+
+  @Override
+  public void distrustCarriesAfter(long committed) {
+    alsoEarlier(lane -> lane.distrustCarriesAfter(committed));
+    trustedThrough = committed + 1;
   }
 
   @Override
@@ -226,7 +237,7 @@ public final class JobLane implements Lane {
       state.maybeDropLoadStores(step.batch() - Carries.iteration(step.carry()), step.batch());
     }
     if (horizon != null) {
-      horizon.beginReading(state.drops().read(step));
+      horizon.beginReading(state.drops().read(step), trustedThrough);
     }
     StageResult result =
         runStage(stageOf(step, 0), step, reads ? () -> feed.read(input) : () -> {}, List.of());
@@ -241,7 +252,7 @@ public final class JobLane implements Lane {
   public StageResult run(Step step, int stage, List<ShuffleBuffer> shuffleBuffers) {
     JobLane lane = of(step.batch());
     if (stage == 1 && lane.horizon != null) {
-      lane.horizon.learn(state.drops().read(step));
+      lane.horizon.learn(state.drops().read(step), lane.trustedThrough);
     }
     return lane.runLater(lane.stageOf(step, stage), step, shuffleBuffers);
   }
@@ -381,6 +392,12 @@ public final class JobLane implements Lane {
   @Override
   public void committed(long batch) {
     state.committed(batch);
+    trust(batch + 1);
+  }
+
+  private void trust(long batch) {
+    alsoEarlier(lane -> lane.trust(batch));
+    trustedThrough = Math.max(trustedThrough, batch);
   }
 
   @Override

@@ -20,6 +20,9 @@ public final class Horizon {
   /** From the last batch whose carry has been seen. */
   private final ArrayDeque<Read> reads = new ArrayDeque<>();
 
+  /** The steps whose carries are not trusted yet. */
+  private final ArrayDeque<Step> heard = new ArrayDeque<>();
+
   // Bounds of the watermark in the first of those batches, and after the last.
   private long firstMs = UNBOUNDED;
   private long nextMs = UNBOUNDED;
@@ -35,16 +38,22 @@ public final class Horizon {
     return horizonMs;
   }
 
-  /** Starts stage 0 of a batch. */
-  public void beginReading(Step step) {
-    if (step.knowsCarry()) {
+  /**
+   * Starts stage 0 of a batch.
+   *
+   * @param trustedThrough the carries of later batches may be wrong
+   */
+  public void beginReading(Step step, long trustedThrough) {
+    if (step.knowsCarry() && step.batch() <= trustedThrough) {
       EventTime time = EventTime.of(step);
       reads.clear();
+      heard.clear();
       horizonMs = time.closedMs();
       firstMs = time.watermarkMs();
       refold();
       return;
     }
+    learnThrough(trustedThrough);
     if (hasLearned) {
       refold();
     }
@@ -74,8 +83,19 @@ public final class Horizon {
     lagMs = Math.min(lagMs, Math.max(0, allowed.lagMs()));
   }
 
-  /** Hears a batch's true carry, as its stage 1 starts. */
-  public void learn(Step step) {
+  /** Hears a batch's carry, as its stage 1 starts. */
+  public void learn(Step step, long trustedThrough) {
+    heard.add(step);
+    learnThrough(trustedThrough);
+  }
+
+  private void learnThrough(long batch) {
+    while (!heard.isEmpty() && heard.element().batch() <= batch) {
+      learn(heard.remove());
+    }
+  }
+
+  private void learn(Step step) {
     if (reads.stream().noneMatch(read -> read.batch == step.batch())) {
       return;
     }
@@ -93,6 +113,7 @@ public final class Horizon {
 
   /** Forgets all, since the next batch may not follow the last. */
   public void reset() {
+    heard.clear();
     reads.clear();
     firstMs = UNBOUNDED;
     nextMs = UNBOUNDED;

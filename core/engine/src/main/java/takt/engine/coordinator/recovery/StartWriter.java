@@ -204,7 +204,8 @@ final class StartWriter {
         roster.hasLevel(5),
         fenced.singlyBefore(),
         null,
-        false);
+        false,
+        layout.isPaired());
   }
 
   private boolean hasWatermark() {

@@ -23,6 +23,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.Intervals;
+import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
@@ -39,7 +40,9 @@ import takt.engine.worker.checkpoint.CheckpointTaker;
 import takt.engine.worker.host.LocalJobState;
 import takt.engine.worker.host.LogFollowers;
 import takt.engine.worker.move.CopySender;
+import takt.engine.worker.move.JoinMessages;
 import takt.engine.worker.move.OpenCheckpoint;
+import takt.engine.worker.move.PartnerCopy;
 import takt.engine.worker.replay.Replay;
 import takt.engine.worker.replay.StatePreparation;
 import takt.store.TrimMarks;
@@ -55,6 +58,9 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
   private final AttemptContext context;
   private final StatePreparation preparation;
   private final CopySender copies;
+  private final PartnerCopy partnerCopy;
+  private final Verification verification;
+  private final Runnable onAstray;
   private final @Nullable Committer committer;
   private final BatchSchedule schedule;
   private final Map<String, Integer> seatOfPeer = new HashMap<>();
@@ -64,16 +70,26 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
   private long batchGroupEnd;
   private long tailBytes;
   private long newsSequence;
+
+  /** The last batch that has been acted on as verified. */
   private long done;
+
   private long checkpointed = Long.MIN_VALUE;
   private @Nullable TrimMarks trimMarks;
   private @Nullable Replay replay;
   private @Nullable CheckpointTaker checkpoint;
-  private @Nullable CommitNews newsBeforeReady;
+  private @Nullable CommitNews latestNews;
+  private boolean willVerify;
+  private boolean hasDoubt;
   private boolean writesCheckpoint;
   private boolean followsAsFirst;
   private boolean ready;
 
+  /**
+   * @param mark that of its partner's snapshot, for a member that joins
+   * @param onAstray hears, once the attempt has halted, that this member cannot go on from its own
+   *     state, and must join anew
+   */
   public Attempt(
       WorkerContext node,
       Scope scope,
@@ -81,10 +97,25 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
       PendingPuts puts,
       AttemptStart start,
       AttemptLayout layout,
-      Consumer<Exception> onFailure) {
+      Basis.@Nullable Mark mark,
+      Consumer<Exception> onFailure,
+      Runnable onAstray) {
+    this.onAstray = onAstray;
+    long base = start.committed().batch();
     this.onFailure = onFailure;
     Scope failing = scope.catching(onFailure::accept);
-    context = new AttemptContext(node, failing, localState, puts, start, layout, this::suspect);
+    context =
+        new AttemptContext(
+            node,
+            failing,
+            localState,
+            puts,
+            start,
+            layout,
+            mark == null ? Basis.Mark.before(base + 1) : mark,
+            this::suspect,
+            this::doubt);
+    verification = new Verification(layout.isPaired(), start.firstDone(), base, context.basis::at);
     ShuffleRoutes routes = context.transport.routes();
     preparation = new StatePreparation(context, onFailure);
     copies = new CopySender(context, this::done, this);
@@ -94,7 +125,8 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
             ? new Committer(
                 failing, node.clock(), puts, start, layout, routes, context.program, this)
             : null;
-    schedule = new BatchSchedule(context, committer);
+    schedule = new BatchSchedule(context, committer, verification, this::maybeVerify);
+    partnerCopy = new PartnerCopy(context, this::done, schedule::atRest);
     batchGroupEnd = start.plan().batchGroupEnd();
     done = start.firstDone();
     startedMs = scope.millis();
@@ -108,6 +140,15 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     failing.every(
         Intervals.HOLDERS_MS,
         () -> Arrays.stream(node.blocks().silentHolders()).forEach(seat -> suspect(seat, true)));
+    if (layout.isPaired()) {
+      failing.every(
+          ShuffleTuning.SLOW_ASK_MS,
+          () -> {
+            if (context.transport.hasLostTouch()) {
+              goAstray("it is too far behind to catch up");
+            }
+          });
+    }
     context.tree.onNews(CommitNews.class, this::announce);
     follow(context.job.twin() == null);
     if (start.checkpoint() == null) {
@@ -124,9 +165,29 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     return context.transport;
   }
 
-  /** The last batch that is known to be committed. */
+  /**
+   * The last batch that is known to be committed, and with pairs is {@linkplain Verification
+   * verified}.
+   */
   public long done() {
     return Math.max(done, context.start.committed().batch());
+  }
+
+  /**
+   * Whether the lanes have run a batch as it is committed, given that this attempt committed it.
+   */
+  public boolean hasRun(long batch, long basis) {
+    return verification.holds(batch, basis, schedule.confirmedThrough());
+  }
+
+  /** Whether this member could go on without its partner, with no batch late for that. */
+  public boolean isInStep() {
+    long behindMs = (verification.committed() - done) * context.job.spec().settings().intervalMs();
+    return ready
+        && latestNews != null
+        && context.scope.isOpen()
+        && done >= context.start.committed().batch()
+        && (verification.committed() <= done + 1 || behindMs <= ShuffleTuning.IN_STEP_MS);
   }
 
   public Heartbeat.@Nullable Commits commits() {
@@ -164,18 +225,37 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
   }
 
   public void copyAhead(CopyAhead.Order order) {
-    // Until then some lanes may still replay.
-    if (ready && done >= context.start.committed().batch()) {
+    if (hasLiveState()) {
       context.scope.run(() -> copies.follow(order));
     }
   }
 
   public void receive(CopyAhead.Loaded answer) {
     context.scope.run(() -> copies.heard(answer));
+    context.scope.run(() -> partnerCopy.heard(answer));
   }
 
-  public void liftHold() {
-    context.scope.run(schedule::liftHold);
+  public void receive(Messenger.Route from, JoinMessages.Ask ask) {
+    if (hasLiveState() && ask.seat() == context.members.partner()) {
+      context.scope.run(() -> partnerCopy.asked(from, ask));
+    }
+  }
+
+  /** Until then some lanes may still replay. */
+  private boolean hasLiveState() {
+    return ready && done >= context.start.committed().batch();
+  }
+
+  /** Hears that other code runs the batches after this one. */
+  public void liftHold(long lastBatch) {
+    if (!context.layout.isPaired()) {
+      context.scope.run(schedule::liftHold);
+    } else if (schedule.closed() > lastBatch) {
+      context.scope.run(() -> goAstray("it has run on with the code before an upgrade"));
+    } else {
+      context.scope.run(() -> context.transport.revisedAfter(lastBatch));
+      context.scope.run(schedule::liftHold);
+    }
   }
 
   public void linkBroke(String address) {
@@ -201,6 +281,7 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     }
     context.transport.close();
     copies.close();
+    partnerCopy.close();
     preparation.release();
     for (int index = 0; index < context.laneInputs.length; index++) {
       LaneInput laneInput = context.laneInputs[index];
@@ -215,7 +296,7 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
 
   @Override
   public int revisionAt(long batch) {
-    return context.localState.revisions().at(batch).number();
+    return context.revisionAt(batch);
   }
 
   @Override
@@ -293,12 +374,14 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     if (news.sequence() > newsSequence) {
       newsSequence = news.sequence();
       context.tree.spreadNews(news);
+      latestNews = news;
+      if (context.layout.isPaired()) {
+        context.transport.committedThrough(news.done());
+      }
       if (ready) {
         // Deferred, because at the root the news arrives in a call from the very batch that it
         // releases.
         context.scope.execute(() -> actOn(news));
-      } else {
-        newsBeforeReady = news;
       }
     }
   }
@@ -350,8 +433,8 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
             () -> {
               ready = true;
               begin();
-              if (newsBeforeReady != null) {
-                actOn(newsBeforeReady);
+              if (latestNews != null) {
+                actOn(latestNews);
               } else {
                 context.tree.expectNews();
               }
@@ -386,6 +469,7 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
               context,
               rebuild,
               whole -> requireNonNull(committer).replayed(whole),
+              this::maybeVerify,
               () -> {
                 LOG.info(
                     "Job {} loaded its checkpoint in {} ms, and replayed in {} ms",
@@ -401,15 +485,61 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     }
   }
 
+  /** The last batch that this member has computed, and needs no more frames for. */
+  private long settledThrough() {
+    return replay == null || schedule.hasBegun()
+        ? schedule.settledThrough()
+        : replay.computedThrough();
+  }
+
+  /** A member that is late hears of a commit before it has run the batch. */
+  private void maybeVerify() {
+    if (!willVerify && verification.awaits(settledThrough())) {
+      willVerify = true;
+      context.scope.execute(
+          () -> {
+            willVerify = false;
+            actOn(requireNonNull(latestNews));
+          });
+    }
+  }
+
+  private void doubt(long batch) {
+    if (!hasDoubt) {
+      hasDoubt = true;
+      context.scope.after(
+          ShuffleTuning.DOUBT_MS,
+          () -> {
+            hasDoubt = false;
+            if (verification.committed() < batch) {
+              onFailure.accept(
+                  new CutLostException("members have run batch " + batch + " on different cuts"));
+            }
+          });
+    }
+  }
+
+  private void goAstray(String why) {
+    LOG.info("Job {} copies its state anew, since {}", context.job.spec().name(), why);
+    halt();
+    onAstray.run();
+  }
+
   private void actOn(CommitNews news) {
+    verification.heard(news.done(), news.basis());
+    verification.advance(settledThrough());
+    if (verification.isMisled()) {
+      goAstray("a batch was committed from other cuts or code than it ran here");
+      return;
+    }
     long base = context.start.committed().batch();
     context.gate.heard(news.twin());
     news.twin().winners().forEach(winners -> context.node.store().heard(context.job.id(), winners));
     if (news.twin().isFirst() && !followsAsFirst) {
       follow(true);
     }
-    if (news.done() > done) {
-      done = news.done();
+    if (verification.verified() > done) {
+      done = verification.verified();
       context.transport.forgetThrough(FrameKeys.receipt(done));
       if (replay != null) {
         replay.confirmed(done);
@@ -420,7 +550,9 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
         context.lanes.changeAll(lane -> lane.committed(committed));
       }
     }
-    checkpointCounted(news.checkpointed(), news.firmBatch());
+    if (news.checkpointed() <= done) {
+      checkpointCounted(news.checkpointed(), news.firmBatch());
+    }
     if (done >= base) {
       context.localState.reached(done);
     }
@@ -430,6 +562,7 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     maybeTakeCheckpoint(news);
     schedule.progress(news);
     copies.proceed();
+    partnerCopy.proceed();
     if (isBehind(CommitTuning.REPAIR_BEHIND_MS)) {
       context.node.store().giveWay();
     }

@@ -2,8 +2,11 @@ package takt.engine.worker.batch;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import takt.base.Grid;
+import takt.engine.commit.Level;
 import takt.engine.commit.PendingPuts;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Parameter;
@@ -58,6 +61,7 @@ public final class AttemptContext {
 
   public final FrameTransport transport;
   public final MergeTree tree;
+  public final Basis basis;
   final OutputGate gate;
   final DelayReporter delays;
 
@@ -65,8 +69,12 @@ public final class AttemptContext {
   public final BitSet[] groups;
 
   public final LaneInput[] laneInputs;
+  private final LongConsumer disagreements;
   private volatile Map<String, String> parameters = Map.of();
 
+  /**
+   * @param disagreements hears of batches for which something has come that has another basis
+   */
   AttemptContext(
       WorkerContext node,
       Scope scope,
@@ -74,7 +82,10 @@ public final class AttemptContext {
       PendingPuts puts,
       AttemptStart start,
       AttemptLayout layout,
-      FrameTransport.Doubts doubts) {
+      Basis.Mark mark,
+      FrameTransport.Doubts doubts,
+      LongConsumer disagreements) {
+    this.disagreements = disagreements;
     this.node = node;
     this.scope = scope;
     this.localState = localState;
@@ -92,18 +103,24 @@ public final class AttemptContext {
     place = layout.places()[members.rank()];
     transport =
         new FrameTransport(
-            scope,
-            node.messenger(),
-            node.clock(),
-            job,
-            node.coordinators()::roster,
-            new ShuffleRoutes(layout, place),
-            node.config().wholeFrameBytes(),
-            doubts);
+            new FrameTransport.Setting(
+                scope,
+                node.messenger(),
+                node.clock(),
+                job,
+                node.coordinators()::roster,
+                new ShuffleRoutes(layout, place),
+                members,
+                node.config().wholeFrameBytes(),
+                doubts));
     delays =
         new DelayReporter(
             scope, job, seat, layout.places().length, node.coordinators()::tellLeader);
     transport.onTransit(delays::received);
+    if (layout.isPaired()) {
+      transport.checkRevisions(this::revisionAt);
+    }
+    basis = new Basis(layout.isPaired(), this::revisionAt, mark, start.committed().cuts());
     tree = new MergeTree(transport);
     gate = new OutputGate(scope, node.clock(), job);
     int keyGroups = layout.laneOfGroup().length;
@@ -242,6 +259,19 @@ public final class AttemptContext {
     } else {
       localState.shuffleBackup().skip(run, batch);
     }
+  }
+
+  int revisionAt(long batch) {
+    return localState.revisions().at(batch).number();
+  }
+
+  /** Whether the maker of something had this worker's basis at a batch. If not, that is noted. */
+  boolean agrees(List<Level> itsTotal, long batch) {
+    boolean agrees = basis.agrees(itsTotal, batch);
+    if (!agrees) {
+      disagreements.accept(batch);
+    }
+    return agrees;
   }
 
   Program programAt(long batch) {

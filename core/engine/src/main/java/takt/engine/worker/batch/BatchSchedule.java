@@ -2,11 +2,14 @@ package takt.engine.worker.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.Position;
 import takt.engine.commit.CommitNews;
 import takt.engine.commit.Committer;
 import takt.engine.commit.Progress;
@@ -14,8 +17,10 @@ import takt.engine.commit.RangeReceipt;
 import takt.engine.commit.Receipt;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.Intervals;
+import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.worker.replay.ShuffleBackup;
+import takt.runtime.Step;
 
 /**
  * Lets batches into this worker's {@link StationChain} once they have closed, are planned and lie
@@ -28,12 +33,17 @@ final class BatchSchedule implements StationChain.Listener {
   private final OpenBatches open;
   private final RangeOutput output;
   private final ReceiptTree receipts;
+  private final Verification verification;
+  private final Runnable settled;
+  private final Confirmations confirmations;
+  private final @Nullable PartnerCheck partnerCheck;
   private @Nullable LiveBatches liveBatches;
   private @Nullable StationChain pipeline;
 
   /** The last batches of revisions, which the worker forgets once a checkpoint covers them. */
   private final NavigableSet<Long> revisionEnds = new TreeSet<>();
 
+  /** The last batch that is committed, and that this worker has verified. */
   private long committed;
 
   /** The last batch that has been let in. */
@@ -47,12 +57,27 @@ final class BatchSchedule implements StationChain.Listener {
   private long plannedThrough;
   private long heldAfter = Long.MAX_VALUE;
   private boolean ended;
+
+  // See atRest.
+  private long restsAfter = Long.MAX_VALUE;
+  private @Nullable Consumer<Rest> onRest;
+
   private long timerFor = Long.MIN_VALUE;
   private boolean proceeding;
   private boolean again;
 
-  BatchSchedule(AttemptContext context, @Nullable Committer committer) {
+  /**
+   * @param settled hears, with pairs, that {@link #settledThrough} may have risen
+   */
+  BatchSchedule(
+      AttemptContext context,
+      @Nullable Committer committer,
+      Verification verification,
+      Runnable settled) {
     this.context = context;
+    this.verification = verification;
+    this.settled = settled;
+    partnerCheck = context.layout.isPaired() ? new PartnerCheck(context) : null;
     carries = new CarryChain(context, committer);
     carryExchange = new CarryExchange(context, carries, this::advanced);
     open = new OpenBatches(context);
@@ -62,6 +87,7 @@ final class BatchSchedule implements StationChain.Listener {
     if (context.start.rebuild() != null && committed >= 0) {
       context.delays.rebuildBegins();
     }
+    confirmations = new Confirmations(context.scope, committed);
     handedOn = committed;
     limit = context.start.firstLimit();
     plannedThrough = context.start.plan().throughBatch();
@@ -77,6 +103,10 @@ final class BatchSchedule implements StationChain.Listener {
     advanced();
   }
 
+  boolean hasBegun() {
+    return pipeline != null;
+  }
+
   Heartbeat.Milestones milestones() {
     return receipts.milestones.summary();
   }
@@ -88,6 +118,32 @@ final class BatchSchedule implements StationChain.Listener {
   /** The last batch that all lanes have read, or know to be empty. */
   long readThrough() {
     return pipeline == null ? committed : pipeline.readThrough();
+  }
+
+  /** With pairs, the last batch that this member has computed, from cuts that are confirmed. */
+  long confirmedThrough() {
+    return confirmations.through();
+  }
+
+  /** Likewise, and whose frames it needs no more. */
+  long settledThrough() {
+    return Math.min(confirmations.through(), carries.endedThrough());
+  }
+
+  /** The last batch that has been let in. */
+  long closed() {
+    return closed;
+  }
+
+  /**
+   * Begins no further batch until those that have begun are computed, and calls back at that
+   * moment. A job with time to spare is at rest before its next batch closes, and so loses nothing.
+   */
+  void atRest(Consumer<Rest> then) {
+    long least = Math.max(handedOn, context.start.committed().batch() + 1);
+    restsAfter = Math.max(least, pipeline == null ? least : pipeline.reached());
+    onRest = then;
+    advanced();
   }
 
   void plan(long throughBatch) {
@@ -111,8 +167,12 @@ final class BatchSchedule implements StationChain.Listener {
   void progress(CommitNews news) {
     limit = news.limit();
     newsHeard = news.sequence();
-    ended |= news.ended();
-    committed = Math.max(committed, news.done());
+    committed = Math.max(committed, verification.verified());
+    ended |= news.ended() && committed >= news.done();
+    if (context.layout.isPaired()) {
+      receipts.committed(news.done());
+    }
+    context.basis.forgetBefore(committed);
     open.releaseThrough(committed);
     carries.forgetBefore(committed);
     advanced();
@@ -139,6 +199,9 @@ final class BatchSchedule implements StationChain.Listener {
       proceed(pipeline);
     }
     proceeding = false;
+    if (partnerCheck != null) {
+      settled.run();
+    }
   }
 
   @Override
@@ -176,12 +239,28 @@ final class BatchSchedule implements StationChain.Listener {
     // Empty batches pass beyond the plan, but a shadow may pass none before its live job.
     long last = Math.min(heldAfter, context.job.spec().isShadow() ? plannedThrough : heldAfter);
     closed = Math.max(closed, Math.min(lastClosed(running), Math.min(last, lastOfRevision)));
-    running.proceed(closed, Math.min(limit, plannedThrough), committed);
+    maybeRest();
+    running.proceed(
+        closed, Math.min(restsAfter, Math.min(limit, plannedThrough)), verification.needed());
     receipts.holdAfter(carries.endedThrough());
     long through = running.ripeThrough(handedOn);
     if (through > handedOn) {
       handOn(running, through);
       again = true;
+    }
+  }
+
+  private void maybeRest() {
+    Consumer<Rest> then = onRest;
+    if (then != null && handedOn >= restsAfter && carries.endedThrough() >= handedOn) {
+      onRest = null;
+      restsAfter = Long.MAX_VALUE;
+      List<Position> cuts =
+          Arrays.stream(context.laneInputs).flatMap(input -> input.positions().stream()).toList();
+      then.accept(
+          new Rest(
+              new AttemptStart.Point(handedOn, carries.after(handedOn), cuts),
+              context.basis.after(handedOn)));
     }
   }
 
@@ -219,13 +298,31 @@ final class BatchSchedule implements StationChain.Listener {
   private void handOn(StationChain running, long through) {
     long after = handedOn;
     handedOn = through;
+    List<Runnable> exchanges = new ArrayList<>();
     if (running.way == CarryChain.Way.THROUGH_ROOT) {
       for (long batch : List.copyOf(carries.agenda().subSet(after, false, through, true))) {
         BatchSums sums = open.open(batch, carries.stagesAt(batch));
-        carryExchange.exchange(carries.step(batch), sums.partials(inputEndsAt() <= batch));
+        Step step = carries.step(batch);
+        List<CarryExchange.Partial> partials = sums.partials(inputEndsAt() <= batch);
+        exchanges.add(() -> carryExchange.exchange(step, partials));
       }
     }
     List<BatchSums> batches = open.between(after, through);
+    PartnerCheck check = partnerCheck;
+    if (check == null) {
+      exchanges.forEach(Runnable::run);
+    } else {
+      // A carry's messages have no basis, so they wait until they lean on no guess.
+      PartnerCheck.Report report = check.describe(after + 1, through, batches);
+      confirmations.add(
+          through,
+          batches,
+          () -> {
+            exchanges.forEach(Runnable::run);
+            check.add(report);
+            settled.run();
+          });
+    }
     ShuffleBackup.Run kept = requireNonNull(liveBatches).kept();
     if (context.keepsShuffleBuffers(carries.step(through))) {
       batches.forEach(batch -> context.keep(kept, batch.batch, batch.made));

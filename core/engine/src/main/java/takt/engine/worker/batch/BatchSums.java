@@ -182,6 +182,10 @@ final class BatchSums {
     return hottestBytes;
   }
 
+  long outputDigest() {
+    return outputDigest;
+  }
+
   long outputBytes() {
     return totals.outputBytes();
   }

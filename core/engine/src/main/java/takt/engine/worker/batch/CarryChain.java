@@ -67,6 +67,11 @@ final class CarryChain {
     return context.step(batch, batch <= knownThrough ? carryOf(batch) : Step.UNKNOWN_CARRY);
   }
 
+  /** Only for a batch whose effect on the carry is known. */
+  byte[] after(long batch) {
+    return carryOf(batch + 1);
+  }
+
   boolean readsSource(long batch) {
     return !context.program.iterates() || context.program.readsSource(carryOf(batch));
   }

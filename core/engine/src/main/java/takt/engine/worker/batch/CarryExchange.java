@@ -137,7 +137,9 @@ final class CarryExchange {
       return;
     }
     Partial whole = merged.up().partial();
-    long busyBatch = whole.inputEnded() ? step.batch() + 1 : whole.busyBatch();
+    // Partners may foresee different next inputs, and all must exchange the same batches.
+    boolean leaps = !whole.inputEnded() && !context.layout.isPaired();
+    long busyBatch = leaps ? whole.busyBatch() : step.batch() + 1;
     Down down =
         new Down(new Carry(advance.carry(), advance.last(), busyBatch), merged.up().loadsThrough());
     context.tree.spread(FrameKeys.carry(step.batch() + 1), down);

@@ -6,6 +6,10 @@ import java.io.IOException;
 public final class CutLostException extends IOException {
   private static final long serialVersionUID = 1;
 
+  CutLostException(String message) {
+    super(message);
+  }
+
   CutLostException(Throwable cause) {
     super(cause instanceof IOException ? cause.getMessage() : cause.toString(), cause.getCause());
   }

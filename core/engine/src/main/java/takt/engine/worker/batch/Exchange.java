@@ -11,8 +11,9 @@ import takt.engine.shuffle.Shuffle;
 import takt.runtime.ShuffleBuffer;
 
 /**
- * The shuffles into one {@link Station}, one at a time. Each carries all that has been made since
- * the last, so batches fuse exactly when they are made faster than they can be shuffled.
+ * The shuffles of a {@link VotedEntrance} into one {@link Station}, one at a time. Each carries all
+ * that has been made since the last, so batches fuse exactly when they are made faster than they
+ * can be shuffled.
  *
  * <p>Nobody picks where a batch range ends. Each worker says how far it has come, and the batch
  * range ends at the least of those. Shuffle buffers of later batches wait with their receivers. So

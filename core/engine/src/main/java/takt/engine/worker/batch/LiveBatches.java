@@ -13,6 +13,9 @@ import takt.engine.worker.replay.ShuffleBackup;
 record LiveBatches(int[] lanes, ShuffleBackup.Run kept) {
   static LiveBatches live(AttemptContext context) {
     context.assign(context.groups, context.routing, false);
+    if (context.layout.isPaired()) {
+      context.lanes.changeAll(lane -> lane.distrustCarriesAfter(context.start.committed().batch()));
+    }
     return new LiveBatches(
         IntStream.range(0, context.groups.length)
             .filter(lane -> !context.groups[lane].isEmpty())

@@ -65,6 +65,20 @@ final class Partials {
     return both;
   }
 
+  /**
+   * The points that hold for some of a list's batches. The first begins with the first of those.
+   */
+  static List<Point> within(List<Point> points, long first, long last) {
+    List<Point> some = new ArrayList<>();
+    for (int at = 0; batchAt(points, at) <= last; at++) {
+      Point point = points.get(at);
+      if (batchAt(points, at + 1) > first) {
+        some.add(new Point(Math.max(first, point.batch()), point.value(), point.inputEnded()));
+      }
+    }
+    return some;
+  }
+
   static long batchAt(List<Point> points, int index) {
     return index < points.size() ? points.get(index).batch() : Long.MAX_VALUE;
   }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import takt.base.MessageCodec;
 import takt.engine.commit.Committer;
+import takt.engine.commit.Level;
 import takt.engine.commit.Progress;
 import takt.engine.commit.RangeReceipt;
 import takt.engine.commit.Receipt;
@@ -18,10 +19,16 @@ import takt.engine.log.Holdup;
 import takt.engine.protocol.Milestone;
 import takt.engine.protocol.RecentMilestones;
 import takt.engine.shuffle.FrameKeys;
+import takt.engine.shuffle.FrameTransport;
+import takt.engine.shuffle.ShuffleFrame;
 
 /**
  * Merges receipts up the tree. This worker and each of its children report in batch ranges of their
  * own, and whatever all of them have reported goes on as one.
+ *
+ * <p>With pairs, a child's batches may be reported by either of its members, and are taken by range
+ * and mark. Only receipts with this member's {@link Basis} count, and the root passes on none
+ * unless that is the sum over the confirmed cuts.
  */
 final class ReceiptTree {
   /** Empty but at the root. */
@@ -39,6 +46,10 @@ final class ReceiptTree {
   private Holdup slowestLink = Holdup.NONE;
   private long passedOn;
   private long heldAfter = Long.MAX_VALUE;
+
+  // With pairs.
+  private boolean awaitsChildren;
+  private boolean isTaking;
 
   ReceiptTree(AttemptContext context, @Nullable Committer committer) {
     this.context = context;
@@ -58,7 +69,20 @@ final class ReceiptTree {
 
   void addOwn(RangeReceipt own) {
     add(self, own);
-    reported.keySet().forEach(this::maybeAwait);
+    if (!context.layout.isPaired()) {
+      reported.keySet().forEach(this::maybeAwait);
+    }
+  }
+
+  /** Passes over the batches that other members' receipts have committed. */
+  void committed(long batch) {
+    if (batch > passedOn) {
+      context.transport.stopExpecting(keyAfter(passedOn));
+      awaitsChildren = false;
+      passedOn = batch;
+      receipts.headMap(batch, true).clear();
+      maybePassOn();
+    }
   }
 
   /** At the root, keeps later batches from the committer until it has their carries. */
@@ -74,11 +98,63 @@ final class ReceiptTree {
   }
 
   private void add(int rank, RangeReceipt batchRange) {
+    add(rank, batchRange, Long.MAX_VALUE);
+    maybePassOn();
+  }
+
+  private void add(int rank, RangeReceipt batchRange, long lastBatch) {
     reported.put(rank, batchRange.progress());
     for (Receipt receipt : batchRange.batches()) {
-      receipts.computeIfAbsent(receipt.batch(), batch -> new ArrayList<>()).add(receipt);
+      if (receipt.batch() > passedOn && receipt.batch() <= lastBatch) {
+        receipts.computeIfAbsent(receipt.batch(), batch -> new ArrayList<>()).add(receipt);
+      }
     }
-    maybePassOn();
+  }
+
+  private static long keyAfter(long batch) {
+    return FrameKeys.receiptFrom(0, batch + 1);
+  }
+
+  private void takeFromPairs() {
+    if (!isTaking) {
+      isTaking = true;
+      while (!awaitsChildren && passedOn < Math.min(ownThrough(), heldAfter)) {
+        awaitsChildren = true;
+        context.transport.expectRange(
+            keyAfter(passedOn), context.transport.routes().children(), this::take);
+      }
+      isTaking = false;
+    }
+  }
+
+  private void take(FrameTransport.Arrived arrived) {
+    long last = Math.min(ownThrough(), heldAfter);
+    for (ShuffleFrame frame : arrived.frames()) {
+      last = Math.min(last, frame.lastBatch());
+    }
+    List<Level> confirmed = context.basis.ownBetween(passedOn + 1, last);
+    Map<Integer, RangeReceipt> children = new TreeMap<>();
+    for (ShuffleFrame frame : arrived.frames()) {
+      RangeReceipt its = MessageCodec.decode(RangeReceipt.class, frame.body());
+      if (!context.agrees(its.taken(), last)) {
+        context.transport.refuse(frame);
+        awaitsChildren = false;
+        takeFromPairs();
+        return;
+      }
+      confirmed = Level.plus(confirmed, Level.between(its.confirmed(), passedOn + 1, last));
+      children.put(frame.sender(), its);
+    }
+    // A root that was misled waits for its partner's commit, or for the attempt's end.
+    if (committer == null || context.agrees(confirmed, last)) {
+      for (Map.Entry<Integer, RangeReceipt> child : children.entrySet()) {
+        add(child.getKey(), child.getValue(), last);
+      }
+      slowestLink = arrived.slowest();
+      awaitsChildren = false;
+      passOn(last, confirmed);
+      takeFromPairs();
+    }
   }
 
   private void maybeAwait(int child) {
@@ -102,19 +178,28 @@ final class ReceiptTree {
   }
 
   private void maybePassOn() {
+    if (context.layout.isPaired()) {
+      takeFromPairs();
+      return;
+    }
     long through = heldAfter;
     for (Progress each : reported.values()) {
       through = Math.min(through, each.through());
     }
-    if (through <= passedOn) {
-      return;
+    if (through > passedOn) {
+      passOn(through, List.of());
     }
+  }
+
+  private void passOn(long through, List<Level> confirmed) {
+    long first = passedOn + 1;
     Map<Long, List<Receipt>> whole = receipts.headMap(through, true);
     RangeReceipt merged =
         new RangeReceipt(
             Progress.merge(reported.values(), through),
-            whole.values().stream().map(parts -> Receipt.merge(parts, slowestLink)).toList());
-    long first = passedOn + 1;
+            whole.values().stream().map(parts -> Receipt.merge(parts, slowestLink)).toList(),
+            confirmed,
+            context.basis.totalBetween(first, through));
     whole.clear();
     slowestLink = Holdup.NONE;
     passedOn = through;
@@ -126,6 +211,13 @@ final class ReceiptTree {
         }
       }
       committer.finished(merged);
+    } else if (context.layout.isPaired()) {
+      context.transport.sendRange(
+          context.transport.routes().parent(),
+          keyAfter(first - 1),
+          through,
+          List.of(),
+          MessageCodec.encode(merged));
     } else {
       context.tree.passUp(FrameKeys.receiptFrom(self, first), merged);
     }

@@ -1,13 +1,10 @@
 package takt.engine.worker.batch;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.LongFunction;
 import takt.api.connector.Cut;
 import takt.base.EventLoop;
@@ -24,7 +21,7 @@ import takt.runtime.Step;
 
 /**
  * The stages of one revision, or of one phase of an iterative job, on this worker: a {@link
- * Station} for each, and an {@link Exchange} between each two. Batches flow through in order, and
+ * Station} for each, and an {@link Entrance} between each two. Batches flow through in order, and
  * each part takes on at once all that have reached it.
  */
 final class StationChain {
@@ -36,9 +33,6 @@ final class StationChain {
     /** A lane has read a batch, and has no input before {@code nextInput}. */
     void read(long batch, long nextInput);
   }
-
-  /** A delivered batch range, and the last of its batches that may have a second round. */
-  private record Delivered(long through, long splitsThrough) {}
 
   private static final NavigableSet<Long> NO_AGENDA = Collections.emptyNavigableSet();
 
@@ -107,8 +101,9 @@ final class StationChain {
    *
    * @param closed the last batch that may be read or passed over
    * @param limit the last batch that may be run
+   * @param needed see {@link Station.Bounds}
    */
-  void proceed(long closed, long limit, long committed) {
+  void proceed(long closed, long limit, long needed) {
     long computed = computedThrough();
     long sizeBytes = open.sizeBytes();
     long hotBytes = open.hotOwnersBytes();
@@ -117,13 +112,12 @@ final class StationChain {
     for (int index = later.size() - 1; index >= 0; index--) {
       later
           .get(index)
-          .proceed(
-              input -> new Station.Bounds(input, limit, committed + 1, laterHaveRoom, computed));
+          .proceed(input -> new Station.Bounds(input, limit, needed, laterHaveRoom, computed));
     }
     boolean waitsForCarry = way == CarryChain.Way.THROUGH_ROOT;
     long input = waitsForCarry ? Math.min(closed, carries.knownThrough()) : closed;
     first.proceed(
-        new Station.Bounds(input, limit, committed + 1, firstHasRoom, computed), carries.agenda());
+        new Station.Bounds(input, limit, needed, firstHasRoom, computed), carries.agenda());
     later.forEach(LaterStage::maybeShuffle);
   }
 
@@ -152,25 +146,20 @@ final class StationChain {
   }
 
   /** A stage after the first, with its second round, in which lanes help with hot keys. */
-  private final class LaterStage {
+  private final class LaterStage implements Entrance.Receiver {
     final int stage;
-    final Exchange entrance;
+    final Entrance entrance;
     final Station owning;
-    final Exchange aside;
     final Station helping;
-
-    /** The unsent batches in which the stage before has set shuffle buffers aside here. */
-    final NavigableSet<Long> split = new TreeSet<>();
-
-    private final Deque<Delivered> delivered = new ArrayDeque<>();
-    private long splitsThrough = -1;
 
     LaterStage(int[] lanes, int stage) {
       this.stage = stage;
       owning = station(lanes, stage, false);
       helping = station(lanes, stage, true);
-      entrance = new Exchange(context, stage, false, firstBatch - 1, this::entered);
-      aside = new Exchange(context, stage, true, firstBatch - 1, this::cameAside);
+      entrance =
+          context.start.byMarks()
+              ? new MarkedEntrance(context, stage, firstBatch - 1, this)
+              : new VotedEntrance(context, stage, firstBatch - 1, this);
     }
 
     long ripeThrough(long taken) {
@@ -178,54 +167,41 @@ final class StationChain {
     }
 
     void maybeShuffle() {
-      long own = StationChain.this.ripeThrough(stage - 1, entrance.through());
-      if (entrance.canTake(own)) {
-        long from = entrance.through() + 1;
-        Long lastSplit = split.floor(own);
-        split.headSet(own, true).clear();
-        List<Partials.Point> points =
-            takesPartials() ? partials.between(context.programAt(from), from, own) : List.of();
-        entrance.send(new Exchange.Note(own, lastSplit == null ? -1 : lastSplit, points));
-      }
+      entrance.offer(StationChain.this.ripeThrough(stage - 1, entrance.sentThrough()));
     }
 
     void proceed(LongFunction<Station.Bounds> boundsOfInput) {
       long input = Math.min(entrance.through(), carries.knownThrough());
       owning.proceed(boundsOfInput.apply(input), carries.agenda());
-      while (aside.canTake(owning.through())) {
-        while (delivered.element().through() <= aside.through()) {
-          delivered.remove();
-        }
-        Delivered batchRange = delivered.element();
-        long own = Math.min(owning.through(), batchRange.through());
-        if (batchRange.splitsThrough() <= aside.through()) {
-          aside.passOver(own);
-        } else if (own == batchRange.through() || owning.ripeThrough(aside.through()) >= own) {
-          aside.send(new Exchange.Note(own, -1, List.of()));
-        } else {
-          break;
-        }
-      }
-      helping.proceed(boundsOfInput.apply(aside.through()), NO_AGENDA);
+      entrance.offerAside(owning);
+      helping.proceed(boundsOfInput.apply(entrance.asideThrough()), NO_AGENDA);
     }
 
     private boolean takesPartials() {
       return stage == 1 && way == CarryChain.Way.WITH_SHUFFLE;
     }
 
-    private void entered(long from, Shuffle.Delivery<Exchange.Note> delivery) {
-      Exchange.Note note = delivery.note();
-      splitsThrough = Math.max(splitsThrough, note.splitsThrough());
-      delivered.add(new Delivered(note.through(), splitsThrough));
-      deliver(from, delivery, owning);
-      if (takesPartials()) {
-        carries.fold(note.partials(), note.through());
-      }
-      listener.advanced();
+    @Override
+    public List<Partials.Point> partials(long from, long last) {
+      return takesPartials() ? partials.between(context.programAt(from), from, last) : List.of();
     }
 
-    private void cameAside(long from, Shuffle.Delivery<Exchange.Note> delivery) {
+    @Override
+    public void entered(
+        long from, long last, Shuffle.Delivery<?> delivery, List<Partials.Point> all) {
+      deliver(from, delivery, owning);
+      if (takesPartials()) {
+        carries.fold(all, last);
+      }
+    }
+
+    @Override
+    public void cameAside(long from, Shuffle.Delivery<?> delivery) {
       deliver(from, delivery, helping);
+    }
+
+    @Override
+    public void advanced() {
       listener.advanced();
     }
   }
@@ -280,7 +256,7 @@ final class StationChain {
       sums.took(context.holdup(Holdup.Kind.STAGE, task.msABatch(), stage));
       context.delays.computed(sums.stagesMs());
       if (stage > 0) {
-        later.get(stage - 1).aside.add(batch, result.handedOut());
+        later.get(stage - 1).entrance.addHandedOut(batch, result.handedOut());
       } else if (readsSource) {
         read(index, part, sums, task);
       }
@@ -288,11 +264,7 @@ final class StationChain {
         LaterStage next = later.get(stage);
         // The lane may hold records for any later stage.
         next.owning.require(index, batch);
-        next.entrance.add(batch, result.shuffleBuffers());
-        next.aside.add(batch, result.setAside());
-        if (!result.setAside().isEmpty()) {
-          next.split.add(batch);
-        }
+        next.entrance.add(batch, result);
       }
     }
 
@@ -307,6 +279,9 @@ final class StationChain {
       if (way == CarryChain.Way.WITH_SHUFFLE) {
         boolean ended = context.job.traits().bounded() && nextInput == Cut.ENDED;
         partials.add(index, new Partials.Point(part.batch(), part.result().partial(), ended));
+      }
+      if (stages > 1) {
+        context.basis.read(part.batch(), part.cuts().ends());
       }
       PendingCuts.watch(context, part.cuts());
       listener.read(part.batch(), nextInput);

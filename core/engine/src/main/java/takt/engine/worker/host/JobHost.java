@@ -186,7 +186,7 @@ public final class JobHost {
     held.lanes().switchTo(revisions.add(spec.code().revision(), lastBatch, ready));
     hold = null;
     if (attempt != null) {
-      attempt.liftHold();
+      attempt.liftHold(lastBatch);
     }
     return true;
   }
@@ -228,6 +228,7 @@ public final class JobHost {
     stopped = null;
     trouble = null;
     long confirmed = confirmed();
+    boolean hasRun = attempt != null && attempt.hasRun(stop.returnTo(), stop.basis());
     endAttempt();
     requireNonNull(watch)
         .nextAttempt(
@@ -238,6 +239,7 @@ public final class JobHost {
     held.returnTo(
         stop,
         confirmed,
+        hasRun,
         scope.guard(
             () -> {
               if (fence.equals(stop.fence())) {
@@ -266,7 +268,8 @@ public final class JobHost {
       layoutOf = fence;
       startedWith = Control.Stop.hashOf(start.job());
       Attempt started =
-          new Attempt(node, scope.child(), localState, puts, start, layout, this::fail);
+          new Attempt(
+              node, scope.child(), localState, puts, start, layout, null, this::fail, () -> {});
       attempt = started;
       early.forEach(started::receive);
       dropEarly();

@@ -215,11 +215,12 @@ public final class LocalJobState {
    * twin goes on from a batch that is behind it, it drops all its state.
    *
    * @param confirmed the last batch that the lanes cannot undo
+   * @param hasRun see {@link takt.engine.worker.batch.Attempt#hasRun}
    */
-  void returnTo(Control.Stop stop, long confirmed, Runnable done) {
+  void returnTo(Control.Stop stop, long confirmed, boolean hasRun, Runnable done) {
     long committed = stop.returnTo();
     boolean canReturn = confirmed <= committed;
-    boolean wentOnHere = canReturn && committed > batch && stop.ranBy().equals(ranIn);
+    boolean wentOnHere = canReturn && hasRun && committed > batch && stop.ranBy().equals(ranIn);
     ranIn = Fence.NONE;
     if (wentOnHere) {
       confirm();

@@ -1,10 +1,12 @@
 package takt.engine.worker.move;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import takt.engine.meta.Scope;
 import takt.engine.policy.BalanceTuning;
@@ -40,6 +42,7 @@ final class LaneCopier {
   private int next;
   private boolean isCopying;
   private boolean isNearlyUpToDate;
+  private boolean isLastRound;
   private long roundOfBatch = -1;
   private long roundSinceMs;
 
@@ -108,7 +111,7 @@ final class LaneCopier {
       ShuffleBuffers.release(made.piece().chunks());
       movedAtMs = scope.millis();
     }
-    if (isRoundOver() && committed.getAsLong() > roundOfBatch) {
+    if (isRoundOver() && !isLastRound && committed.getAsLong() > roundOfBatch) {
       next = 0;
     }
     if (!isCopying
@@ -128,7 +131,42 @@ final class LaneCopier {
     heldBack.forEach(made -> ShuffleBuffers.release(made.piece().chunks()));
   }
 
-  private boolean isRoundOver() {
+  void endWithThisRound() {
+    isLastRound = true;
+  }
+
+  /**
+   * Copies what has changed since the last round in one task, which must come after all stages of a
+   * batch and before any of the next. The callback owns the pieces.
+   */
+  void copyAllAt(long batch, Consumer<List<CopyAhead.Piece>> done) {
+    Map<Integer, Long> since = Map.copyOf(reachedByGroup);
+    context.lanes.run(
+        context.laneOfGroup(targets.get(0).group()),
+        scope,
+        List.of(),
+        lane -> {
+          List<CopyAhead.Piece> pieces = new ArrayList<>();
+          try {
+            for (CopyAhead.Target target : targets) {
+              long sinceBatch = since.getOrDefault(target.group(), -1L);
+              pieces.add(copy(lane, target, sinceBatch, batch).piece());
+            }
+          } catch (RuntimeException e) {
+            release(pieces);
+            throw e;
+          }
+          return pieces;
+        },
+        done,
+        LaneCopier::release);
+  }
+
+  private static void release(List<CopyAhead.Piece> pieces) {
+    pieces.forEach(piece -> ShuffleBuffers.release(piece.chunks()));
+  }
+
+  boolean isRoundOver() {
     return next == targets.size() && open.isEmpty();
   }
 
@@ -136,29 +174,30 @@ final class LaneCopier {
     isCopying = true;
     int group = target.group();
     long sinceBatch = reachedByGroup.getOrDefault(group, -1L);
-    Copy reached = new Copy(group, target.lane(), committed.getAsLong());
+    long throughBatch = committed.getAsLong();
     checkpoint.finishCheckpointOf(group);
     context.lanes.run(
         context.laneOfGroup(group),
         scope,
         List.of(),
-        lane -> {
-          long sinceNanos = scope.world().loop().nanos();
-          Lane.Copied[] result = new Lane.Copied[1];
-          List<ShuffleBuffer> chunks =
-              ChunkLists.of(into -> result[0] = lane.copy(group, sinceBatch, into));
-          Lane.Copied copied = result[0];
-          var piece =
-              new CopyAhead.Piece(
-                  context.job.id(), context.job.fence(), copied.sinceBatch(), reached, chunks);
-          return new Made(
-              target.seat(),
-              piece,
-              copied.newestBatch(),
-              scope.world().loop().nanos() - sinceNanos);
-        },
+        lane -> copy(lane, target, sinceBatch, throughBatch),
         this::made,
         made -> ShuffleBuffers.release(made.piece().chunks()));
+  }
+
+  /** Runs on the lane's thread. */
+  private Made copy(Lane lane, CopyAhead.Target target, long sinceBatch, long throughBatch) {
+    long sinceNanos = scope.world().loop().nanos();
+    Lane.Copied[] result = new Lane.Copied[1];
+    List<ShuffleBuffer> chunks =
+        ChunkLists.of(into -> result[0] = lane.copy(target.group(), sinceBatch, into));
+    Lane.Copied copied = result[0];
+    Copy reached = new Copy(target.group(), target.lane(), throughBatch);
+    var piece =
+        new CopyAhead.Piece(
+            context.job.id(), context.job.fence(), copied.sinceBatch(), reached, chunks);
+    return new Made(
+        target.seat(), piece, copied.newestBatch(), scope.world().loop().nanos() - sinceNanos);
   }
 
   /** Rests as long as the copy took, so that it takes half of a lane's time at most. */

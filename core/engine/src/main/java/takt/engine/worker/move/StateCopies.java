@@ -78,6 +78,11 @@ public final class StateCopies {
     return List.copyOf(byGroup.values());
   }
 
+  /** Whether any piece waits for its lane. */
+  public boolean isLoading() {
+    return byLane.values().stream().anyMatch(queue -> !queue.isEmpty());
+  }
+
   /** Whether this key group's copy is still as {@link #report} gave it. */
   public boolean has(Copy copy) {
     return copy.equals(byGroup.get(copy.group()));

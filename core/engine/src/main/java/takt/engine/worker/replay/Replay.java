@@ -37,25 +37,31 @@ public final class Replay {
   final ShuffleBackup.Run kept;
   final Consumer<ReplayDigests> atRoot;
 
+  private final Runnable advanced;
   private final Runnable done;
   private final Deque<AttemptStart.BatchRange> waiting;
   private final Deque<RangeRun> unconfirmed = new ArrayDeque<>();
   private AttemptStart.Point last;
+  private long computedThrough;
   private boolean computed;
 
   /**
    * @param atRoot gets the whole cluster's digests of each batch range, on the committer
+   * @param advanced hears that {@link #computedThrough} may have risen
    * @param done called when the lanes have run every batch
    */
   public Replay(
       AttemptContext context,
       AttemptStart.Rebuild rebuild,
       Consumer<ReplayDigests> atRoot,
+      Runnable advanced,
       Runnable done) {
     this.context = context;
     this.atRoot = atRoot;
     this.done = done;
+    this.advanced = advanced;
     last = rebuild.checkpoint();
+    computedThrough = last.batch();
     waiting = new ArrayDeque<>(rebuild.batchRanges());
     routing = context.layout.replayRouting(true);
     sifting = context.layout.replayRouting(false);
@@ -95,6 +101,7 @@ public final class Replay {
       computed = true;
       done.run();
     }
+    advanced.run();
   }
 
   /** Hears that the replay has passed the committer's check up to this batch. */
@@ -104,6 +111,17 @@ public final class Replay {
     }
     resend.releaseThrough(batch);
     proceed();
+  }
+
+  /** The last batch that the lanes have run, with all before it. */
+  public long computedThrough() {
+    for (RangeRun batchRange : unconfirmed) {
+      if (!batchRange.isComputed()) {
+        break;
+      }
+      computedThrough = batchRange.lastBatch();
+    }
+    return computedThrough;
   }
 
   public boolean awaitsNews() {

@@ -1,0 +1,76 @@
+package takt.engine.shuffle;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import takt.base.Roster;
+import takt.engine.protocol.Members;
+import takt.engine.protocol.Pairing;
+import takt.engine.protocol.PlaceMembers;
+
+/** The workers that hold the other places, and which of them send to which. */
+final class Peers {
+  final PlaceMembers members;
+  final boolean isPaired;
+  final boolean isHedged;
+  private final Supplier<Roster> roster;
+  private final Map<Integer, PeerPaths> bySeat = new HashMap<>();
+
+  Peers(PlaceMembers members, @Nullable Pairing pairing, Supplier<Roster> roster) {
+    this.members = members;
+    this.roster = roster;
+    isPaired = pairing != null;
+    isHedged = pairing != null && pairing.sending() == Pairing.Sending.HEDGED;
+    if (!isPaired) {
+      members.latest().all().forEach(this::of);
+    }
+    members.onChange(() -> bySeat.keySet().removeIf(seat -> members.rankOf(seat) < 0));
+  }
+
+  /**
+   * Null for a member that this worker's roster lacks so far. Without pairs a worker keeps its
+   * address for the whole attempt, but a member may return with another.
+   */
+  @Nullable PeerPaths of(int seat) {
+    PeerPaths known = bySeat.get(seat);
+    if (known != null && !isPaired) {
+      return known;
+    }
+    Roster now = roster.get();
+    if (seat == Members.NONE || seat >= now.members().size()) {
+      return null;
+    }
+    String address = now.member(seat).address();
+    if (known == null || !known.address.equals(address)) {
+      known = new PeerPaths(seat, address);
+      bySeat.put(seat, known);
+    }
+    return known;
+  }
+
+  @Nullable PeerPaths at(int rank, int side) {
+    return of(members.seatAt(rank, side));
+  }
+
+  /** The member of a place that sends to this worker unasked, or the nearer one if both do. */
+  @Nullable PeerPaths usual(int rank) {
+    return of(members.preferred(rank));
+  }
+
+  int senderOf(ShuffleFrame frame) {
+    return isPaired ? frame.seat() : members.seatAt(frame.sender(), 0);
+  }
+
+  /** Whether only one member of a place sends this frame to each receiver, until that asks. */
+  boolean isHedged(long key) {
+    return isHedged && FrameKeys.hasRecords(key);
+  }
+
+  /** Whether this worker sends a frame to the member on one side of its place without an ask. */
+  boolean sendsUnasked(long key, int side, PeerPaths receiver, long nowMs) {
+    return !isHedged(key)
+        || members.latest().preferred(members.rank(), side) == members.seat()
+        || receiver.isHedging(nowMs);
+  }
+}
