@@ -59,6 +59,7 @@ final class Bypasses {
         if (step != null) {
           latestAttempt = Math.max(latestAttempt, batches.latestAttempt());
           released.add(point.release(step, logs::get));
+          appender.open(released.getLast());
         } else if (!released.isEmpty() && appender.hasAll(released.getFirst())) {
           released.removeFirst();
           steps.removeFirst();

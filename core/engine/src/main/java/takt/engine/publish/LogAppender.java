@@ -1,10 +1,8 @@
 package takt.engine.publish;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +13,6 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs;
-import takt.api.connector.Logs.Chunk;
 import takt.api.connector.Logs.Tip;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
@@ -40,39 +37,18 @@ final class LogAppender {
    */
   record End(int log, Tip tip, long afterLosses) {}
 
-  /**
-   * Entries that wait to be written, and the batch that they are of.
-   *
-   * @param notice see {@link ForgottenEntries#noticeNeededFor}
-   */
-  private record Due(long first, SizedChunk chunk, long batch, long notice) {
-    long end() {
-      return first + chunk.count();
-    }
-  }
-
   /** Records that a log has removed, which may have been the job's, of batches up to this one. */
   private record PossibleLoss(Tip ifUnwritten, long lastBatch) {}
 
-  private static final class Tail {
+  /** How the requests for one log fare. */
+  private static final class Link {
     final int log;
-    final Deque<Due> pending = new ArrayDeque<>();
-    Tip tip;
-
-    /** The index of the first pending chunk's first entry; all before it are durable. */
-    long first;
-
-    /** The index after the last pending entry. */
-    long end;
+    final LogTail tail;
 
     /** When the request was made that confirmed the tip. */
     long confirmedAtMs;
 
     long afterLosses;
-
-    /** The log's {@link WriterNotice} when entries were last dropped. */
-    long notice;
-
     boolean wasLookedAt;
     boolean confirmed;
     boolean busy;
@@ -80,44 +56,9 @@ final class LogAppender {
     long pauseMs;
     @Nullable PossibleLoss doubt;
 
-    Tail(int log, long first, Tip tip) {
+    Link(int log, long first, Tip tip) {
       this.log = log;
-      this.first = first;
-      end = first;
-      this.tip = tip;
-    }
-
-    void dropDurable(long noticeNow) {
-      notice = noticeNow;
-      while (!pending.isEmpty() && pending.getFirst().end() <= tip.entries() && !mayHaveOthers()) {
-        first = pending.removeFirst().end();
-      }
-    }
-
-    /** Two passes may cut a batch into other chunks. A write ends where those overlap. */
-    Logs.Append nextAppend() {
-      long start = pending.getFirst().first();
-      long next = start;
-      List<Chunk> chunks = new ArrayList<>();
-      for (Due due : pending) {
-        if (due.first() != next) {
-          break;
-        }
-        chunks.add(due.chunk().chunk());
-        next = due.end();
-      }
-      return new Logs.Append(log, tip, chunks, (int) (tip.entries() - start));
-    }
-
-    /**
-     * Whether the log has entries in the place of pending ones that nobody is known to have sent.
-     */
-    boolean mayHaveOthers() {
-      return tip.entries() > first && !pending.isEmpty() && pending.getFirst().notice() > notice;
-    }
-
-    boolean isExplained() {
-      return confirmed && tip.entries() <= end && !mayHaveOthers();
+      tail = new LogTail(log, first, tip);
     }
   }
 
@@ -130,7 +71,7 @@ final class LogAppender {
   private final Trouble trouble;
   private final Runnable moved;
   private final IntConsumer shrank;
-  private final Map<Integer, Tail> tails = new TreeMap<>();
+  private final Map<Integer, Link> links = new TreeMap<>();
   private boolean scheduled;
   private int troubled;
   private long losses;
@@ -164,7 +105,7 @@ final class LogAppender {
     losses = from.losses();
     for (int log = 0; log < from.tips().size(); log++) {
       if (isOwn.test(log)) {
-        tails.put(log, new Tail(log, from.mark().entries()[log], from.tip(log)));
+        links.put(log, new Link(log, from.mark().entries()[log], from.tip(log)));
       }
     }
     scope.every(PublishTuning.LOOK_EVERY_MS / 4, this::schedule);
@@ -172,27 +113,21 @@ final class LogAppender {
   }
 
   /**
-   * Lets a log's entries be written, and returns the index after them. {@link Bypasses} may have
+   * Takes a log's next entries, and returns the index after them. {@link Bypasses} may have
    * released them before.
    */
   long release(int log, long first, List<SizedChunk> chunks, CommittedBatch of) {
-    Tail tail = tail(log);
-    long needed = forgotten.noticeNeededFor(of);
-    if (first > tail.end) {
-      throw new IllegalStateException("entry " + first + " is released before " + tail.end);
-    }
-    long next = first;
-    for (SizedChunk chunk : chunks) {
-      Due due = new Due(next, chunk, of.whole().batch(), needed);
-      next = due.end();
-      if (next > tail.end) {
-        tail.pending.add(due);
-        tail.end = next;
-      }
-    }
-    tail.dropDurable(notice.of(log));
+    LogTail entries = link(log).tail;
+    long next = entries.add(first, chunks, of.whole().batch(), forgotten.noticeNeededFor(of));
+    entries.dropDurable(notice.of(log));
     schedule();
     return next;
+  }
+
+  /** Lets readers have the released entries before these ends, by log. */
+  void open(Map<Integer, Long> ends) {
+    ends.forEach((log, end) -> link(log).tail.openBefore(end));
+    schedule();
   }
 
   /** Notes that all entries of a batch, and of those before it, are released. */
@@ -213,7 +148,7 @@ final class LogAppender {
 
   /** Whether the released entries before this index are durable. */
   boolean has(int log, long end) {
-    return tail(log).first >= end;
+    return link(log).tail.first() >= end;
   }
 
   /**
@@ -222,9 +157,9 @@ final class LogAppender {
    */
   BitSet holdingSince(long sinceMs, AppendProgress.Mark mark) {
     BitSet logs = new BitSet();
-    for (Tail tail : tails.values()) {
-      tail.confirmed &= tail.confirmedAtMs >= sinceMs;
-      logs.set(tail.log, tail.confirmed && tail.tip.entries() >= mark.entries()[tail.log]);
+    for (Link link : links.values()) {
+      link.confirmed &= link.confirmedAtMs >= sinceMs;
+      logs.set(link.log, link.confirmed && link.tail.tip().entries() >= mark.entries()[link.log]);
     }
     schedule();
     return logs;
@@ -236,13 +171,13 @@ final class LogAppender {
   }
 
   List<End> tips() {
-    return tails.values().stream()
-        .map(tail -> new End(tail.log, tail.tip, tail.afterLosses))
+    return links.values().stream()
+        .map(link -> new End(link.log, link.tail.tip(), link.afterLosses))
         .toList();
   }
 
-  private Tail tail(int log) {
-    return Objects.requireNonNull(tails.get(log));
+  private Link link(int log) {
+    return Objects.requireNonNull(links.get(log));
   }
 
   /** Waits for the loop's next turn, so that a broker gets all its logs in one request. */
@@ -257,39 +192,39 @@ final class LogAppender {
     scheduled = false;
     long nowMs = scope.millis();
     List<Logs.Append> appends = new ArrayList<>();
-    for (Tail tail : tails.values()) {
-      if (tail.busy) {
+    for (Link link : links.values()) {
+      if (link.busy) {
         continue;
       }
       // A log with entries to write is looked up only half as often, so that a look seldom delays a
       // write.
       long limitMs =
-          tail.pending.isEmpty() ? PublishTuning.LOOK_EVERY_MS : 2 * PublishTuning.LOOK_EVERY_MS;
-      if (tail.mayHaveOthers()) {
-        tail.busy = true;
-        notice.refresh(() -> explain(tail));
-      } else if (forgotten.hasSurplus(tail.log, tail.end, releasedThrough)) {
-        tail.busy = true;
-        failed(tail, forgotten.refusal(tail.log, tail.end, releasedThrough + 1), false);
-      } else if (!tail.confirmed
-          || tail.afterLosses < losses
-          || nowMs - tail.confirmedAtMs > limitMs) {
-        tail.busy = true;
-        Tip known = tail.tip;
+          link.tail.hasToWrite() ? 2 * PublishTuning.LOOK_EVERY_MS : PublishTuning.LOOK_EVERY_MS;
+      if (link.tail.mayHaveOthers()) {
+        link.busy = true;
+        notice.refresh(() -> explain(link));
+      } else if (forgotten.hasSurplus(link.log, link.tail.end(), releasedThrough)) {
+        link.busy = true;
+        failed(link, forgotten.refusal(link.log, link.tail.end(), releasedThrough + 1), false);
+      } else if (!link.confirmed
+          || link.afterLosses < losses
+          || nowMs - link.confirmedAtMs > limitMs) {
+        link.busy = true;
+        Tip known = link.tail.tip();
         long knownLosses = losses;
         openLogs.ask(
             scope,
-            () -> openLogs.logs.find(tail.log, known),
+            () -> openLogs.logs.find(link.log, known),
             tip -> {
-              tail.afterLosses = knownLosses;
-              confirmed(tail, tip, nowMs, false);
+              link.afterLosses = knownLosses;
+              confirmed(link, tip, nowMs, false);
             },
-            cause -> lookFailed(tail, cause));
-      } else if (!tail.pending.isEmpty() && !notice.covers(tail.log)) {
+            cause -> lookFailed(link, cause));
+      } else if (link.tail.hasToWrite() && !notice.covers(link.log)) {
         notice.give(this::explainedLogs, this::schedule);
-      } else if (!tail.pending.isEmpty()) {
-        tail.busy = true;
-        appends.add(tail.nextAppend());
+      } else if (link.tail.hasToWrite()) {
+        link.busy = true;
+        appends.add(link.tail.nextAppend());
       }
     }
     if (!appends.isEmpty()) {
@@ -298,30 +233,37 @@ final class LogAppender {
           () -> appendUnlessStale(appends, nowMs),
           answers -> {
             for (int i = 0; i < answers.size(); i++) {
-              Tail tail = tail(appends.get(i).log());
+              Link link = link(appends.get(i).log());
               openLogs.await(
                   scope,
                   answers.get(i),
-                  tip -> confirmed(tail, tip, nowMs, true),
-                  cause -> failed(tail, cause, true));
+                  tip -> confirmed(link, tip, nowMs, true),
+                  cause -> failed(link, cause, true));
             }
           },
-          cause -> appends.forEach(append -> failed(tail(append.log()), cause, true)));
+          cause -> appends.forEach(append -> failed(link(append.log()), cause, true)));
     }
   }
 
   /** One notice serves them all. A log that is yet to be looked at must stay without. */
   private int[] explainedLogs() {
-    return tails.values().stream().filter(Tail::isExplained).mapToInt(tail -> tail.log).toArray();
+    return links.values().stream()
+        .filter(link -> link.confirmed && link.tail.isExplained())
+        .mapToInt(link -> link.log)
+        .toArray();
   }
 
   /** The notices were read after the tip, so they include that of whoever wrote its entries. */
-  private void explain(Tail tail) {
-    tail.dropDurable(notice.of(tail.log));
-    if (tail.mayHaveOthers()) {
-      failed(tail, forgotten.refusal(tail.log, tail.first, tail.pending.getFirst().batch()), false);
+  private void explain(Link link) {
+    link.tail.dropDurable(notice.of(link.log));
+    if (link.tail.mayHaveOthers()) {
+      failed(
+          link,
+          forgotten.refusal(
+              link.log, link.tail.first(), Objects.requireNonNull(link.tail.next()).batch()),
+          false);
     } else {
-      tail.busy = false;
+      link.busy = false;
       schedule();
       moved.run();
     }
@@ -349,26 +291,26 @@ final class LogAppender {
    * still to be written if those are of later batches than anybody could have written. Otherwise
    * only an operator can say that they may be written.
    */
-  private void lookFailed(Tail tail, Throwable cause) {
+  private void lookFailed(Link link, Throwable cause) {
     if (!(cause instanceof LogException unsure) || unsure.ifUnwritten() == null) {
-      failed(tail, cause, false);
+      failed(link, cause, false);
       return;
     }
-    PossibleLoss doubt = tail.doubt;
+    PossibleLoss doubt = link.doubt;
     if (doubt == null) {
       written.find(
-          tail.log,
+          link.log,
           lastBatch -> {
-            tail.doubt = new PossibleLoss(Objects.requireNonNull(unsure.ifUnwritten()), lastBatch);
-            lookFailed(tail, cause);
+            link.doubt = new PossibleLoss(Objects.requireNonNull(unsure.ifUnwritten()), lastBatch);
+            lookFailed(link, cause);
           });
       return;
     }
-    Due next = tail.pending.peekFirst();
+    LogTail.Due next = link.tail.next();
     if (next == null ? releasedThrough >= doubt.lastBatch() : next.batch() > doubt.lastBatch()) {
-      lookPast(tail, doubt.ifUnwritten());
+      lookPast(link, doubt.ifUnwritten());
     } else if (next == null) {
-      failed(tail, cause, false);
+      failed(link, cause, false);
     } else {
       openLogs.sender.run(
           scope,
@@ -376,44 +318,45 @@ final class LogAppender {
             openLogs.logs.allowRepeats(next.batch(), unsure);
             return doubt.ifUnwritten();
           },
-          tip -> lookPast(tail, tip),
-          refusal -> failed(tail, refusal, false));
+          tip -> lookPast(link, tip),
+          refusal -> failed(link, refusal, false));
     }
   }
 
   /** The entries before the mark were durable, even if the tip is older than that. */
-  private void lookPast(Tail tail, Tip removed) {
-    long entries = Math.max(removed.entries(), tail.first);
-    tail.tip = new Tip(entries, removed.offset(), removed.identity(), entries, 0, removed.era());
-    tail.doubt = null;
-    tail.confirmed = false;
-    tail.busy = false;
+  private void lookPast(Link link, Tip removed) {
+    long entries = Math.max(removed.entries(), link.tail.first());
+    link.tail.endsAt(
+        new Tip(entries, removed.offset(), removed.identity(), entries, 0, removed.era()));
+    link.doubt = null;
+    link.confirmed = false;
+    link.busy = false;
     schedule();
   }
 
-  private void confirmed(Tail tail, Tip tip, long askedAtMs, boolean wrote) {
-    tail.doubt = null;
-    if (tip.entries() < tail.first) {
-      tail.tip = tip;
-      shrank.accept(tail.log);
+  private void confirmed(Link link, Tip tip, long askedAtMs, boolean wrote) {
+    link.doubt = null;
+    if (tip.entries() < link.tail.first()) {
+      link.tail.endsAt(tip);
+      shrank.accept(link.log);
       return;
     }
     // A log that refuses writes still answers looks, so a look alone does not show that it has
     // recovered.
-    boolean sound = wrote || !tail.refused || tip.entries() > tail.tip.entries();
-    tail.tip = tip;
-    tail.confirmedAtMs = askedAtMs;
-    tail.confirmed = true;
-    tail.busy = false;
-    tail.dropDurable(notice.of(tail.log));
-    if (!tail.wasLookedAt && tip.entries() > tail.end) {
-      forgotten.foundAhead(tail.log, tip.entries(), this::schedule);
+    boolean sound = wrote || !link.refused || tip.entries() > link.tail.tip().entries();
+    link.tail.endsAt(tip);
+    link.confirmedAtMs = askedAtMs;
+    link.confirmed = true;
+    link.busy = false;
+    link.tail.dropDurable(notice.of(link.log));
+    if (!link.wasLookedAt && tip.entries() > link.tail.end()) {
+      forgotten.foundAhead(link.log, tip.entries(), this::schedule);
     }
-    tail.wasLookedAt = true;
+    link.wasLookedAt = true;
     if (sound) {
-      troubled -= tail.pauseMs > 0 ? 1 : 0;
-      tail.pauseMs = 0;
-      tail.refused = false;
+      troubled -= link.pauseMs > 0 ? 1 : 0;
+      link.pauseMs = 0;
+      link.refused = false;
       if (troubled == 0) {
         trouble.recovered();
       }
@@ -422,18 +365,18 @@ final class LogAppender {
     moved.run();
   }
 
-  private void failed(Tail tail, Throwable cause, boolean wrote) {
-    troubled += tail.pauseMs == 0 ? 1 : 0;
-    tail.confirmed = false;
-    tail.refused |= wrote;
-    tail.pauseMs =
+  private void failed(Link link, Throwable cause, boolean wrote) {
+    troubled += link.pauseMs == 0 ? 1 : 0;
+    link.confirmed = false;
+    link.refused |= wrote;
+    link.pauseMs =
         Math.min(
             PublishTuning.LONGEST_PAUSE_MS,
-            Math.max(PublishTuning.FIRST_PAUSE_MS, 2 * tail.pauseMs));
+            Math.max(PublishTuning.FIRST_PAUSE_MS, 2 * link.pauseMs));
     scope.after(
-        tail.pauseMs,
+        link.pauseMs,
         () -> {
-          tail.busy = false;
+          link.busy = false;
           schedule();
         });
     trouble.failed(cause);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.AuditedLogs;
+import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.base.Messenger.Route;
 import takt.engine.job.JobRecord;
@@ -26,11 +27,9 @@ import takt.store.BlockRef;
 /**
  * Publishes one share of a sink's logs, from a mark on.
  *
- * <p>A batch's rows are written once all rows of earlier batches are durable, in every log. Each
- * publisher has the counts of all logs, so it knows whether others have rows. The first hears from
- * those, and tells all when the batch is whole. Several batches share a write only while all their
- * rows go to one log, since that log's own order then keeps them in order. A sink may ask for no
- * more than that order, and then no row waits for another log.
+ * <p>A batch is whole once its rows are durable in every log. Each publisher has the counts of all
+ * logs, so it knows whether others have rows. The first hears from those, and tells all when the
+ * batch is whole. The {@link ReleaseRule} says which rows must wait for that.
  */
 final class LogsPublisher {
   /** What this needs of the {@link Publisher} that runs it. */
@@ -62,7 +61,7 @@ final class LogsPublisher {
   }
 
   /**
-   * A step whose entries may be written.
+   * A step whose entries the appender has.
    *
    * @param logs those in which its batch has rows
    * @param ends the index after its entries in each own log
@@ -89,10 +88,13 @@ final class LogsPublisher {
   private final long mostUnlisted;
 
   private final List<LogAppender.End> ends = new ArrayList<>();
-  private final Deque<Released> released = new ArrayDeque<>();
+  private final List<Released> released = new ArrayList<>();
 
   /** The marks after the whole batches whose entries in the last log are not yet durable. */
   private final Deque<Mark> unlisted = new ArrayDeque<>();
+
+  /** How many of the released steps are open. */
+  private int opened;
 
   /** Before the first batch that is not known to be whole. */
   private Mark mark;
@@ -192,6 +194,10 @@ final class LogsPublisher {
     bypasses.heard(route, sections);
   }
 
+  Logs logs() {
+    return openLogs.logs;
+  }
+
   LogAppender appender() {
     return appender;
   }
@@ -229,9 +235,10 @@ final class LogsPublisher {
     do {
       noteListed(); // First, since rows may wait for the listing, and nothing else would wake them.
       release();
+      openInTurn();
       tellDurable();
     } while (finishFirst());
-    Released first = released.peekFirst();
+    Released first = firstReleased();
     if (awaitsSinceMs == null && first != null && isDurableHere(first)) {
       awaitsSinceMs = scope.millis();
     }
@@ -241,8 +248,6 @@ final class LogsPublisher {
     if (steps.get(0) == null || !firstWrite.allowsWriting(scope.guard(this::advance))) {
       return;
     }
-    BitSet open = new BitSet();
-    released.forEach(each -> open.or(each.logs()));
     for (PreparedAppend step = steps.get(released.size());
         step != null;
         step = steps.get(released.size())) {
@@ -253,13 +258,16 @@ final class LogsPublisher {
       if (!logs.isEmpty() && step.nextBatch() - peers.listedBefore() > mostUnlisted) {
         return;
       }
-      open.or(logs);
-      if (openLogs.ordersAcrossLogs && !released.isEmpty() && open.cardinality() > 1) {
-        return;
-      }
-      Map<Integer, Long> after = point.release(step, slot::owns);
-      times.note(SinkMilestone.RELEASED, step.output());
-      released.add(new Released(step, logs, after));
+      released.add(new Released(step, logs, point.release(step, slot::owns)));
+    }
+  }
+
+  private void openInTurn() {
+    ReleaseRule rule = openLogs.ordersAcrossLogs ? ReleaseRule.IN_TURN : ReleaseRule.BY_LOG;
+    int inTurn = rule.openAmong(released.stream().map(Released::logs).toList());
+    for (; opened < inTurn; opened++) {
+      appender.open(released.get(opened).ends());
+      times.note(SinkMilestone.RELEASED, released.get(opened).step().output());
     }
   }
 
@@ -281,14 +289,15 @@ final class LogsPublisher {
   }
 
   private boolean finishFirst() {
-    Released first = released.peekFirst();
+    Released first = firstReleased();
     if (first == null
         || !isDurableHere(first)
         || awaitedShares(first).length > 0
         || unlisted.size() >= PublishTuning.MOST_UNLISTED) {
       return false;
     }
-    released.removeFirst();
+    released.remove(0);
+    opened--;
     steps.removeFirst();
     awaitsSinceMs = null;
     finishedAtMs = scope.millis();
@@ -299,6 +308,7 @@ final class LogsPublisher {
       mark = mark.after(step);
       if (slot.share() == 0) {
         appender.release(slot.listLog(), mark.listed() - 1, step.output().listing(), step.output());
+        appender.open(Map.of(slot.listLog(), mark.listed()));
         unlisted.add(mark);
         peers.reached(mark.nextBatch());
         if (!first.logs().isEmpty()) {
@@ -325,6 +335,10 @@ final class LogsPublisher {
     }
   }
 
+  private @Nullable Released firstReleased() {
+    return released.isEmpty() ? null : released.get(0);
+  }
+
   private boolean isDurableHere(Released step) {
     return appender.hasAll(step.ends());
   }
@@ -342,7 +356,7 @@ final class LogsPublisher {
   }
 
   private int[] awaitedFor(long limitMs) {
-    Released first = released.peekFirst();
+    Released first = firstReleased();
     return first != null && awaitsSinceMs != null && scope.millis() - awaitsSinceMs >= limitMs
         ? awaitedShares(first)
         : new int[0];

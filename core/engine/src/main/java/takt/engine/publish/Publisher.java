@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -14,11 +13,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.LogException;
-import takt.api.connector.LogSink;
 import takt.api.connector.RestorableLogs;
 import takt.api.connector.RestorableLogs.Extension;
 import takt.base.Messenger.Route;
-import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
@@ -40,16 +37,27 @@ import takt.store.BlockRef;
 public final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
+  /** What the present run does. */
+  private sealed interface Phase {
+    /** It stands by, or waits for the stored progress, the sink's opening or the logs. */
+    record Waiting() implements Phase {}
+
+    /** It holds the logs against the commits: at a start, in a takeover, or after a loss. */
+    record Reconciling(CommittedBatches log) implements Phase {}
+
+    record Appending(CommittedBatches log, PublisherSlot slot, LogsPublisher share)
+        implements Phase {}
+  }
+
+  /** This worker's part in gathering, in one attempt. */
+  private record Stage(GatherPlan plan, Gatherer gatherer) {}
+
   private final World world;
   private final Host host;
   private final JobRecord job;
   private final PublisherContext publisherContext;
   private final String topic;
   private final Scope scope;
-
-  /** For the sink's calls that block. */
-  private Strand strand;
-
   private final CallWatch calls = new CallWatch();
 
   private final SinkAccess reach;
@@ -67,27 +75,19 @@ public final class Publisher {
   /** Lasts from one start at the stored progress to the next, and so through refills. */
   private Scope turn;
 
-  /** The lifetime of the {@link LogsPublisher}, or of the steps that lead to one. */
+  /** The lifetime of the phase. */
   private Scope run;
 
-  /**
-   * Open while this worker makes the sink's opening. That takes seconds and suits any attempt, so
-   * it outlasts the runs. The first opening that any worker stores counts.
-   */
+  /** That of the {@link SinkOpening}, which outlasts the runs. */
   private Scope beginning;
 
+  private SinkSession session;
+  private Phase phase = new Phase.Waiting();
   private @Nullable RollCall rollCall;
-  private @Nullable OpenLogs openLogs;
-  private @Nullable CommittedBatches log;
-  private @Nullable PublisherSlot slot;
-  private @Nullable LogsPublisher share;
-  private @Nullable GatherPlan stage;
-  private @Nullable Gatherer gatherer;
+  private @Nullable Stage stage;
 
   /** How many logs the sink has; 0 until that is known. */
   private int logCount;
-
-  private boolean isOpening;
 
   /**
    * Whether the job has an archive that may lack the sink's opening, which a restored job needs.
@@ -117,7 +117,7 @@ public final class Publisher {
     run = scope.child();
     beginning = scope.child();
     beginning.close();
-    strand = world.strand("sink-" + job.spec().name());
+    session = new SinkSession(scope, job, publisherContext);
     reach =
         new SinkAccess(
             scope,
@@ -125,7 +125,7 @@ public final class Publisher {
             job,
             publisherContext.route(),
             shard -> publisherContext.sink().reach(),
-            strand);
+            session.strand);
     relays = new Relays(scope, host.messenger());
     audit = new LogAudit(scope, host, job, publisherContext.route(), this::refused);
     // Kafka's calls have limits of their own, which allow for quotas and slow links.
@@ -137,10 +137,7 @@ public final class Publisher {
 
   /** Names a call that lasts, and in the end starts again with new threads and new logs. */
   private void watchCalls() {
-    OpenLogs open = openLogs;
-    List<Strand> strands = new ArrayList<>(open == null ? List.of() : open.strands());
-    strands.add(strand);
-    String lasting = calls.look(strands, open == null ? List.of() : open.awaited());
+    String lasting = session.lastingCall(calls);
     if (lasting.isEmpty() || isClosed) {
       host.reasons().clear(job.id(), callsTopic());
     } else {
@@ -157,14 +154,9 @@ public final class Publisher {
     endRun();
     beginning.close();
     stopGathering();
-    openLogs = null;
-    isOpening = false;
-    if (open != null) {
-      open.abandon(world);
-    }
-    strand.close();
-    strand = world.strand("sink-" + job.spec().name());
-    reach.moveTo(strand);
+    session.abandon();
+    session = new SinkSession(scope, job, publisherContext);
+    reach.moveTo(session.strand);
     if (attempt.isOpen()) {
       startAfter(PublishTuning.RESTART_MS);
     }
@@ -186,40 +178,47 @@ public final class Publisher {
     reach.askAmong(attempt, place.workers());
     rollCall =
         new RollCall(
-            attempt, relays, sinkId(), place, () -> share == null ? Set.of() : share.holdups());
+            attempt,
+            relays,
+            sinkId(),
+            place,
+            () -> share().map(LogsPublisher::holdups).orElse(Set.of()));
     attempt.every(
         Intervals.SLOW_LOOK_MS,
         () -> {
+          OpenLogs open = session.logs();
           int owners =
-              openLogs == null
-                  ? Math.max(logCount, PublishTuning.QUICK_LOOKERS)
-                  : openLogs.width + 1;
+              open == null ? Math.max(logCount, PublishTuning.QUICK_LOOKERS) : open.width + 1;
           if (place.rank() < owners) {
             reach.checkMetastore();
           }
         });
     restage();
-    if (openLogs == null || slot == null || !slot.equals(slotIn(openLogs))) {
+    OpenLogs open = session.logs();
+    if (open == null || !(phase instanceof Phase.Appending now && now.slot.equals(slotIn(open)))) {
       startAfter(0);
     }
+  }
+
+  private Optional<LogsPublisher> share() {
+    return phase instanceof Phase.Appending now ? Optional.of(now.share) : Optional.empty();
   }
 
   /** Follows a change of the place or of the open logs. */
   private void restage() {
     stopGathering();
-    OpenLogs open = openLogs;
+    OpenLogs open = session.logs();
     if (open != null && attempt.isOpen()) {
       GatherPlan now = open.stageAmong(place.workers(), place.rank());
-      stage = now;
-      gatherer = new Gatherer(attempt, host, job, open, now);
+      stage = new Stage(now, new Gatherer(attempt, host, job, open, now));
     }
   }
 
   private void stopGathering() {
-    if (gatherer != null) {
-      gatherer.close();
+    if (stage != null) {
+      stage.gatherer.close();
     }
-    gatherer = null;
+    stage = null;
   }
 
   /** Whether this worker may be an owner or a gatherer, as far as it can tell without the sink. */
@@ -234,7 +233,9 @@ public final class Publisher {
   }
 
   Heartbeat.Milestones milestones(long ofJob) {
-    return share == null || ofJob != job.id() ? Heartbeat.Milestones.NONE : share.times.summary();
+    return phase instanceof Phase.Appending now && ofJob == job.id()
+        ? now.share.times.summary()
+        : Heartbeat.Milestones.NONE;
   }
 
   /** Handles a message, so that an exception ends the job and not the worker. */
@@ -243,39 +244,29 @@ public final class Publisher {
   }
 
   void heard(Route from, PublisherPeers.News news) {
-    if (share != null) {
-      share.heard(from, news);
-    }
+    share().ifPresent(share -> share.heard(from, news));
   }
 
   void heard(Route from, GatherPlan.Ask ask) {
-    if (gatherer != null) {
-      gatherer.heard(from, ask);
+    if (stage != null) {
+      stage.gatherer.heard(from, ask);
     }
   }
 
   void heard(Route from, GatherPlan.Sections sections) {
-    if (share != null) {
-      share.heard(from, sections);
-    }
+    share().ifPresent(share -> share.heard(from, sections));
   }
 
   void heard(Route from, WriterNotice.Plea plea) {
-    if (share != null) {
-      share.notice().heard(from, plea);
-    }
+    share().ifPresent(share -> share.notice().heard(from, plea));
   }
 
   void heard(Route from, LogAudit.Ask ask) {
-    if (share != null && openLogs != null) {
-      audit.answer(from, ask, openLogs.logs, share.appender());
-    }
+    share().ifPresent(share -> audit.answer(from, ask, share.logs(), share.appender()));
   }
 
   void heard(WriterNotice.Given given) {
-    if (share != null) {
-      share.notice().heard(given);
-    }
+    share().ifPresent(share -> share.notice().heard(given));
   }
 
   void heard(Route from, SinkAccess.Question question) {
@@ -290,13 +281,13 @@ public final class Publisher {
 
   /** Calls back, on any thread, once the sink is no longer in use. */
   void close(Runnable done) {
-    List<LogAppender.End> ends = share == null ? List.of() : share.ownEnds();
+    List<LogAppender.End> ends = share().map(LogsPublisher::ownEnds).orElse(List.of());
     isClosed = true;
     host.reasons().clear(job.id(), callsTopic());
     halt();
     audit.close();
     host.reasons().clear(job.id(), topic);
-    OpenLogs open = openLogs;
+    OpenLogs open = session.logs();
     skipStep = () -> closeLogs(done);
     if (open == null || ends.isEmpty()) {
       closeLogs(done);
@@ -308,14 +299,7 @@ public final class Publisher {
 
   private void closeLogs(Runnable done) {
     skipStep = () -> {};
-    if (openLogs != null) {
-      openLogs.close(() -> scope.execute(() -> leave(done)));
-    } else if (isOpening) {
-      // Logs that are being opened reach the loop first, and are closed before the strand is.
-      strand.execute(() -> scope.execute(() -> leave(done)));
-    } else {
-      scope.run(() -> leave(done));
-    }
+    session.close(() -> leave(done));
   }
 
   private void leave(Runnable done) {
@@ -323,8 +307,8 @@ public final class Publisher {
         () -> {
           skipStep = () -> {};
           scope.close();
-          strand.execute(done);
-          strand.close();
+          session.strand.execute(done);
+          session.strand.close();
         };
     skipStep = end;
     reach.leave(end);
@@ -348,18 +332,14 @@ public final class Publisher {
 
   private void endRun() {
     run.close();
-    if (openLogs != null) {
-      openLogs.pageFiles.deleteAbandoned();
+    Optional.ofNullable(session.logs()).ifPresent(open -> open.pageFiles.deleteAbandoned());
+    if (phase instanceof Phase.Reconciling reconciling) {
+      reconciling.log.close();
+    } else if (phase instanceof Phase.Appending appending) {
+      appending.log.close();
+      appending.share.close();
     }
-    if (log != null) {
-      log.close();
-    }
-    if (share != null) {
-      share.close();
-    }
-    log = null;
-    slot = null;
-    share = null;
+    phase = new Phase.Waiting();
   }
 
   private void startAfter(long delayMs) {
@@ -375,11 +355,12 @@ public final class Publisher {
   }
 
   private void found(@Nullable AppendProgress stored) {
+    OpenLogs open = session.logs();
     Extension more = stored == null ? null : extensionOf(stored);
     logCount = stored == null || more != null ? 0 : stored.tips().size();
     if (stored != null) {
       beginning.close();
-    } else if (place.rank() == 0 && openLogs == null && !beginning.isOpen()) {
+    } else if (place.rank() == 0 && open == null && !beginning.isOpen()) {
       begin();
     }
     if (stored != null && more != null && place.rank() == 0) {
@@ -409,8 +390,8 @@ public final class Publisher {
           .change(
               before -> before.lacksStartAfter(job.endedIn()) ? before.withRunStart(own) : before,
               now -> startAfter(now == null ? Intervals.QUICK_LOOK_MS : 0));
-    } else if (openLogs != null) {
-      startAt(openLogs, stored);
+    } else if (open != null) {
+      startAt(open, stored);
     } else {
       open(stored);
     }
@@ -437,104 +418,41 @@ public final class Publisher {
     SoundTermStore.forgetFrom(run, job.id(), publisherContext.route(), more.firstLog(), store);
   }
 
-  /** The logs outlast the run that asks for them, so they are opened only once. */
   private void open(AppendProgress stored) {
-    if (isOpening) {
+    if (session.isOpening()) {
       startAfter(Intervals.QUICK_LOOK_MS);
       return;
     }
-    isOpening = true;
     Scope asking = run;
-    Strand on = strand;
-    OpenLogs.run(
-        strand,
-        scope,
-        () -> OpenLogs.Opened.of(publisherContext.sink(), stored.plan(), job.spec().archiving()),
-        opened -> {
-          if (!on.equals(strand)) {
-            return; // That call was given up.
-          }
-          isOpening = false;
-          if (isClosed) {
-            strand.execute(opened::close);
-            return;
-          }
-          OpenLogs made = new OpenLogs(world, job, publisherContext, opened, stored.tips().size());
-          openLogs = made;
+    session.open(
+        stored,
+        logs -> {
           restage();
-          asking.run(() -> startAt(made, stored));
+          asking.run(() -> startAt(logs, stored));
         },
-        cause -> {
-          isOpening &= !on.equals(strand);
-          asking.run(() -> fail(cause));
-        });
+        cause -> asking.run(() -> fail(cause)));
   }
 
   private void begin() {
     beginning = scope.child();
-    LogSink sink = publisherContext.sink();
-    reach.waitsFor(
-        "the sink, which has not answered yet", "Check that this worker reaches it.", true);
-    OpenLogs.run(
-        strand,
-        beginning,
-        () -> {
-          sink.reach();
-          return sink;
-        },
-        reached -> {
-          reach.recovered();
-          reach.waitsFor("the sink to be opened", "This ends by itself.", false);
-          makeOpening(sink);
-        },
-        cause -> {
-          // A sink may have another way than from this machine, which counts for no reach.
-          reach.failed(cause);
-          makeOpening(sink);
-        });
-  }
-
-  private void makeOpening(LogSink sink) {
-    OpenLogs.run(strand, beginning, () -> openingOf(sink), this::store, this::failBeginning);
-  }
-
-  private void failBeginning(Throwable cause) {
-    beginning.close();
-    fail(cause);
-  }
-
-  /** An opening as it is to be stored, and the first batch from which on the sink has no rows. */
-  private record Begun(AppendProgress opening, long firstUnwritten) {}
-
-  private Begun openingOf(LogSink sink) throws IOException {
-    LogSink.Opening opening = sink.beginAt(job.spec().firstBatch());
-    if (opening.tips().isEmpty()) {
-      throw new IOException("the sink's opening has no logs");
-    }
-    if (job.spec().code().semantics().atLeastV5() && sink instanceof RestorableLogs.Origin own) {
-      opening = own.tiedToItsSystem(opening);
-    }
-    long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
-    return new Begun(
-        AppendProgress.opening(Objects.requireNonNull(opening.plan()), first, opening.tips()),
-        Math.max(first, opening.firstUnwritten()));
-  }
-
-  private void store(Begun begun) {
-    Consumer<Boolean> tried =
-        stored -> {
-          beginning.close();
-          startAfter(stored ? 0 : Intervals.QUICK_LOOK_MS);
-        };
-    ProgressStore progress = new ProgressStore(beginning, job, publisherContext.route());
-    new OpeningCheck(beginning, host.blocks(), job, progress, this::failBeginning)
-        .run(begun.firstUnwritten(), () -> progress.open(begun.opening(), tried));
+    Consumer<Boolean> tried = isStored -> startAfter(isStored ? 0 : Intervals.QUICK_LOOK_MS);
+    new SinkOpening(
+            beginning,
+            session.strand,
+            host.blocks(),
+            job,
+            publisherContext,
+            reach,
+            tried,
+            this::fail)
+        .begin();
   }
 
   private ProgressStore store() {
-    return openLogs == null
+    OpenLogs open = session.logs();
+    return open == null
         ? new ProgressStore(run, job, publisherContext.route())
-        : new ProgressStore(run, job, openLogs);
+        : new ProgressStore(run, job, open);
   }
 
   /** Starts from what is stored. */
@@ -619,7 +537,8 @@ public final class Publisher {
   private CommittedBatches openLog(OpenLogs at, long firstBatch) {
     endRun();
     run = scope.child();
-    log = new CommittedBatches(context(at), job, firstBatch);
+    CommittedBatches log = new CommittedBatches(context(at), job, firstBatch);
+    phase = new Phase.Reconciling(log);
     return log;
   }
 
@@ -630,7 +549,7 @@ public final class Publisher {
   /** Starts again from what is stored. */
   private void fail(Throwable cause) {
     LOG.debug("Publishing job '{}' starts again", job.spec().name(), cause);
-    if (cause instanceof LogException || openLogs == null) {
+    if (cause instanceof LogException || session.logs() == null) {
       refused(cause);
     } else {
       host.reasons()
@@ -674,8 +593,10 @@ public final class Publisher {
       if (stored.isBeingTakenOver()) {
         outputs.giveOnlyTheFirst();
       }
-      slot = own;
-      share = new LogsPublisher(host, context(at), job, outputs, own, from, firstWrite, this);
+      Phase before = phase;
+      var share = new LogsPublisher(host, context(at), job, outputs, own, from, firstWrite, this);
+      // A takeover's step can end as the share starts.
+      phase = phase.equals(before) ? new Phase.Appending(outputs, own, share) : phase;
     }
 
     @Override
@@ -690,7 +611,7 @@ public final class Publisher {
 
     @Override
     public GatherPlan stage() {
-      return Objects.requireNonNull(stage);
+      return requireNonNull(stage).plan;
     }
 
     @Override
