@@ -29,7 +29,7 @@ final class ShardSeats implements IntPredicate {
     Fence attempt = blocks.get(0).id().fence();
     ofOther = attempt.equals(latest) ? ofOther : ofLatest;
     latest = attempt;
-    ofLatest = blocks.stream().map(block -> block.id().index()).collect(Collectors.toSet());
+    ofLatest = blocks.stream().map(block -> block.id().maker()).collect(Collectors.toSet());
   }
 
   @Override

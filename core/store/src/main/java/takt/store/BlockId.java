@@ -18,12 +18,32 @@ public record BlockId(long job, Fence fence, Kind kind, long batch, int shelf, i
    */
   public static final int BORROWABLE = 1 << 30;
 
+  /** The index of a paired attempt's output has this bit, and then its place and its seat. */
+  private static final int OF_MEMBER = 1 << 30;
+
+  private static final int SEAT_BITS = 15;
+  private static final int SEAT_MASK = (1 << SEAT_BITS) - 1;
+
   /** What a block holds. Each kind has a trim mark of its own. */
   public enum Kind {
     OUTPUT,
     CHECKPOINT,
     LINEAGE,
     CODE
+  }
+
+  public static int indexOfMember(int place, int seat) {
+    return OF_MEMBER | place << SEAT_BITS | seat;
+  }
+
+  /** The seat of the worker that made this block of output, which is no substitute. */
+  public int maker() {
+    return index >= OF_MEMBER ? index & SEAT_MASK : index;
+  }
+
+  /** Likewise the place whose rows it has. Without pairs that is the seat. */
+  public int place() {
+    return index >= OF_MEMBER ? index >> SEAT_BITS & SEAT_MASK : index;
   }
 
   /** Whether it is a part of a checkpoint's state, and not its index. */

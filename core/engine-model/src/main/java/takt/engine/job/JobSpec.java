@@ -75,6 +75,16 @@ public record JobSpec(
     return with(code, predecessors.stream().filter(one -> one.lastBatch() > batch).toList());
   }
 
+  /** The revision that runs a batch which no checkpoint covers. */
+  public int revisionAt(long batch) {
+    return predecessors.stream()
+        .filter(one -> batch <= one.lastBatch())
+        .map(Predecessor::code)
+        .findFirst()
+        .orElse(code)
+        .revision();
+  }
+
   /** The first batch from which all run the latest code, or 0 if no predecessor has any. */
   public long firstBatchOfCode() {
     return predecessors.isEmpty() ? 0 : predecessors.get(predecessors.size() - 1).lastBatch() + 1;

@@ -128,7 +128,7 @@ public final class RowPicks {
   private Optional<Roster.Member> workerFor(BlockId block, int tries) {
     List<Roster.Member> members = roster.get().members();
     return IntStream.concat(
-            IntStream.of(block.index()), IntStream.of(blocks.holders(block.shelf())))
+            IntStream.of(block.maker()), IntStream.of(blocks.holders(block.shelf())))
         .distinct()
         .filter(seat -> seat >= 0 && seat < members.size())
         .mapToObj(members::get)

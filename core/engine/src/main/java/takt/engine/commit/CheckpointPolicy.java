@@ -87,7 +87,7 @@ final class CheckpointPolicy {
         / CheckpointTuning.LEADS_A_GAP;
   }
 
-  /** Says that this attempt has just lost its twin, which may have taken the last checkpoint. */
+  /** Says that a twin or a partner, which may be gone now, may have taken the last checkpoint. */
   void isAloneNow(Checkpoint last) {
     long nowMs = scope.millis();
     if (last.batch() >= 0) {

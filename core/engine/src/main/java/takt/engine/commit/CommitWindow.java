@@ -73,7 +73,7 @@ final class CommitWindow {
   void finished(long firstBatch, RangeReceipt batchRange, long lineageBytes) {
     Progress progress = batchRange.progress();
     reached = progress.reached();
-    while (told.getFirst().sequence() < progress.newsHeard()) {
+    while (told.size() > 1 && told.getFirst().sequence() < progress.newsHeard()) {
       told.removeFirst();
     }
     long leastMicros =

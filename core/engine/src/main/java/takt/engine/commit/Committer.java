@@ -22,7 +22,8 @@ import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Heartbeat;
-import takt.engine.shuffle.ShuffleRoutes;
+import takt.engine.protocol.Members;
+import takt.engine.protocol.PlaceMembers;
 import takt.runtime.Advance;
 import takt.runtime.Program;
 import takt.store.BlockId;
@@ -30,6 +31,10 @@ import takt.store.BlockId;
 /**
  * The task at the root of an attempt's tree. It checks replayed batches, commits new ones in order,
  * orders checkpoints and adds them to the log's head, and tells the workers how far they may run.
+ *
+ * <p>Both members of a paired attempt's root run one. Either may commit, and both send news. Only
+ * the first seals the log and orders checkpoints. For a while both may take themselves for that, so
+ * no edit of the head outlasts an edit by the other.
  */
 public final class Committer {
 
@@ -37,6 +42,15 @@ public final class Committer {
   public interface Host {
     /** Passes news to this worker and down the tree. */
     void announce(CommitNews progress);
+
+    /** Has a new attempt start, or the partner go on alone. */
+    void startOver(String why);
+
+    /** The attempt's members, as the worker knows them. */
+    PlaceMembers members();
+
+    /** See {@link Head#basis}. For a batch that is finished, and not known to be committed. */
+    long basisAt(long batch);
 
     /** Has the worker send a heartbeat now. */
     void report();
@@ -82,6 +96,9 @@ public final class Committer {
     long leastStateBytes();
   }
 
+  /** Leaves 47 bits of a paired attempt's {@link CommitNews#sequence} to the batch. */
+  private static final int NEWS_BITS = 16;
+
   private final Scope scope;
   private final ClusterClock clock;
   private final AttemptStart start;
@@ -103,6 +120,10 @@ public final class Committer {
   private final Deque<RangeReceipt> finished = new ArrayDeque<>();
   private final CommitWindow window;
   private final LineageMeter lineage;
+  private final boolean isPaired;
+
+  /** Ends with the sealer. */
+  private Scope sealing;
 
   /** Null in a second twin, which neither seals the log nor takes checkpoints. */
   private @Nullable LogSealer sealer;
@@ -116,6 +137,7 @@ public final class Committer {
 
   private long checkpointed;
   private long sequence;
+  private long finishedThrough;
   private long reportedThrough = Long.MIN_VALUE;
 
   /**
@@ -133,13 +155,26 @@ public final class Committer {
   private boolean holdsWindow;
   private @Nullable CheckpointOrder order;
 
+  /** The batch of the checkpoint that counted when that order was given. */
+  private long orderedOn;
+
+  /** The highest batch of any order so far. */
+  private long orderedThrough = Long.MIN_VALUE;
+
+  /** What the order has made, until it counts. */
+  private @Nullable Checkpoint made;
+
+  /** The last batch that a partner has called committed. Receipts up to it may never come. */
+  private long partnersDone;
+
+  private long partnersLimit = Long.MIN_VALUE;
+
   public Committer(
       Scope scope,
       ClusterClock clock,
       PendingPuts puts,
       AttemptStart start,
       AttemptLayout layout,
-      ShuffleRoutes routes,
       Program program,
       Host host) {
     this.scope = scope;
@@ -147,6 +182,10 @@ public final class Committer {
     this.start = start;
     this.host = host;
     job = start.job();
+    isPaired = layout.isPaired();
+    sealing = scope;
+    finishedThrough = start.committed().batch();
+    partnersDone = start.committed().batch();
     meta = new MetastoreCalls(scope);
     AttemptStart.Root root = requireNonNull(start.root());
     check = new ReplayCheck(start, layout, program);
@@ -162,7 +201,7 @@ public final class Committer {
     reader = LogReader.ofLineage(scope, puts.blocks(), job.id());
     storeDelay = new TwinStoreDelay(job);
     owesFirstReport = layout.places().length > Grid.DIRECT_LIMIT;
-    checkpointed = start.firstDone();
+    checkpointed = start.joins() ? root.head().checkpoint().batch() : start.firstDone();
     log =
         new LogWriter(
             scope,
@@ -172,8 +211,9 @@ public final class Committer {
             new TwinCheck(program::stages),
             owners,
             host,
-            this::written);
-    blocks = new CommitterBlocks(scope, puts, job, routes.seat(routes.self()));
+            this::written,
+            this::editsDropped);
+    blocks = new CommitterBlocks(scope, puts, job, host.members().seat());
     outage = new OutageCopies(scope, puts.blocks(), job.id());
     maybeStartSealing();
     scope.every(
@@ -184,6 +224,7 @@ public final class Committer {
           }
         });
     order = start.checkpoint();
+    orderedOn = root.head().checkpoint().batch();
     lineage = new LineageMeter(start, layout.places().length);
     policy =
         new CheckpointPolicy(
@@ -197,12 +238,13 @@ public final class Committer {
             order);
     beginsWithCheckpoint =
         start.waitsForWindow()
-            && sealer != null
+            && (isPaired ? !start.joins() : sealer != null)
             && mayOrderAtCommitted()
             && (policy.cannotWait(root.head()) || policy.makesRoomForValues(root.head()));
     punctuality = new Punctuality(clock, job);
     window = new CommitWindow(start, clock, root.head());
     scope.execute(this::announce);
+    host.members().onChange(scope.guard(log::membersChanged));
     scope.every(
         CommitTuning.STALL_REPORT_MS,
         () -> {
@@ -249,6 +291,10 @@ public final class Committer {
   /** Takes the whole cluster's digests of a batch range of the replay. */
   public void replayed(ReplayDigests batchRange) {
     check.replayed(batchRange);
+    replayWentOn();
+  }
+
+  private void replayWentOn() {
     announce();
     if (check.isComplete()) {
       host.report();
@@ -262,19 +308,86 @@ public final class Committer {
     commitWhatIsReady();
   }
 
-  /** Takes the index of the checkpoint that was ordered, all of whose chunks have their copies. */
-  public void checkpointStored(IndexParts index) {
-    CheckpointOrder taken = requireNonNull(order);
+  /** Takes what the other committer of a paired attempt has announced. */
+  public void heard(CommitNews news) {
+    log.heardOfPartner();
+    if (news.done() >= log.confirmed()) {
+      partnersDone = Math.max(partnersDone, news.done());
+      partnersLimit = news.limit();
+    }
+    CheckpointOrder its = news.order();
+    beginsWithCheckpoint &= news.term() == null || (its == null && news.limit() <= news.done());
+    // The second keeps the order, so that it can finish the checkpoint in the first one's place.
+    if (sealer == null && news.term() != null && its != null && its.batch() > orderedThrough) {
+      order = its;
+      orderedOn = news.checkpointed();
+      orderedThrough = its.batch();
+      made = null;
+      owners.checkpointOrdered(its.batch());
+    }
+    if (!check.isComplete() && news.done() > check.confirmed()) {
+      check.passedElsewhere(news.done());
+      replayWentOn();
+    }
+  }
+
+  /** Takes the index of a checkpoint, all of whose chunks have their copies. */
+  public void checkpointStored(CheckpointOrder taken, IndexParts index) {
+    if (!taken.equals(order) || sealer == null) {
+      return;
+    }
+    if (isPaired && index.order() != taken.hash()) {
+      replaceOrder();
+      return;
+    }
     blocks.put(
         BlockId.Kind.CHECKPOINT,
         taken.batch(),
         Checkpoint.indexBlockOn(taken.sideOf(0)),
         () -> Checkpoint.Index.FORMAT.encode(index.whole()),
         block -> {
-          Checkpoint checkpoint =
-              policy.made(log.head(), taken, host.revisionAt(taken.batch()), block, index);
-          Published.read(meta, job.spec(), published -> count(checkpoint, published));
+          if (taken.equals(order)) {
+            made = policy.made(log.head(), taken, host.revisionAt(taken.batch()), block, index);
+            maybeCount();
+          }
         });
+  }
+
+  /** Some place has not saved by this order. An attempt that runs no batch has no later one. */
+  private void replaceOrder() {
+    order = null;
+    policy.want(log.confirmed());
+    if (start.runsNoBatch()) {
+      host.startOver("the committers have ordered different checkpoints");
+    }
+    announce();
+  }
+
+  private void maybeCount() {
+    Checkpoint checkpoint = made;
+    if (checkpoint != null && sealer != null) {
+      Published.read(
+          new MetastoreCalls(sealing),
+          job.spec(),
+          published -> {
+            if (checkpoint.equals(made)) {
+              count(checkpoint, published);
+            }
+          });
+    }
+  }
+
+  /** The sealer starts anew once the listener has heard of the head, if this is still the first. */
+  private void editsDropped() {
+    if (sealer != null) {
+      sealing.close();
+      sealer = null;
+    }
+
+    if (log.head().checkpoint().batch() > orderedOn) {
+      order = null;
+      made = null;
+    }
   }
 
   private void count(Checkpoint checkpoint, long published) {
@@ -286,14 +399,19 @@ public final class Committer {
             List.of(),
             () -> {
               order = null;
+              made = null;
               host.report();
             }));
   }
 
   private void commitWhatIsReady() {
-    while (check.isComplete() && precedents.isReady() && !finished.isEmpty()) {
+    while (check.isComplete()
+        && precedents.isReady()
+        && maker.next() > partnersDone
+        && !finished.isEmpty()) {
       RangeReceipt batchRange = finished.remove();
-      window.finished(maker.next(), batchRange, lineage.latestBytes());
+      window.finished(finishedThrough + 1, batchRange, lineage.latestBytes());
+      finishedThrough = batchRange.progress().through();
       policy.ran(batchRange);
       maker.take(batchRange);
     }
@@ -304,25 +422,33 @@ public final class Committer {
     Manifest manifest = entry.manifest();
     precedents.require(manifest);
     long counted = log.head().checkpoint().batch();
-    log.append(
-        manifest.isSkipped() ? entry : entry.with(owners.maybeNote(manifest, log.role(), counted)));
+    LogWriter.Entry noted =
+        manifest.isSkipped() ? entry : entry.with(owners.maybeNote(manifest, log.role(), counted));
+    log.append(isPaired ? noted.withBasis(host.basisAt(manifest.lastBatch())) : noted);
   }
 
   private void maybeStartSealing() {
     if (log.role() != TwinRole.SECOND_TWIN) {
       boolean paused = start.runsNoBatch() && job.state() == JobState.RUNNING;
-      sealer = new LogSealer(scope, clock, job, log, blocks, reader, paused);
+      sealing = scope.child();
+      CommitterBlocks pages = new CommitterBlocks(sealing, blocks.puts(), job, blocks.seat());
+      LogReader tail = LogReader.ofLineage(sealing, blocks.puts().blocks(), job.id());
+      sealer = new LogSealer(sealing, clock, job, log, pages, tail, paused);
+      maybeCount();
     }
   }
 
-  private void written(List<Manifest> logged, List<LogWriter.Entry> confirmed) {
+  private void written(List<Manifest> logged, List<Manifest> confirmed) {
     lineage.logged(logged, log.head());
+    if (isPaired) {
+      followPartner(logged);
+    }
     if (sealer == null) {
       maybeStartSealing();
     } else {
       sealer.written(logged);
     }
-    if (log.role() != TwinRole.ALONE) {
+    if (!isPaired && log.role() != TwinRole.ALONE) {
       hasTwin = true;
       logged.forEach(manifest -> storeDelay.seen(manifest, clock.millis()));
       logged.forEach(winners::committed);
@@ -338,7 +464,7 @@ public final class Committer {
     }
     long done = log.confirmed();
     if (!confirmed.isEmpty()) {
-      confirmed.forEach(entry -> punctuality.committed(entry.manifest()));
+      confirmed.forEach(punctuality::committed);
       maybeOrderCheckpoint();
       window.committed(done, confirmed.size(), log.head());
     } else if (holdsWindow && order == null && check.isComplete()) {
@@ -353,6 +479,20 @@ public final class Committer {
         || done >= host.plannedThrough()) {
       reportedThrough = host.batchGroupEnd();
       host.report();
+    }
+  }
+
+  private void followPartner(List<Manifest> logged) {
+    if (sealer == null) {
+      policy.isAloneNow(log.head().checkpoint());
+    }
+    if (!logged.isEmpty()) {
+      check.passedElsewhere(Long.MAX_VALUE);
+      beginsWithCheckpoint = false;
+      maker.follow(logged.get(logged.size() - 1), log.head());
+    }
+    if (!finished.isEmpty()) {
+      scope.execute(this::commitWhatIsReady);
     }
   }
 
@@ -372,6 +512,9 @@ public final class Committer {
     }
     // Empty batches get their manifests even beyond the window.
     long earliest = Math.max(window.frontier(), Math.max(head.committed(), maker.next() - 1));
+    if (isPaired) {
+      earliest = Math.max(earliest, Math.max(partnersLimit, orderedThrough + 1));
+    }
     long batch = owners.checkpointBatch(earliest, log.role(), host.hasLevel(5));
     boolean isDue =
         order != null
@@ -384,6 +527,8 @@ public final class Committer {
 
   private void orderCheckpoint(long batch, boolean awaited) {
     order = policy.order(batch, log.head(), host.copiesDoubt(), host.rosterVersion(), awaited);
+    orderedOn = log.head().checkpoint().batch();
+    orderedThrough = batch;
     owners.checkpointOrdered(batch);
   }
 
@@ -409,6 +554,7 @@ public final class Committer {
     Head head = log.head();
     if ((start.runsNoBatch() || beginsWithCheckpoint)
         && check.isComplete()
+        && (sealer != null || !isPaired)
         && mayOrderAtCommitted()) {
       beginsWithCheckpoint = false;
       orderCheckpoint(head.committed(), start.runsNoBatch());
@@ -419,9 +565,12 @@ public final class Committer {
     }
     long heldAfter = heldAfter();
     holdsWindow = heldAfter < Long.MAX_VALUE;
+    // Two committers' numbers then agree but for the news since the last commit.
+    sequence = Math.max(sequence + 1, isPaired ? (done + 1) << NEWS_BITS : 0);
+    Members members = host.members().latest();
     host.announce(
         new CommitNews(
-            ++sequence,
+            sequence,
             done,
             window.tell(sequence, heldAfter),
             hasEnded(),
@@ -431,9 +580,12 @@ public final class Committer {
             head.trimMarks(job.id(), start.spent()),
             new CommitNews.Twin(
                 head.committed(),
-                log.leads() ? 0 : storeDelay.waitMs(),
+                isPaired || log.leads() ? 0 : storeDelay.waitMs(),
                 sealer != null,
                 winners.latest()),
-            head.writtenBy().equals(job.fence()) ? head.basis() : 0));
+            head.writtenBy().equals(job.fence()) ? head.basis() : 0,
+            isPaired && sealer != null
+                ? new CommitNews.Term(members.epoch(), members.version())
+                : null));
   }
 }

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.base.EventLoop;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
 import takt.base.Wire;
@@ -24,6 +26,7 @@ import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
 import takt.engine.policy.CommitTuning;
+import takt.engine.policy.LagTuning;
 import takt.engine.policy.ModeTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.ClusterClock;
@@ -37,6 +40,10 @@ import takt.runtime.JobFailedException;
  *
  * <p>Twins write the same log. Where the other twin has committed a batch first, this attempt reads
  * its manifest and compares, instead of writing.
+ *
+ * <p>So do the two members of a paired attempt's root, in the twins' roles. The second writes only
+ * what the first is late with. Each takes the other's commits as they are, since the partners of
+ * every place compare their digests.
  */
 final class LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
@@ -106,7 +113,7 @@ final class LogWriter {
      * @param logged the manifests that are new in the log, whoever wrote them
      * @param confirmed this attempt's batches that are now known to be committed
      */
-    void written(List<Manifest> logged, List<Entry> confirmed);
+    void written(List<Manifest> logged, List<Manifest> confirmed);
   }
 
   private final Scope scope;
@@ -117,7 +124,13 @@ final class LogWriter {
   private final OwnerNotes owners;
   private final Committer.Host host;
   private final long pauseMs;
+  private final boolean isPaired;
+  private final Hedge hedge = new Hedge();
   private final Listener listener;
+
+  /** Hears that the edits which waited are dropped, since they may no longer fit the head. */
+  private final Runnable dropped;
+
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final List<Edit> edits = new ArrayList<>();
   private final List<Metastore.Watch> watches = new ArrayList<>();
@@ -145,6 +158,11 @@ final class LogWriter {
   private boolean writing;
   private long writingSinceMs;
 
+  /** Whether this committer has committed since its partner was last heard of. */
+  private boolean isAhead;
+
+  private EventLoop.Timer hedging = EventLoop.Timer.NONE;
+
   LogWriter(
       Scope scope,
       ClusterClock clock,
@@ -153,7 +171,9 @@ final class LogWriter {
       TwinCheck check,
       OwnerNotes owners,
       Committer.Host host,
-      Listener listener) {
+      Listener listener,
+      Runnable dropped) {
+    this.dropped = dropped;
     this.scope = scope;
     this.clock = clock;
     this.listener = listener;
@@ -164,10 +184,12 @@ final class LogWriter {
     mostTailBytes = host.tailBytes();
     job = start.job();
     record = job;
-    role = job.twin() == null ? TwinRole.ALONE : TwinRole.SECOND_TWIN;
-    confirmed = start.committed().batch();
-    known = confirmed;
+    isPaired = start.members() != null;
+    role = amongPartners(job.twin() == null ? TwinRole.ALONE : TwinRole.SECOND_TWIN);
     AttemptStart.Root root = Objects.requireNonNull(start.root());
+    confirmed = start.joins() ? root.head().committed() : start.committed().batch();
+    // One that joins learns the cuts and the carry from the last manifest.
+    known = start.joins() ? confirmed - 1 : confirmed;
     recordVersion = root.recordVersion();
     head = root.head();
     headVersion = root.headVersion();
@@ -182,6 +204,24 @@ final class LogWriter {
     return job.spec().settings().group() == Settings.AUTOMATIC
         ? tuning.writePauseMs()
         : tuning.fixedBatchGroupWritePauseMs();
+  }
+
+  private TwinRole amongPartners(TwinRole byRecord) {
+    return !isPaired
+        ? byRecord
+        : host.members().isFirst() ? TwinRole.FIRST_TWIN : TwinRole.SECOND_TWIN;
+  }
+
+  /** A member that becomes the first reads the head anew, and so sees all that the other wrote. */
+  void membersChanged() {
+    if (amongPartners(role) != role) {
+      recordIsStale = true;
+      flush();
+    }
+  }
+
+  void heardOfPartner() {
+    isAhead = false;
   }
 
   Head head() {
@@ -246,14 +286,14 @@ final class LogWriter {
   void flush() {
     List<Entry> matched = check.confirm(entries);
     if (!matched.isEmpty()) {
-      tell(List.of(), matched);
+      tell(List.of(), manifestsOf(matched));
     }
     if (writing) {
       return;
     }
     // A batch that is ready is written without reading the head first, since the watch may have
     // fired only for this attempt's own last write.
-    if (recordIsStale || (headIsStale && entries.isEmpty())) {
+    if (recordIsStale || (headIsStale && !hasEntryToWrite())) {
       writing = true;
       writingSinceMs = scope.millis();
       catchUp(null);
@@ -270,10 +310,51 @@ final class LogWriter {
     new Write(taken, applied).send();
   }
 
-  private void tell(List<Manifest> logged, List<Entry> own) {
+  /** Sets a timer if the next one is left to the partner for now. */
+  private boolean hasEntryToWrite() {
+    if (entries.isEmpty() || !isPaired) {
+      return !entries.isEmpty();
+    }
+    if (!hasRecordedRevision(entries.element().manifest())) {
+      return false;
+    }
+    long nowMs = clock.millis();
+    long waitMs = hedge.waitMs(job.isBehind(confirmed, nowMs - LagTuning.BEHIND_MS));
+    long waitedMs = Math.abs(nowMs - entries.element().readyAtMs());
+    if (role != TwinRole.SECOND_TWIN || isAhead || waitedMs >= waitMs) {
+      return true;
+    }
+    hedging.cancel();
+    hedging = scope.after(waitMs - waitedMs, this::flush);
+    return false;
+  }
+
+  /** Members that have promised no hold may have run on with the code before an upgrade. */
+  private boolean hasRecordedRevision(Manifest manifest) {
+    return LongStream.of(manifest.batch(), manifest.lastBatch())
+        .allMatch(batch -> record.spec().revisionAt(batch) == manifest.revision());
+  }
+
+  /** Drops the entries of batches that the partner has committed. */
+  private void dropCommitted() {
+    while (!entries.isEmpty() && entries.element().manifest().batch() <= head.committed()) {
+      Entry entry = entries.remove();
+      if (entry.manifest().lastBatch() > head.committed()) {
+        entries.addFirst(entry.after(head.committed()));
+      } else if (entries.isEmpty()) {
+        hedge.took(Math.max(0, clock.millis() - entry.readyAtMs()));
+      }
+    }
+  }
+
+  private static List<Manifest> manifestsOf(List<Entry> some) {
+    return some.stream().map(Entry::manifest).toList();
+  }
+
+  private void tell(List<Manifest> logged, List<Manifest> own) {
     logged.forEach(manifest -> lastHoldup = manifest.isSkipped() ? lastHoldup : manifest.holdup());
     if (!own.isEmpty()) {
-      confirmed = own.get(own.size() - 1).manifest().lastBatch();
+      confirmed = own.get(own.size() - 1).lastBatch();
     }
     mostTailBytes = host.tailBytes();
     listener.written(logged, own);
@@ -338,7 +419,7 @@ final class LogWriter {
                 job.spec().name());
             close();
           } else {
-            goOn.accept(stored, next);
+            goOn.accept(stored, amongPartners(next));
           }
         });
   }
@@ -370,6 +451,8 @@ final class LogWriter {
         next.committed(),
         manifests -> {
           owesOwners |= !manifests.isEmpty();
+          boolean isEdited =
+              !next.continues(head) && (refused == null || !next.continues(refused.next));
           head = next;
           headVersion = version;
           known = head.committed();
@@ -378,8 +461,18 @@ final class LogWriter {
           if (refused != null) {
             refused.settle();
           }
-          check.committed(manifests);
-          tell(manifests, check.confirm(entries));
+          if (isPaired) {
+            isAhead &= manifests.isEmpty();
+            dropCommitted();
+            if (isEdited || role == TwinRole.SECOND_TWIN) {
+              edits.clear();
+              dropped.run();
+            }
+            tell(manifests, manifests);
+          } else {
+            check.committed(manifests);
+            tell(manifests, manifestsOf(check.confirm(entries)));
+          }
           resume();
         });
   }
@@ -392,7 +485,7 @@ final class LogWriter {
   private List<Entry> takeEntries() {
     List<Entry> taken = new ArrayList<>();
     long sizeBytes = 0;
-    while (!entries.isEmpty()
+    while (hasEntryToWrite()
         && head.tail().length < CommitTuning.MAX_TAIL
         && head.tailBytes() < mostTailBytes) {
       sizeBytes += upperSizeBytes(entries.element().manifest());
@@ -494,7 +587,8 @@ final class LogWriter {
       known = head.committed();
       owesOwners &= manifests.stream().allMatch(Manifest::isSkipped);
       applied.forEach(edit -> edit.done().run());
-      tell(manifests, taken);
+      isAhead |= !taken.isEmpty();
+      tell(manifests, manifestsOf(taken));
       if (pauseMs == 0) {
         resume();
       } else {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.Position;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
+import takt.engine.log.Head;
 import takt.engine.log.Manifest;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.ClusterClock;
@@ -34,7 +35,7 @@ final class ManifestMaker {
   private final Program program;
   private final LongToIntFunction revisionAt;
   private final Consumer<LogWriter.Entry> into;
-  private final ErrorLedger errors;
+  private ErrorLedger errors;
   private final Map<Long, Advance> advances = new HashMap<>();
 
   /** By partition. A receipt has only those that were read in its batch. */
@@ -63,7 +64,8 @@ final class ManifestMaker {
 
     byte[] stored = start.committed().carry();
     carry = stored != null ? stored : program.firstCarry();
-    next = start.committed().batch() + 1;
+    // One that joins makes no entry until it has followed the log.
+    next = start.joins() ? Long.MIN_VALUE : start.committed().batch() + 1;
   }
 
   /** The first batch that has no entry yet. */
@@ -72,14 +74,33 @@ final class ManifestMaker {
   }
 
   void advanced(long batch, Advance advance) {
-    advances.put(batch, advance);
+    if (batch >= next) {
+      advances.put(batch, advance);
+    }
+  }
+
+  /** Goes on after the log's last manifest, if a partner has come further than this committer. */
+  void follow(Manifest last, Head head) {
+    if (last.lastBatch() >= next) {
+      latest = last;
+      next = last.lastBatch() + 1;
+      carry = last.carry();
+      sawLast = head.ended();
+      last.cuts().forEach(cut -> cuts.put(cut.partition(), cut));
+      advances.keySet().removeIf(batch -> batch < next);
+      errors =
+          new ErrorLedger(
+              head,
+              job.restarts(),
+              batch -> batch == head.committed() ? last.revision() : revisionAt.applyAsInt(batch));
+    }
   }
 
   void take(RangeReceipt batchRange) {
     Progress progress = batchRange.progress();
     for (Receipt receipt : batchRange.batches()) {
       passOver(receipt.batch() - 1);
-      if (!sawLast) {
+      if (!sawLast && receipt.batch() == next) {
         add(receipt, receipt.batch() >= progress.inputEndsAt());
       }
     }

@@ -50,7 +50,14 @@ public final class PendingPuts {
             }));
   }
 
-  /** Whether all output up to this batch has all its copies. */
+  /** Gives up a put that nothing can name yet. */
+  public void cancelUnlessDurable(BlockId id) {
+    if (open.containsKey(id) && !durable.containsKey(id)) {
+      requireNonNull(open.remove(id)).cancel();
+    }
+  }
+
+  /** Whether all output up to this committed batch has all its copies. */
   public boolean outputCopiedThrough(long batch) {
     return open.keySet().stream().noneMatch(id -> isOutputThrough(id, batch));
   }

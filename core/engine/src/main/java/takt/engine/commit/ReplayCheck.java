@@ -63,6 +63,17 @@ final class ReplayCheck {
     return batchRanges.isEmpty();
   }
 
+  /** Says that the other committer of a paired attempt has checked the replay up to a batch. */
+  void passedElsewhere(long batch) {
+    while (!isComplete() && batchRanges.element().lastBatch() <= batch) {
+      for (AttemptStart.Point after : batchRanges.remove().batches()) {
+        committed.remove();
+        point = after;
+      }
+    }
+    compareWhatHasArrived();
+  }
+
   long confirmed() {
     return point.batch();
   }
@@ -73,6 +84,10 @@ final class ReplayCheck {
    */
   void replayed(ReplayDigests batchRange) {
     arrived.put(batchRange.lastBatch(), batchRange);
+    compareWhatHasArrived();
+  }
+
+  private void compareWhatHasArrived() {
     while (!isComplete() && arrived.containsKey(batchRanges.element().lastBatch())) {
       AttemptStart.BatchRange next = batchRanges.element();
       List<ReplayDigests> whole = List.of(requireNonNull(arrived.remove(next.lastBatch())));

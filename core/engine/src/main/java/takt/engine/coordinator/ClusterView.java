@@ -30,7 +30,9 @@ public record ClusterView(
    * @param committer the id of the worker that commits; empty between attempts
    * @param groupStart the first of the current group of batches
    * @param twinWorkers those of the second twin, beside {@code workers}; 0 without one
-   * @param twinInStep whether that twin could go on alone with no batch late
+   * @param twinInStep whether that twin could go on alone with no batch late. With pairs, these two
+   *     are about the second members.
+   * @param pairs for each place of a paired job, the ids of its members
    */
   public record Job(
       JobRecord record,
@@ -41,7 +43,8 @@ public record ClusterView(
       long groupSize,
       long plannedThrough,
       int twinWorkers,
-      boolean twinInStep) {}
+      boolean twinInStep,
+      List<List<String>> pairs) {}
 
   /**
    * Something that happened.

@@ -102,4 +102,18 @@ public record AttemptLayout(
     return new AttemptLayout(
         places, cells, columns, committer, laneStride, lanes, rebuilt, pairing);
   }
+
+  /**
+   * The layout without pairs in which each place's first member has the place to itself. What
+   * weighs workers and moves key groups works on that.
+   */
+  public AttemptLayout onFirsts(Members members) {
+    int[] seats = IntStream.range(0, places.length).map(members::first).sorted().toArray();
+    int[] lanes =
+        Arrays.stream(laneOfGroup)
+            .map(lane -> members.first(placeOfLane(lane)) * laneStride + lane % laneStride)
+            .toArray();
+    int root = Arrays.binarySearch(seats, members.first(committer));
+    return new AttemptLayout(seats, cells, columns, root, laneStride, lanes, rebuilt);
+  }
 }

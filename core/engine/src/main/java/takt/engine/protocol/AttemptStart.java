@@ -122,6 +122,69 @@ public record AttemptStart(
       List<Digests> expected,
       boolean checkpointDamaged) {}
 
+  /**
+   * The start of a worker that joins a running attempt.
+   *
+   * @param afterBatch any batch that is committed
+   */
+  public static AttemptStart joining(
+      JobRecord job,
+      long session,
+      long rosterVersion,
+      byte[] layout,
+      long afterBatch,
+      Control.Plan plan,
+      List<TrimMarks.Spent> spent,
+      long singlyBefore,
+      Members members) {
+    return new AttemptStart(
+        job,
+        session,
+        rosterVersion,
+        Fence.NONE,
+        layout,
+        new Point(afterBatch, null, List.of()),
+        afterBatch,
+        false,
+        plan,
+        List.of(),
+        null,
+        null,
+        spent,
+        List.of(),
+        null,
+        true,
+        singlyBefore,
+        members,
+        true,
+        true);
+  }
+
+  /** This start for a worker that has joined at a point, and at the root has read the log. */
+  public AttemptStart joinedAt(Point point, @Nullable Root log, Members latest) {
+    return new AttemptStart(
+        job,
+        session,
+        rosterVersion,
+        relativeTo,
+        layout,
+        point,
+        point.batch(),
+        false,
+        plan,
+        List.of(),
+        null,
+        null,
+        spent,
+        List.of(),
+        log,
+        true,
+        singlyBefore,
+        latest,
+        true,
+        true);
+  }
+
   public Fence fence() {
     return job.fence();
   }

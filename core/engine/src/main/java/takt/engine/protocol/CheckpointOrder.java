@@ -1,6 +1,8 @@
 package takt.engine.protocol;
 
+import takt.base.Wire;
 import takt.engine.log.CheckpointShards;
+import takt.runtime.codec.Hashes;
 
 /**
  * Orders the checkpoint after a batch. That batch is at the far end of the window, or the window is
@@ -25,6 +27,12 @@ public record CheckpointOrder(
     int side) {
   public long sinceBatchOf(int group) {
     return rewritten.has(group) ? -1 : sinceBatch;
+  }
+
+  /** Tells apart two committers' orders for one batch. Never 0. */
+  public long hash() {
+    byte[] bytes = Wire.encode(this);
+    return Hashes.of(0, bytes, 0, bytes.length) | 1;
   }
 
   public int sideOf(int group) {

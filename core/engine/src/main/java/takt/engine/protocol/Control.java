@@ -97,6 +97,7 @@ public final class Control {
    * @param groups the key groups whose state it holds at the batch that it returned to
    * @param lanes its lane for each of them
    * @param copies those that were copied ahead to it
+   * @param hotRecordsPerMs its own setting, of which a {@link Pairing} takes one for all
    */
   @Message(tag = 106)
   public record Stopped(
@@ -109,7 +110,8 @@ public final class Control {
       int[] lanes,
       List<KeptRun> kept,
       List<CopyAhead.Copy> copies,
-      @Nullable Saving saving) {}
+      @Nullable Saving saving,
+      @Added(6) int hotRecordsPerMs) {}
 
   /**
    * A worker's part in a checkpoint whose batch is committed.
@@ -153,9 +155,14 @@ public final class Control {
   @Message(tag = 108)
   public record LayoutAsked(long epoch, long job) {}
 
-  /** A packed {@link AttemptLayout}. */
+  /** A packed {@link AttemptLayout}, and if that is paired the members that the worker knows of. */
   @Message(tag = 109)
-  public record LayoutIs(long job, Fence fence, byte[] layout) {}
+  public record LayoutIs(
+      long job, Fence fence, byte[] layout, @Added(6) @Nullable Members members) {}
+
+  /** A paired attempt's members have changed. A worker that has lost its side leaves it. */
+  @Message(tag = 630)
+  public record MembersAre(long job, Fence fence, Members members) {}
 
   /** Send a heartbeat now, with this number in it. Numbers rise within an epoch. */
   @Message(tag = 112)

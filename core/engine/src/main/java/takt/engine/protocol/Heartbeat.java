@@ -83,6 +83,7 @@ public record Heartbeat(
    * @param plannedThrough the last batch that it has a plan for
    * @param committer present on the attempt's committer
    * @param published the {@link SinkMilestone}s of this worker's slowest publisher
+   * @param member present in a paired attempt
    */
   public record Job(
       long id,
@@ -97,10 +98,25 @@ public record Heartbeat(
       @Nullable Commits committer,
       @Nullable Trouble trouble,
       Load load,
-      Milestones published) {
+      Milestones published,
+      @Added(6) @Nullable Member member) {
     /** Whether the worker can take part in an attempt at once. */
     public boolean loaded() {
       return session != 0;
+    }
+  }
+
+  /**
+   * A worker's part in a paired attempt.
+   *
+   * @param epoch of the latest {@link Members} that it has heard of; likewise the version
+   * @param slot its index in their seats
+   * @param hasState false while it copies its partner's
+   * @param inStep whether it could go on without its partner, with no batch late
+   */
+  public record Member(long epoch, long version, int slot, boolean hasState, boolean inStep) {
+    public boolean knows(Members members) {
+      return epoch == members.epoch() && version >= members.version();
     }
   }
 

@@ -12,9 +12,10 @@ import java.util.stream.IntStream;
  * @param epoch of the leader that made this list
  * @param version rises with each change within an epoch
  * @param seats at twice a place's rank plus the side, that member's seat, or {@link #NONE}
- * @param joining the seats of those that do not compute their place yet
+ * @param joining the seats of those that are not in step with their place yet
+ * @param swapped the ranks whose {@linkplain #first first} member is on side 1
  */
-public record Members(long epoch, long version, int[] seats, BitSet joining) {
+public record Members(long epoch, long version, int[] seats, BitSet joining, BitSet swapped) {
   public static final int NONE = -1;
   public static final int SIDES = 2;
 
@@ -22,7 +23,7 @@ public record Members(long epoch, long version, int[] seats, BitSet joining) {
   public static Members single(int[] seatByRank) {
     int[] seats = new int[SIDES * seatByRank.length];
     Arrays.setAll(seats, slot -> slot % SIDES == 0 ? seatByRank[slot / SIDES] : NONE);
-    return new Members(0, 0, seats, new BitSet());
+    return new Members(0, 0, seats, new BitSet(), new BitSet());
   }
 
   public boolean isNewerThan(Members other) {
@@ -54,9 +55,39 @@ public record Members(long epoch, long version, int[] seats, BitSet joining) {
     return isLive(seatAt(rank, side)) ? seatAt(rank, side) : seatAt(rank, 1 - side);
   }
 
-  /** The member that does what only one of a place should. */
+  /**
+   * The member that does what only one of a place should. It keeps that role when a partner comes,
+   * since it has the warm code and the checkpoint under way.
+   */
   public int first(int rank) {
-    return preferred(rank, 0);
+    return preferred(rank, swapped.get(rank) ? 1 : 0);
+  }
+
+  /** The other member of a member's place, or {@link #NONE}. */
+  public int partnerOf(int seat) {
+    return seats[slotOf(seat) ^ 1];
+  }
+
+  /** The list that follows this one, with a seat or {@link #NONE} at this index of the seats. */
+  public Members with(int slot, int seat, boolean isJoining) {
+    int[] nextSeats = seats.clone();
+    BitSet nextJoining = (BitSet) joining.clone();
+    if (seats[slot] != NONE) {
+      nextJoining.clear(seats[slot]);
+    }
+    nextSeats[slot] = seat;
+    if (seat != NONE) {
+      nextJoining.set(seat, isJoining);
+    }
+    Members next = new Members(epoch, version + 1, nextSeats, nextJoining, swapped);
+    return next.isLive(seat) ? next : next.ledBy(slot ^ 1);
+  }
+
+  /** The list that follows this one, with the member at this index as its place's first. */
+  public Members ledBy(int slot) {
+    BitSet nextSwapped = (BitSet) swapped.clone();
+    nextSwapped.set(slot / SIDES, slot % SIDES == 1);
+    return new Members(epoch, version + 1, seats, joining, nextSwapped);
   }
 
   /** The seats of all members. */

@@ -2,10 +2,10 @@ package takt.engine.protocol;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import takt.base.Grid;
+import takt.engine.job.Settings;
 import takt.engine.policy.ShuffleTuning;
 
 /**
@@ -35,22 +35,40 @@ public record Pairing(int[] sides, int[] lanes, Sending sending, int hotRecordsP
   /** The largest number of places up to this one that fills a grid. */
   public static int placesWithin(int most) {
     return IntStream.iterate(most, places -> places - 1)
-        .filter(places -> sidesOf(places).isPresent())
+        .filter(Pairing::fillsAGrid)
         .findFirst()
         .orElseThrow();
   }
 
-  /** The full grid with the fewest hops, and among those with the fewest frames, if any fits. */
-  public static Optional<int[]> sidesOf(int places) {
-    return places <= Grid.DIRECT_LIMIT ? Optional.of(new int[] {places}) : routedSidesOf(places);
+  /** The least such number from this one on, or {@link Integer#MAX_VALUE} if none is so large. */
+  public static int placesFrom(int least) {
+    return IntStream.rangeClosed(least, (int) Math.pow(ShuffleTuning.LONGEST_LINE, MOST_SIDES))
+        .filter(Pairing::fillsAGrid)
+        .findFirst()
+        .orElse(Integer.MAX_VALUE);
   }
 
-  /** Likewise with no line longer than {@link ShuffleTuning#LONGEST_LINE}. */
-  public static Optional<int[]> routedSidesOf(int places) {
+  /**
+   * The sides of a full grid: that with the fewest hops, and among those with the fewest frames. A
+   * job that asks for a grid gets the most hops.
+   */
+  public static int[] sidesOf(int places, Settings.Shuffling shuffling) {
+    boolean asksForGrid = shuffling == Settings.Shuffling.GRID;
+    if (places == 1
+        || shuffling == Settings.Shuffling.DIRECT
+        || (places <= Grid.DIRECT_LIMIT && !asksForGrid)) {
+      return new int[] {places};
+    }
     return factors(places, ShuffleTuning.LONGEST_LINE, MOST_SIDES)
         .min(
-            Comparator.<int[]>comparingInt(sides -> sides.length)
-                .thenComparingInt(sides -> Arrays.stream(sides).sum()));
+            Comparator.<int[]>comparingInt(sides -> asksForGrid ? -sides.length : sides.length)
+                .thenComparingInt(sides -> Arrays.stream(sides).sum()))
+        .orElse(new int[] {places});
+  }
+
+  private static boolean fillsAGrid(int places) {
+    return places <= Grid.DIRECT_LIMIT
+        || factors(places, ShuffleTuning.LONGEST_LINE, MOST_SIDES).findAny().isPresent();
   }
 
   /** All ways to write a number as at most so many factors, the largest first. */

@@ -102,9 +102,8 @@ record GatherPlan(long sink, long terms, List<String> workers, PublisherSlot slo
     return Math.floorMod(seat, groups());
   }
 
-  /** The index in the name of a block of output is its maker's seat. */
   int groupOf(BlockRef block) {
-    return groupOfSeat(block.original().id().index());
+    return groupOfSeat(block.original().id().maker());
   }
 
   /** Gatherers sit after the owners, and are owners too only where workers are few. */

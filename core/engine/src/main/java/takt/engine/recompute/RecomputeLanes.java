@@ -255,7 +255,7 @@ final class RecomputeLanes {
     input.close();
   }
 
-  /** A block's index is the seat that made it. Returns whether rows and blocks match. */
+  /** Returns whether rows and blocks match. */
   private boolean join(
       Manifest manifest,
       Placed placed,
@@ -266,7 +266,7 @@ final class RecomputeLanes {
     }
     Map<Integer, BlockRef> expected = new TreeMap<>();
     for (BlockRef block : manifest.blocks()) {
-      Integer lane = placed.firstGroupOfSeat().get(block.id().index());
+      Integer lane = placed.firstGroupOfSeat().get(block.id().place());
       if (lane == null) {
         return false;
       } else if (state.isHere(lane)) {

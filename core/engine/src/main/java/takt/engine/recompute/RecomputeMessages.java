@@ -90,7 +90,7 @@ public final class RecomputeMessages {
   /** What some workers made of a round. The rows of the round before are then stored. */
   @Message(tag = 54)
   public record Outcome(List<Sum> batches, IndexParts chunks) {
-    static final IndexParts NO_CHUNKS = new IndexParts(List.of(), 0, 0);
+    static final IndexParts NO_CHUNKS = IndexParts.NONE;
 
     static Outcome merge(List<Outcome> all) {
       return new Outcome(

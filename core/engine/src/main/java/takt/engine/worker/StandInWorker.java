@@ -66,7 +66,8 @@ public final class StandInWorker {
                     new int[0],
                     List.of(),
                     List.of(),
-                    null)));
+                    null,
+                    0)));
     link.on(AttemptStart.class, m -> m.fence().epoch(), this::start);
     link.on(Control.Plan.class, Control.Plan::epoch, this::plan);
   }
@@ -151,6 +152,7 @@ public final class StandInWorker {
         commits,
         null,
         load,
-        Heartbeat.Milestones.NONE);
+        Heartbeat.Milestones.NONE,
+        null);
   }
 }

@@ -16,6 +16,7 @@ import takt.engine.archive.PackCarrier;
 import takt.engine.code.Defects;
 import takt.engine.code.FileLoader;
 import takt.engine.code.JobCode;
+import takt.engine.commit.PartnerNews;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
 import takt.engine.log.KeyRead;
@@ -114,12 +115,17 @@ public final class Worker {
     link.on(Control.Halt.class, Control.Halt::epoch, m -> withJob(m.job(), job -> job.halt(m)));
     link.on(
         AttemptStart.class,
-        m -> m.fence().epoch(),
+        m -> m.joins() ? m.plan().epoch() : m.fence().epoch(),
         m -> withJob(m.job().id(), job -> job.start(m)));
     link.on(
         Control.LayoutAsked.class,
         Control.LayoutAsked::epoch,
         m -> withJob(m.job(), JobHost::tellLayout));
+    link.on(
+        Control.MembersAre.class,
+        m -> m.members().epoch(),
+        m -> withJob(m.job(), job -> job.heard(m)));
+    messenger.on(PartnerNews.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
     link.on(Control.Plan.class, Control.Plan::epoch, m -> withJob(m.job(), job -> job.plan(m)));
     link.on(
         Control.CheckpointWanted.class,

@@ -79,7 +79,7 @@ class LayerPlannerTest {
         wholeBytes + changedBytes * (CheckpointShards.COUNT - rewritten) / CheckpointShards.COUNT;
     int place = Checkpoint.indexBlockOn(1 - last.side());
     BlockId id = new BlockId(1, Fence.NONE, BlockId.Kind.CHECKPOINT, batch, 0, place);
-    IndexParts chunks = new IndexParts(List.of(), sizeBytes, wholeBytes);
+    IndexParts chunks = new IndexParts(List.of(), sizeBytes, wholeBytes, 0);
     List<Checkpoint.Layer> layers = planner.written(last, plan, new BlockRef(id, 0, 0), chunks);
     head = head.counting(new Checkpoint(batch, 0, nowMs, layers, 0), null, false);
     return sizeBytes;

@@ -110,9 +110,9 @@ final class Subscriptions {
   private void receive(Route from, Pushed pushed) {
     long job = pushed.id().job();
     Subscription subscription = byJob.get(job);
-    if (subscription == null || !subscription.wants(pushed.id().index())) {
+    if (subscription == null || !subscription.wants(pushed.id().maker())) {
       if (subscription != null) {
-        subscription.followed.clear(pushed.id().index());
+        subscription.followed.clear(pushed.id().maker());
       }
       messenger.send(from, new Unfollow(job));
       return;

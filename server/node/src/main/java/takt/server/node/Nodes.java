@@ -9,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Coordinator;
@@ -20,6 +21,7 @@ import takt.engine.meta.Scope;
 import takt.engine.meta.TolerantJobs;
 import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.Machine;
+import takt.engine.protocol.Pairing;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.kafka.Detours;
@@ -30,6 +32,7 @@ import takt.platform.HostAndPort;
 import takt.platform.JobEnds;
 import takt.platform.Kernels;
 import takt.platform.RealWorld;
+import takt.platform.SetupException;
 import takt.platform.Termination;
 import takt.platform.metastore.MemberProbe;
 import takt.server.http.HealthPort;
@@ -198,7 +201,7 @@ public final class Nodes {
             place.listen.port() + 1);
     http.client().recallKeysFrom(place.dir);
     CoordinatorConfig config =
-        new CoordinatorConfig(place.id, http.url(), place.access.replicas(), hasServed);
+        new CoordinatorConfig(place.id, http.url(), place.access.replicas(), hasServed, pairs());
     Loader loader = place.loader(Loader.Rehearser.NONE);
     Coordinator coordinator = world.call(() -> new Coordinator(world, config, loader));
     JobEnds.watch((job, how) -> world.loop().execute(() -> coordinator.endedBy(job, how)));
@@ -223,5 +226,17 @@ public final class Nodes {
                         }));
     LOG.info("{} listens on {} and {}", place.id, world.network().address(), http.url());
     return new HealthPort.Check(world.loop(), () -> "", http::whyCutOff);
+  }
+
+  /** See {@link CoordinatorConfig#pairs}. */
+  private static Pairing.@Nullable Sending pairs() {
+    String asked = System.getenv().getOrDefault("TAKT_PAIRS", "");
+    return switch (asked) {
+      case "", "off" -> null;
+      case "hedged" -> Pairing.Sending.HEDGED;
+      case "eager" -> Pairing.Sending.EAGER;
+      default ->
+          throw new SetupException("TAKT_PAIRS is '" + asked + "'; use off, hedged or eager");
+    };
   }
 }

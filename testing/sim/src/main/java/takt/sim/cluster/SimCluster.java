@@ -27,6 +27,7 @@ import takt.engine.log.Head;
 import takt.engine.meta.Leader;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.protocol.Machine;
+import takt.engine.protocol.Pairing;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.sim.sink.SimPublishers;
@@ -40,6 +41,7 @@ public final class SimCluster {
 
   private final Simulation sim;
   private final int copies;
+  private final Pairing.@Nullable Sending pairs;
   private final SimLoader loader = new SimLoader();
   private final List<SimNode> coordinators = new ArrayList<>();
   private final Map<String, Worker> latestWorkers = new HashMap<>();
@@ -48,6 +50,14 @@ public final class SimCluster {
   private final Map<String, Coordinator> latestCoordinators = new HashMap<>();
 
   public SimCluster(Simulation sim, int copies) {
+    this(sim, copies, null);
+  }
+
+  /**
+   * @param pairs see {@link CoordinatorConfig#pairs}
+   */
+  public SimCluster(Simulation sim, int copies, Pairing.@Nullable Sending pairs) {
+    this.pairs = pairs;
     this.sim = sim;
     this.copies = copies;
   }
@@ -66,7 +76,7 @@ public final class SimCluster {
 
   public SimNode addCoordinator() {
     String id = "c" + coordinators.size();
-    CoordinatorConfig config = new CoordinatorConfig(id, "", copies);
+    CoordinatorConfig config = new CoordinatorConfig(id, "", copies, false, pairs);
     SimNode node =
         add(id, id, world -> latestCoordinators.put(id, new Coordinator(world, config, loader)));
     coordinators.add(node);

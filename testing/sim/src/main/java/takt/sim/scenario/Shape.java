@@ -2,8 +2,10 @@ package takt.sim.scenario;
 
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.Machine;
+import takt.engine.protocol.Pairing;
 import takt.runtime.Splitting;
 
 /**
@@ -12,6 +14,7 @@ import takt.runtime.Splitting;
  * @param lanes the most that a worker has; workers take turns to have 1 to this many
  * @param keptBytes the most that a worker keeps of a job's sent shuffle buffers
  * @param wholeFrameBytes a larger frame goes in pieces
+ * @param pairs if present, jobs get pairs in place of twins
  */
 public record Shape(
     int workers,
@@ -22,7 +25,8 @@ public record Shape(
     long keptBytes,
     Machine machine,
     int hotRecordsPerMs,
-    int wholeFrameBytes) {
+    int wholeFrameBytes,
+    Pairing.@Nullable Sending pairs) {
   private static final long AMPLE_BYTES = 256 << 20;
 
   private static final Machine TWO_CORES = new Machine(BitSet.valueOf(new long[] {0b11}), 1L << 30);
@@ -45,7 +49,8 @@ public record Shape(
         keptBytes,
         machine,
         hotRecordsPerMs,
-        ShuffleTuning.WHOLE_FRAME_BYTES);
+        ShuffleTuning.WHOLE_FRAME_BYTES,
+        null);
   }
 
   /** One-core machines with all defaults. */
@@ -64,7 +69,8 @@ public record Shape(
         keptBytes,
         machine,
         hotRecordsPerMs,
-        wholeFrameBytes);
+        wholeFrameBytes,
+        pairs);
   }
 
   public Shape on(Machine each) {
@@ -77,7 +83,8 @@ public record Shape(
         keptBytes,
         each,
         hotRecordsPerMs,
-        wholeFrameBytes);
+        wholeFrameBytes,
+        pairs);
   }
 
   /** Simulated jobs have too few records for any key to be hot by the usual measure. */
@@ -91,7 +98,8 @@ public record Shape(
         keptBytes,
         machine,
         Splitting.EAGER,
-        wholeFrameBytes);
+        wholeFrameBytes,
+        pairs);
   }
 
   public Shape cuttingFramesOver(int bytes) {
@@ -104,7 +112,22 @@ public record Shape(
         keptBytes,
         machine,
         hotRecordsPerMs,
-        bytes);
+        bytes,
+        pairs);
+  }
+
+  public Shape withPairs(Pairing.@Nullable Sending sending) {
+    return new Shape(
+        workers,
+        workersPerHost,
+        lanes,
+        coordinators,
+        copies,
+        keptBytes,
+        machine,
+        hotRecordsPerMs,
+        wholeFrameBytes,
+        sending);
   }
 
   static Shape random(RandomGenerator random, int workers) {

@@ -125,7 +125,7 @@ public final class Balancer {
   }
 
   public @Nullable RestartRequest review(AttemptLayout layout, Moment moment) {
-    Roster roster = term.roster();
+    Roster roster = readyWorkers.pairs().roster();
     // Reviews only twice for each heartbeat, since loads change no sooner, and adding them up takes
     // time for every key group.
     if (moment.nowMs() - reviewedAtMs < Heartbeat.intervalMs(roster.members().size()) / 2) {

@@ -78,6 +78,7 @@ public final class SlowWorkers {
     onTrial &= nowMs - troubledAtMs < StragglerTuning.WINDOW_MS;
     List<Charge> guilty =
         charges.stream()
+            .filter(charge -> attempt == null || !attempt.hasLivePartner(charge.seat()))
             .filter(charge -> readyWorkers.sessionOn(charge.seat()) != 0 && isProved(charge, cold))
             .toList();
     hasSuspect =

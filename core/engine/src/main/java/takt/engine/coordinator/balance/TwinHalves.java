@@ -74,6 +74,17 @@ public final class TwinHalves {
     return choose(candidates, !isOdd(holders), itsHolders);
   }
 
+  /** The candidates that should compute in either half. Those that already do stay if they can. */
+  BitSet both(BitSet candidates, BitSet computing) {
+    BitSet both = new BitSet();
+    for (boolean isOdd : new boolean[] {false, true}) {
+      if (!half(candidates, isOdd).isEmpty()) {
+        both.or(choose(candidates, isOdd, half(computing, isOdd)));
+      }
+    }
+    return both;
+  }
+
   /** Whether none of these seats shares a half with those. */
   public boolean areApart(BitSet these, BitSet those) {
     return half(these, isOdd(those)).isEmpty();

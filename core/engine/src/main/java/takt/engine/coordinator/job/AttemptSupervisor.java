@@ -3,17 +3,18 @@ package takt.engine.coordinator.job;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.balance.Balancer;
+import takt.engine.coordinator.balance.PairTeam;
 import takt.engine.coordinator.job.AttemptPhase.Adopting;
 import takt.engine.coordinator.job.AttemptPhase.Ending;
 import takt.engine.coordinator.job.AttemptPhase.Recovering;
@@ -23,7 +24,6 @@ import takt.engine.coordinator.job.AttemptPhase.Starting;
 import takt.engine.coordinator.job.AttemptPhase.UnderWay;
 import takt.engine.coordinator.membership.DiskRoomWatch;
 import takt.engine.coordinator.recovery.CheckpointFallback;
-import takt.engine.coordinator.recovery.EarlierAttempt;
 import takt.engine.coordinator.recovery.FencedJob;
 import takt.engine.coordinator.recovery.Recovery;
 import takt.engine.job.JobRecord;
@@ -38,6 +38,7 @@ import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.Members;
 import takt.engine.publish.LogAudit;
 import takt.store.TrimMarks;
 
@@ -71,7 +72,15 @@ public final class AttemptSupervisor {
   /** Null in an attempt that was adopted. */
   private @Nullable CheckpointFallback fallback;
 
-  private @Nullable EarlierAttempt earlier;
+  /** This attempt's once it is under way, and until then that of the attempt before. */
+  private @Nullable Crew crew;
+
+  /** Present while a paired attempt is under way. */
+  private @Nullable PairKeeper keeper;
+
+  /** The members of the root whose last report told of a stalled write. */
+  private final BitSet stalledRoots = new BitSet();
+
   private @Nullable SinkAudit audit;
   private long checkpointed;
   private long plannedAtMs;
@@ -105,7 +114,7 @@ public final class AttemptSupervisor {
         previous != null && previous.wasCutShort
             ? 2 * previous.sparedMs
             : RecoveryTuning.REBUILD_SPARED_MS;
-    earlier = previous == null ? null : previous.earlier;
+    crew = previous == null ? null : previous.crew;
     balancer = previous == null ? new Balancer(term, readyWorkers, job) : previous.balancer;
     balancer.reads(job.partitionSet());
     placement = new PlacementReview(term, owner, readyWorkers, job, balancer);
@@ -131,13 +140,14 @@ public final class AttemptSupervisor {
             fenced,
             request,
             balancer.weights(),
-            second ? holders -> new BitSet() : readyWorkers::sidelined,
+            readyWorkers,
             sessions,
-            earlier,
+            crew == null ? null : crew.now(),
             planner.plan(),
-            (layout, starts) ->
+            (layout, members, starts) ->
                 start(
-                    new StartedAttempt(layout, starts, planner, after, scope.millis()),
+                    new StartedAttempt(
+                        crewOf(layout, members), starts, planner, after, scope.millis()),
                     fenced.spent()));
     phase = new Recovering(recovery, after);
   }
@@ -149,20 +159,22 @@ public final class AttemptSupervisor {
    * @param otherwise the reason for a new attempt if they don't
    */
   void adopt(RestartRequest otherwise) {
-    for (int seat : sessions.keySet()) {
-      if (runs(seat) && requireNonNull(readyWorkers.stateOn(seat)).committer() != null) {
-        term.send(seat, new Control.LayoutAsked(term.epoch(), job.id()));
-        scope.after(
-            RecoveryTuning.ADOPT_MS,
-            () -> {
-              if (phase instanceof Adopting) {
-                owner.replace(job.fence(), otherwise);
-              }
-            });
-        return;
-      }
+    List<Integer> roots =
+        sessions.keySet().stream()
+            .filter(s -> runs(s) && requireNonNull(readyWorkers.stateOn(s)).committer() != null)
+            .toList();
+    if (roots.isEmpty()) {
+      owner.replace(job.fence(), otherwise);
+      return;
     }
-    owner.replace(job.fence(), otherwise);
+    roots.forEach(seat -> term.send(seat, new Control.LayoutAsked(term.epoch(), job.id())));
+    scope.after(
+        RecoveryTuning.ADOPT_MS,
+        () -> {
+          if (phase instanceof Adopting) {
+            owner.replace(job.fence(), otherwise);
+          }
+        });
   }
 
   void layoutIs(Control.LayoutIs answer) {
@@ -170,16 +182,18 @@ public final class AttemptSupervisor {
       return;
     }
     AttemptLayout layout = MessageCodec.unpack(AttemptLayout.class, answer.layout());
-    OptionalInt missing =
-        Arrays.stream(layout.places())
-            .filter(seat -> !sessions.containsKey(seat) || !runs(seat))
-            .findFirst();
+    Members members =
+        answer.members() == null ? Members.single(layout.places()) : present(answer.members());
+    OptionalInt missing = members.all().filter(seat -> !takesPart(seat, members)).findFirst();
     if (missing.isPresent()) {
       restartWithout(missing.getAsInt());
       return;
     }
-    Heartbeat.Job root = requireNonNull(readyWorkers.stateOn(layout.places()[layout.committer()]));
-    Heartbeat.Commits latest = requireNonNull(root.committer());
+    Heartbeat.Job root = requireNonNull(readyWorkers.stateOn(members.first(layout.committer())));
+    Heartbeat.Commits latest = root.committer();
+    if (latest == null) {
+      return; // It has begun to join anew.
+    }
     if (job.state() == JobState.RUNNING
         && term.room().pausesJobs() != (root.plannedThrough() <= latest.committed())) {
       owner.restart(DiskRoomWatch.request(term.room().pausesJobs()));
@@ -188,12 +202,42 @@ public final class AttemptSupervisor {
     checkpointed = latest.checkpointed();
     StartedAttempt adopted =
         new StartedAttempt(
-            layout, Map.of(), plannerFrom(latest.committed()), latest.committed(), scope.millis());
+            crewOf(layout, members),
+            Map.of(),
+            plannerFrom(latest.committed()),
+            latest.committed(),
+            scope.millis());
     start(adopted, List.of());
     adopted.sendPlan(term);
+    if (keeper != null) {
+      keeper.announce();
+    }
     event(
         ClusterView.Kind.RECOVERY,
         "epoch " + term.epoch() + " takes over attempt " + job.fence() + " as it runs");
+  }
+
+  /** An earlier leader's list as this one's, without the lost members that it can do without. */
+  private Members present(Members told) {
+    Members members = new Members(term.epoch(), 0, told.seats(), told.joining(), told.swapped());
+    for (int seat : told.all().filter(each -> !takesPart(each, told)).toArray()) {
+      if (members.isLive(members.partnerOf(seat))) {
+        members = members.with(members.slotOf(seat), Members.NONE, false);
+      }
+    }
+    return members;
+  }
+
+  private boolean takesPart(int seat, Members members) {
+    if (!sessions.containsKey(seat) || !runs(seat)) {
+      return false;
+    }
+    Heartbeat.Member member = requireNonNull(readyWorkers.stateOn(seat)).member();
+    return member == null || member.slot() == members.slotOf(seat);
+  }
+
+  private Crew crewOf(AttemptLayout layout, Members members) {
+    return new Crew(readyWorkers.pairs(), job.fence(), layout, members);
   }
 
   /** What the attempt waits for, if it does not commit and no worker says why. */
@@ -207,9 +251,12 @@ public final class AttemptSupervisor {
   ClusterView.Job clusterView(
       JobRecord now, String waitingFor, int twinWorkers, boolean twinInStep) {
     if (!(phase instanceof UnderWay underWay)) {
-      return new ClusterView.Job(now, waitingFor, "", sessions.size(), 0, 0, -1, 0, false);
+      return new ClusterView.Job(
+          now, waitingFor, "", sessions.size(), 0, 0, -1, 0, false, List.of());
     }
-    return underWay.started().clusterView(term, now, waitingFor, twinWorkers, twinInStep);
+    return underWay
+        .started()
+        .clusterView(term, now, waitingFor, twinWorkers, twinInStep, isInStep());
   }
 
   void allowMore() {
@@ -221,13 +268,13 @@ public final class AttemptSupervisor {
 
   void tellCommitter(Record message) {
     if (phase instanceof UnderWay now) {
-      term.send(now.started().committerSeat(), message);
+      IntStream.of(now.started().crew().roots()).forEach(seat -> term.send(seat, message));
     }
   }
 
   /** Whether this attempt or an earlier one got under way. */
   boolean hasRun() {
-    return earlier != null;
+    return crew != null;
   }
 
   /** Whether it is on time, and past its first batches. */
@@ -293,15 +340,16 @@ public final class AttemptSupervisor {
 
   /** Its holders, or those of the attempt before it while it has no layout. */
   BitSet lastHolders() {
-    return earlier == null ? new BitSet() : earlier.layout().holders();
+    return crew == null ? new BitSet() : crew.now().onFirsts().holders();
   }
 
   public BitSet seats() {
-    BitSet seats = new BitSet();
-    if (phase instanceof UnderWay now) {
-      Arrays.stream(now.started().layout().places()).forEach(seats::set);
-    }
-    return seats;
+    return phase instanceof UnderWay now ? now.started().crew().seats() : new BitSet();
+  }
+
+  /** Whether a worker has a partner, so that its delays hold up no batch. */
+  public boolean hasLivePartner(int seat) {
+    return phase instanceof UnderWay now && now.started().crew().hasLivePartner(seat);
   }
 
   void becomeFirst() {
@@ -330,7 +378,7 @@ public final class AttemptSupervisor {
 
   boolean mayNeed(int seat) {
     return phase instanceof UnderWay now
-        ? Arrays.binarySearch(now.started().layout().places(), seat) >= 0
+        ? now.started().crew().has(seat)
         : !second || sessions.containsKey(seat);
   }
 
@@ -383,23 +431,37 @@ public final class AttemptSupervisor {
   }
 
   void rosterChanged() {
-    sessions.keySet().stream().filter(this::isLost).findFirst().ifPresent(this::restartWithout);
+    for (int seat : List.copyOf(sessions.keySet())) {
+      if (scope.isOpen() && isLost(seat)) {
+        goOnWithout(seat);
+      }
+    }
   }
 
   void heard(int seat) {
     if (isLost(seat)) {
-      restartWithout(seat);
+      goOnWithout(seat);
       return;
     }
     Heartbeat.Job state = readyWorkers.stateOn(seat);
     if (state == null) {
       return;
     }
+    PairKeeper pairs = keeper;
+    if (pairs != null && state.member() != null && state.started().equals(job.fence())) {
+      pairs.heard(seat, state.member());
+    }
+    if (!scope.isOpen() || (pairs != null && !mayNeed(seat))) {
+      return;
+    }
     if (state.trouble() != null && state.trouble().fence().equals(job.fence())) {
-      troubled(state.trouble());
+      if (pairs == null || !pairs.goOnWithout(seat, state.trouble())) {
+        troubled(state.trouble());
+      }
     } else if (phase instanceof UnderWay underWay && state.started().equals(job.fence())) {
       StartedAttempt now = underWay.started();
-      boolean replanned = state.committer() != null && committerSays(underWay, state.committer());
+      boolean replanned =
+          state.committer() != null && committerSays(underWay, seat, state.committer());
       if (!replanned
           && scope.isOpen()
           && state.plannedThrough() < now.planner().plan().throughBatch()) {
@@ -433,13 +495,26 @@ public final class AttemptSupervisor {
     return session != null && mayNeed(seat) && session != readyWorkers.sessionOn(seat);
   }
 
+  private void goOnWithout(int seat) {
+    if (keeper == null || !keeper.goOnWithout(seat, lossOf(seat))) {
+      restartWithout(seat);
+    }
+  }
+
   private void restartWithout(int seat) {
-    owner.replace(job.fence(), new RestartRequest(term.roster().member(seat).id() + " is lost"));
+    owner.replace(job.fence(), new RestartRequest(lossOf(seat)));
+  }
+
+  private String lossOf(int seat) {
+    return term.roster().member(seat).id() + " is lost";
   }
 
   private void start(StartedAttempt started, List<TrimMarks.Spent> spent) {
     phase = new Starting(started);
-    earlier = new EarlierAttempt(job.fence(), started.layout());
+    crew = started.crew();
+    if (crew.now().isPaired()) {
+      keeper = new PairKeeper(term, scope, owner, readyWorkers, started, sessions, spent);
+    }
     started.starts().forEach(term::send);
     new TrimMarkSender(term, scope, job.id(), this::mayNeed).start(spent);
     resendAtMs = scope.millis() + Recovery.resendMs(sessions.size());
@@ -471,8 +546,12 @@ public final class AttemptSupervisor {
   }
 
   /** Returns whether a new plan has gone out. */
-  private boolean committerSays(UnderWay before, Heartbeat.Commits latest) {
+  private boolean committerSays(UnderWay before, int seat, Heartbeat.Commits latest) {
     StartedAttempt now = before.started();
+    stalledRoots.set(seat, latest.metastoreStalledMs() >= FailureTuning.METASTORE_STALL_MS);
+    if (keeper != null && isOutdone(before, seat, latest, keeper)) {
+      return false;
+    }
     if (before instanceof Running running && running.endsRebuildWith(latest)) {
       event(ClusterView.Kind.RECOVERY, "rebuilt in " + (scope.millis() - now.sinceMs()) + " ms");
     }
@@ -525,6 +604,23 @@ public final class AttemptSupervisor {
     return false;
   }
 
+  /**
+   * Whether the other committer of a paired attempt knows better, or writes in this one's place.
+   */
+  private boolean isOutdone(UnderWay now, int seat, Heartbeat.Commits latest, PairKeeper pairs) {
+    Members members = now.started().crew().members();
+    int partner = members.partnerOf(seat);
+    if (!members.isLive(seat)) {
+      return true;
+    }
+    if (stalledRoots.get(seat)) {
+      return members.isLive(partner) && !stalledRoots.get(partner) && pairs.letPartnerLead(seat);
+    }
+    return now instanceof Reporting known
+        && members.isLive(partner)
+        && (latest.committed() < known.committed() || (latest.rebuilding() && !known.rebuilds()));
+  }
+
   private void end(Heartbeat.Commits last) {
     if (phase instanceof Running running) {
       phase = new Ending(running.started(), last);
@@ -539,9 +635,34 @@ public final class AttemptSupervisor {
       boolean resent = now.started().resendStarts(term, this::runs);
       resendAtMs = resent ? nowMs + Recovery.resendMs(sessions.size()) : Long.MAX_VALUE;
     }
-    if (phase instanceof Running now && !isHeld) {
-      placement.review(now, !second);
+    if (keeper != null) {
+      keeper.review(phase instanceof Running && isLive() && job.state() == JobState.RUNNING);
     }
+    if (phase instanceof Running now && !isHeld) {
+      if (keeper == null && shouldBePaired()) {
+        owner.replace(job.fence(), new RestartRequest("the job gets pairs"));
+      } else {
+        placement.review(now, !second, keeper == null || !keeper.isBusy());
+      }
+    }
+  }
+
+  /** Whether the job has room for pairs, and its key groups are on few enough workers. */
+  private boolean shouldBePaired() {
+    if (readyWorkers.pairs().sending() == null
+        || job.state() != JobState.RUNNING
+        || owner.hasTwin()
+        || !isOnTime()
+        || !owner.mayRearrange()) {
+      return false;
+    }
+    BitSet others = holders();
+    PairTeam.Choice team = readyWorkers.pairTeam(others);
+    if (team == null) {
+      return false;
+    }
+    others.andNot(team.firsts());
+    return others.isEmpty() && readyWorkers.pairs().takeTurn();
   }
 
   private void event(ClusterView.Kind kind, String text) {

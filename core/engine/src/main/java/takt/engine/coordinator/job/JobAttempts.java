@@ -104,7 +104,7 @@ final class JobAttempts {
     return first != null
         ? first.clusterView(
             job, waitingFor, second == null ? 0 : second.seats().cardinality(), twins.isInStep())
-        : new ClusterView.Job(job, waitingFor, "", 0, 0, 0, -1, 0, false);
+        : new ClusterView.Job(job, waitingFor, "", 0, 0, 0, -1, 0, false, List.of());
   }
 
   /** Takes over those that the record names, from an earlier leader. */

@@ -44,8 +44,9 @@ final class PlacementReview {
 
   /**
    * @param measures whether this attempt's load stands for the job's
+   * @param mayMove false while a new attempt would undo other work
    */
-  void review(Running running, boolean measures) {
+  void review(Running running, boolean measures, boolean mayMove) {
     AttemptLayout layout = running.started().layout();
     Heartbeat.Commits latest = running.commits();
     long nowMs = term.scope().millis();
@@ -63,7 +64,7 @@ final class PlacementReview {
       balancer.measure(layout, new Balancer.Moment(nowMs, calmMs, timing));
       readyWorkers.memory().measure(layout.holders());
     }
-    if (!owner.mayRearrange()) {
+    if (!mayMove || !owner.mayRearrange()) {
       return;
     }
     if (owner.hasTwin()) {

@@ -21,6 +21,7 @@ import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.balance.Lag;
 import takt.engine.coordinator.balance.MemoryNeed;
+import takt.engine.coordinator.balance.PairTeam;
 import takt.engine.coordinator.balance.Remedy;
 import takt.engine.coordinator.balance.SpareLoaders;
 import takt.engine.coordinator.balance.Spread;
@@ -43,6 +44,7 @@ public record ReadyWorkers(
     Spread spread,
     SpareLoaders spares,
     TwinHalves halves,
+    PairTeam pairs,
     MemoryNeed memory,
     Lag lag) {
   static ReadyWorkers of(LeaderTerm term, Scope scope, Supplier<JobRecord> job) {
@@ -50,13 +52,15 @@ public record ReadyWorkers(
     Spread spread = new Spread(term, job, lag);
     Exclusions exclusions = new Exclusions();
     SpareLoaders spares = new SpareLoaders(term, job.get().id(), spread, exclusions);
+    TwinHalves halves = new TwinHalves(term, job, spread, lag);
     return new ReadyWorkers(
         term,
         () -> job.get().spec(),
         exclusions,
         spread,
         spares,
-        new TwinHalves(term, job, spread, lag),
+        halves,
+        new PairTeam(term, job, halves, lag),
         new MemoryNeed(term, scope, job.get().id(), job.get().mode(), spread::startWithState),
         lag);
   }
@@ -115,15 +119,27 @@ public record ReadyWorkers(
     BitSet out = unfit(holders);
     BitSet candidates = candidates(out);
     out.or(candidates);
+    PairTeam.Choice paired = pairs.choose(candidates, holders);
     out.andNot(
-        halves.isWanted(candidates, holders)
-            ? halves.own(candidates, holders)
-            : spread.choose(candidates, holders));
+        paired != null
+            ? paired.firsts()
+            : wantsTwins(candidates, holders)
+                ? halves.own(candidates, holders)
+                : spread.choose(candidates, holders));
     return unlessNeeded(out, holders);
   }
 
   boolean wantsTwins(BitSet holders) {
-    return halves.isWanted(candidates(unfit(holders)), holders);
+    return wantsTwins(candidates(unfit(holders)), holders);
+  }
+
+  private boolean wantsTwins(BitSet candidates, BitSet holders) {
+    return pairs.sending() == null && halves.isWanted(candidates, holders);
+  }
+
+  /** See {@link PairTeam#choose}. */
+  public PairTeam.@Nullable Choice pairTeam(BitSet holders) {
+    return pairs.choose(candidates(unfit(holders)), holders);
   }
 
   /**
@@ -135,7 +151,7 @@ public record ReadyWorkers(
   BitSet otherHalf(BitSet holders, BitSet seats, BitSet itsHolders) {
     BitSet candidates = candidates(unfit(holders));
     BitSet team =
-        halves.isWanted(candidates, holders)
+        wantsTwins(candidates, holders)
             ? halves.other(candidates, holders, itsHolders)
             : new BitSet();
     return halves.areApart(seats, team) ? team : new BitSet();

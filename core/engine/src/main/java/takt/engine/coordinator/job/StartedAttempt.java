@@ -1,6 +1,5 @@
 package takt.engine.coordinator.job;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,22 +17,30 @@ import takt.engine.protocol.AttemptStart;
  * @param afterBatch the committed batch that it went on from
  */
 record StartedAttempt(
-    AttemptLayout layout,
+    Crew crew,
     Map<Integer, AttemptStart> starts,
     GroupPlanner planner,
     long afterBatch,
     long sinceMs) {
+  /** With pairs, that of their first members. Its places are seats in either case. */
+  AttemptLayout layout() {
+    return crew.now().onFirsts();
+  }
+
   int committerSeat() {
-    return layout.places()[layout.committer()];
+    return layout().places()[layout().committer()];
   }
 
   void sendPlan(LeaderTerm term) {
-    Arrays.stream(layout.places()).forEach(seat -> term.send(seat, planner.plan()));
+    crew.members().all().forEach(seat -> term.send(seat, planner.plan()));
   }
 
   /** Returns whether any worker had not started yet. */
   boolean resendStarts(LeaderTerm term, IntPredicate hasStarted) {
-    List<Integer> missing = starts.keySet().stream().filter(s -> !hasStarted.test(s)).toList();
+    List<Integer> missing =
+        starts.keySet().stream()
+            .filter(s -> crew.members().isLive(s) && crew.has(s) && !hasStarted.test(s))
+            .toList();
     for (int seat : missing) {
       term.send(seat, Objects.requireNonNull(starts.get(seat)));
       term.membership().inquire(seat);
@@ -42,16 +49,23 @@ record StartedAttempt(
   }
 
   ClusterView.Job clusterView(
-      LeaderTerm term, JobRecord job, String waitingFor, int twinWorkers, boolean twinInStep) {
+      LeaderTerm term,
+      JobRecord job,
+      String waitingFor,
+      int twinWorkers,
+      boolean twinInStep,
+      boolean inStep) {
+    boolean paired = crew.now().isPaired();
     return new ClusterView.Job(
         job,
         waitingFor,
         term.roster().member(committerSeat()).id(),
-        layout.places().length,
+        layout().places().length,
         planner.groupStart(),
         planner.groupSize(),
         planner.plan().throughBatch(),
-        twinWorkers,
-        twinInStep);
+        paired ? crew.seats().cardinality() - layout().places().length : twinWorkers,
+        paired ? crew.isWhole() && inStep : twinInStep,
+        crew.pairs(term.roster()));
   }
 }

@@ -39,6 +39,7 @@ final class CheckpointResumption {
     boolean goesOn =
         !fenced.head().ended()
             && fenced.job().twin() == null
+            && !layout.isPaired()
             && order.batch() > fenced.head().checkpoint().batch()
             && parts.stream().allMatch(part -> part.order().equals(order))
             && coverOnce(staying, parts.stream().map(Control.Saving::groups).toList())

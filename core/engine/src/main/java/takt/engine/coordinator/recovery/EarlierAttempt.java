@@ -2,6 +2,22 @@ package takt.engine.coordinator.recovery;
 
 import takt.base.Fence;
 import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.Members;
 
-/** The last attempt that this coordinator started, of a job or of one of its twins. */
-public record EarlierAttempt(Fence fence, AttemptLayout layout) {}
+/**
+ * The last attempt that this coordinator started, of a job or of one of its twins.
+ *
+ * @param members its latest, also without pairs
+ * @param onFirsts see {@link AttemptLayout#onFirsts}; without pairs, the layout itself
+ */
+public record EarlierAttempt(
+    Fence fence, AttemptLayout layout, Members members, AttemptLayout onFirsts) {
+  public static EarlierAttempt of(Fence fence, AttemptLayout layout, Members members) {
+    return new EarlierAttempt(
+        fence, layout, members, layout.isPaired() ? layout.onFirsts(members) : layout);
+  }
+
+  public boolean isPaired() {
+    return layout.isPaired();
+  }
+}

@@ -23,6 +23,7 @@ import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
+import takt.engine.protocol.Members;
 import takt.engine.protocol.RoutePlaces;
 import takt.runtime.input.PartitionSet;
 import takt.store.Blocks;
@@ -39,14 +40,16 @@ final class KeyGroupPlacement {
   private final int laneStride;
   private final int[] laneOfGroup;
   private final List<AttemptStart.Move> moves = new ArrayList<>();
-  private final AttemptLayout layout;
+  private final Placement placement;
 
   /**
+   * @param roster see {@link takt.engine.coordinator.balance.PairTeam#roster}
    * @param sidelined the seats that should take no key groups
    * @param weights what each key group lately cost, and at least 1
    */
   KeyGroupPlacement(
       LeaderTerm term,
+      Roster roster,
       FencedJob fenced,
       RebuildPlanner rebuildPlanner,
       BitSet sidelined,
@@ -54,9 +57,10 @@ final class KeyGroupPlacement {
       RestartRequest request,
       @Nullable AttemptLayout earlier) {
     JobRecord job = fenced.job();
-    roster = term.roster();
+    this.roster = roster;
     links = Grid.of(roster);
-    laneStride = roster.members().stream().mapToInt(Roster.Member::lanes).max().orElseThrow();
+    laneStride =
+        term.roster().members().stream().mapToInt(Roster.Member::lanes).max().orElseThrow();
     laneOfGroup = new int[job.spec().settings().keyGroups()];
     int[] answering = rebuildPlanner.answers().stream().mapToInt(Control.Stopped::seat).toArray();
     int[] takers =
@@ -99,7 +103,7 @@ final class KeyGroupPlacement {
     RoutePlaces places = RoutePlaces.of(roster, seats, job.spec().settings().shuffling());
     int committer =
         Arrays.binarySearch(seats, committerSeat(takers, job.id(), request.avoidSeat(), earlier));
-    layout =
+    AttemptLayout layout =
         new AttemptLayout(
             seats,
             places.places(),
@@ -108,14 +112,11 @@ final class KeyGroupPlacement {
             laneStride,
             laneOfGroup,
             rebuildPlanner.rebuilt());
+    placement = new Placement(layout, Members.single(seats), moves, rebuildPlanner::keptRunsOf);
   }
 
-  AttemptLayout layout() {
-    return layout;
-  }
-
-  List<AttemptStart.Move> moves() {
-    return moves;
+  Placement placement() {
+    return placement;
   }
 
   /**

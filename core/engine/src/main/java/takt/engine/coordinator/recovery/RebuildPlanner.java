@@ -64,7 +64,7 @@ final class RebuildPlanner {
   }
 
   /** The seats that hold any key group. */
-  BitSet holders() {
+  static BitSet holdersAmong(Collection<Control.Stopped> answers) {
     BitSet seats = new BitSet();
     answers.stream().filter(a -> a.groups().length > 0).forEach(a -> seats.set(a.seat()));
     return seats;

@@ -2,17 +2,19 @@ package takt.engine.coordinator.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Roster;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.balance.PairTeam;
+import takt.engine.coordinator.job.ReadyWorkers;
 import takt.engine.coordinator.job.RestartRequest;
 import takt.engine.job.EarlierValues;
 import takt.engine.job.JobRecord;
@@ -22,10 +24,13 @@ import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
+import takt.engine.policy.PairTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.Members;
+import takt.engine.protocol.Pairing;
 
 /**
  * Prepares every new attempt, once the fence is raised and the committed batch is known. It has
@@ -33,6 +38,11 @@ import takt.engine.protocol.Control;
  * be rebuilt and where, reads the lineage for that, and writes each worker's {@link AttemptStart}.
  */
 public final class Recovery {
+  /** Gets the new attempt, with each member's start by its seat. */
+  public interface Listener {
+    void planned(AttemptLayout layout, Members members, Map<Integer, AttemptStart> starts);
+  }
+
   private final LeaderTerm term;
   private final Scope scope;
   private final FencedJob fenced;
@@ -41,37 +51,36 @@ public final class Recovery {
   private final ResumePoint resume;
   private final RestartRequest request;
   private final long[] weights;
-  private final UnaryOperator<BitSet> sidelined;
+  private final ReadyWorkers readyWorkers;
   private final Map<Integer, Long> sessions;
   private final @Nullable EarlierAttempt earlier;
   private final Control.Plan plan;
-  private final BiConsumer<AttemptLayout, Map<Integer, AttemptStart>> done;
+  private final Listener done;
   private final RebuildLineage rebuildLineage;
   private final NavigableMap<Integer, Control.Stopped> answers = new TreeMap<>();
   private final Runnable arrived;
   private final long begunAtMs;
   private @Nullable Manifest last;
+  private boolean awaitsPartners;
+  private boolean hasEnough;
 
-  /**
-   * @param sidelined given the seats that hold key groups, gives those that should take none
-   */
   public Recovery(
       LeaderTerm term,
       Scope scope,
       FencedJob fenced,
       RestartRequest request,
       long[] weights,
-      UnaryOperator<BitSet> sidelined,
+      ReadyWorkers readyWorkers,
       Map<Integer, Long> sessions,
       @Nullable EarlierAttempt earlier,
       Control.Plan plan,
-      BiConsumer<AttemptLayout, Map<Integer, AttemptStart>> done) {
+      Listener done) {
     this.term = term;
     this.scope = scope;
     this.fenced = fenced;
     this.request = request;
     this.weights = weights;
-    this.sidelined = sidelined;
+    this.readyWorkers = readyWorkers;
     this.sessions = sessions;
     this.earlier = earlier;
     this.plan = plan;
@@ -82,7 +91,7 @@ public final class Recovery {
     begunAtMs = scope.millis();
     LogReader log = LogReader.ofLineage(scope, term.context().blocks(), job.id());
     rebuildLineage = new RebuildLineage(log, fenced, sessions.size());
-    arrived = Countdown.of(sessions.size() + 1, this::place);
+    arrived = Countdown.of(2, this::place);
     sendStops();
     scope.every(
         resendMs(sessions.size()),
@@ -99,7 +108,11 @@ public final class Recovery {
           arrived.run();
         });
     if (earlier != null
-        && !Arrays.stream(earlier.layout().places()).allMatch(sessions::containsKey)) {
+        && !IntStream.range(0, earlier.members().places())
+            .allMatch(
+                rank ->
+                    IntStream.of(earlier.members().seatsOf(rank))
+                        .anyMatch(sessions::containsKey))) {
       rebuildLineage.read();
     }
   }
@@ -117,15 +130,53 @@ public final class Recovery {
   }
 
   public void stopped(Control.Stopped answer) {
-    if (answer.fence().equals(job.fence())
+    if (!hasEnough
+        && answer.fence().equals(job.fence())
         && Long.valueOf(answer.session()).equals(sessions.get(answer.seat()))
         && answers.putIfAbsent(answer.seat(), answer) == null) {
+      if (answers.size() == sessions.size()) {
+        goOn();
+      } else if (!awaitsPartners && hasEachPlace()) {
+        awaitsPartners = true;
+        scope.after(PairTuning.PARTNERS_MS, this::goOn);
+      }
+    }
+  }
+
+  /**
+   * Whether each place of a paired attempt before has answered through a member with state, or has
+   * no member left to wait for.
+   */
+  private boolean hasEachPlace() {
+    EarlierAttempt before = earlier;
+    return before != null
+        && before.isPaired()
+        && IntStream.range(0, before.members().places())
+            .mapToObj(before.members()::seatsOf)
+            .allMatch(
+                seats ->
+                    IntStream.of(seats).anyMatch(this::hasAnsweredWithState)
+                        || IntStream.of(seats).noneMatch(this::isAwaited));
+  }
+
+  private boolean hasAnsweredWithState(int seat) {
+    Control.Stopped answer = answers.get(seat);
+    return answer != null && answer.groups().length > 0;
+  }
+
+  private boolean isAwaited(int seat) {
+    return !hasEnough && sessions.containsKey(seat) && !answers.containsKey(seat);
+  }
+
+  private void goOn() {
+    if (!hasEnough) {
+      hasEnough = true;
       arrived.run();
     }
   }
 
   private List<Integer> unanswered() {
-    return sessions.keySet().stream().filter(seat -> !answers.containsKey(seat)).toList();
+    return sessions.keySet().stream().filter(this::isAwaited).toList();
   }
 
   private void sendStops() {
@@ -142,40 +193,59 @@ public final class Recovery {
     unanswered().forEach(seat -> term.send(seat, stop));
   }
 
-  private void place() {
+  private Placement placement() {
+    int keyGroups = job.spec().settings().keyGroups();
+    Pairing.Sending sending = job.twin() == null ? readyWorkers.pairs().sending() : null;
+    if (sending == null) {
+      return singles(answers.values(), term.roster());
+    }
+    PlaceHolders holders =
+        new PlaceHolders(
+            answers.values(),
+            keyGroups,
+            fenced.base().batch(),
+            earlier == null ? null : earlier.members());
+    Roster roster = readyWorkers.pairs().roster();
+    Placement single = singles(holders.answers(), roster);
+    PairTeam.Choice team = readyWorkers.pairTeam(RebuildPlanner.holdersAmong(holders.answers()));
+    return team == null || head.ended()
+        ? single
+        : new PairedPlacement(roster, single, holders, team.all(), earlier)
+            .make(term.epoch(), sending, job.spec().settings().shuffling());
+  }
+
+  private Placement singles(Collection<Control.Stopped> workers, Roster roster) {
     RebuildPlanner rebuildPlanner =
         new RebuildPlanner(
-            answers.values(),
-            job.spec().settings().keyGroups(),
-            fenced.base().batch(),
-            resume.batch());
-    KeyGroupPlacement placement =
-        new KeyGroupPlacement(
+            workers, job.spec().settings().keyGroups(), fenced.base().batch(), resume.batch());
+    boolean isSecondTwin = job.fence().equals(job.twin());
+    return new KeyGroupPlacement(
             term,
+            roster,
             fenced,
             rebuildPlanner,
-            sidelined.apply(rebuildPlanner.holders()),
+            isSecondTwin
+                ? new BitSet()
+                : readyWorkers.sidelined(RebuildPlanner.holdersAmong(workers)),
             weights,
             request,
-            earlier == null ? null : earlier.layout());
+            earlier == null ? null : earlier.onFirsts())
+        .placement();
+  }
+
+  private void place() {
+    Placement placement = placement();
     StartWriter starts =
         new StartWriter(
-            fenced,
-            term.roster(),
-            head.shownCommitted(job.mode()),
-            placement.layout(),
-            placement.moves(),
-            plan,
-            earlier,
-            last);
-    if (head.ended() || rebuildPlanner.rebuilt().isEmpty()) {
+            fenced, term.roster(), head.shownCommitted(job.mode()), placement, plan, earlier, last);
+    if (head.ended() || placement.layout().rebuilt().isEmpty()) {
       finish(placement, starts);
       return;
     }
     rebuildLineage.whenRead(
         (indexes, manifests) -> {
           fenced.fallback().loads(indexes);
-          starts.rebuildFrom(indexes, manifests, rebuildPlanner, scope.world().recordScale());
+          starts.rebuildFrom(indexes, manifests, scope.world().recordScale());
           EarlierValues.find(
               scope,
               term.context().blocks(),
@@ -189,14 +259,14 @@ public final class Recovery {
         });
   }
 
-  private void finish(KeyGroupPlacement placement, StartWriter writer) {
+  private void finish(Placement placement, StartWriter writer) {
     AttemptLayout layout = placement.layout();
     Map<Integer, AttemptStart> starts = new TreeMap<>();
     List<Control.Stopped> workers =
-        Arrays.stream(layout.places()).mapToObj(seat -> requireNonNull(answers.get(seat))).toList();
+        placement.members().all().mapToObj(seat -> requireNonNull(answers.get(seat))).toList();
     CheckpointOrder unfinished = CheckpointResumption.checkpoint(fenced, layout, workers);
     workers.forEach(worker -> starts.put(worker.seat(), writer.startOf(worker, unfinished)));
-    done.accept(layout, starts);
+    done.planned(layout, placement.members(), starts);
     int rebuilt = head.ended() || resume.batch() < 0 ? 0 : layout.rebuilt().cardinality();
     String rebuilding =
         rebuilt == 0
@@ -217,6 +287,7 @@ public final class Recovery {
                 + " on "
                 + starts.size()
                 + " workers"
+                + (layout.isPaired() ? " in " + layout.places().length + " places" : "")
                 + rebuilding
                 + moving
                 + (unfinished == null

@@ -27,6 +27,7 @@ import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.Members;
 import takt.runtime.Routing;
 import takt.store.BlockRef;
 import takt.store.placement.Shelves;
@@ -34,37 +35,34 @@ import takt.store.placement.Shelves;
 /** Writes each worker's {@link AttemptStart}, with only that worker's share of the lineage. */
 final class StartWriter {
 
-  /** A manifest's lineage, with its cuts sorted by the seat that reads them. */
+  /** A manifest's lineage, with its cuts sorted by the place that reads them. */
   private record Lineage(
       long batch, byte @Nullable [] carry, Map<Integer, List<Position>> cuts, Digests digests) {
-    AttemptStart.Point point(int seat, boolean withCarry) {
+    AttemptStart.Point point(int place, boolean withCarry) {
       return new AttemptStart.Point(
-          batch, withCarry ? carry : null, cuts.getOrDefault(seat, List.of()));
+          batch, withCarry ? carry : null, cuts.getOrDefault(place, List.of()));
     }
   }
 
   private record Rebuilding(
-      Lineage checkpoint,
-      List<List<Lineage>> batchRanges,
-      Map<Integer, List<BlockRef>> chunks,
-      RebuildPlanner rebuildPlanner) {}
+      Lineage checkpoint, List<List<Lineage>> batchRanges, Map<Integer, List<BlockRef>> chunks) {}
 
   private final FencedJob fenced;
   private final Roster roster;
   private final long inheritedThrough;
   private final AttemptLayout layout;
-  private final List<AttemptStart.Move> moves;
+  private final Placement placement;
   private final Control.Plan plan;
   private final @Nullable EarlierAttempt earlier;
   private final Lineage committed;
   private final Map<Fence, byte[]> packedLayouts = new HashMap<>();
-  private final BitSet rebuildingSeats = new BitSet();
+  private final BitSet rebuildingPlaces = new BitSet();
 
-  /** The seats that read input in the replay. */
-  private final BitSet rereadingSeats = new BitSet();
+  /** The places that read input in the replay. */
+  private final BitSet rereadingPlaces = new BitSet();
 
   /**
-   * What all other seats get, by whether it has the lineage. A replay of many iterations would
+   * What all other places get, by whether it has the lineage. A replay of many iterations would
    * otherwise take seconds to write.
    */
   private final Map<Boolean, byte[]> sharedBatchRanges = new HashMap<>();
@@ -76,8 +74,7 @@ final class StartWriter {
       FencedJob fenced,
       Roster roster,
       long inheritedThrough,
-      AttemptLayout layout,
-      List<AttemptStart.Move> moves,
+      Placement placement,
       Control.Plan plan,
       @Nullable EarlierAttempt earlier,
       @Nullable Manifest last) {
@@ -85,12 +82,12 @@ final class StartWriter {
     job = fenced.job();
     this.roster = roster;
     this.inheritedThrough = inheritedThrough;
-    this.layout = layout;
-    this.moves = moves;
+    this.placement = placement;
+    layout = placement.layout();
     this.plan = plan;
     this.earlier = earlier;
     committed = lineage(fenced.resume().batch(), last, group -> true);
-    layout.rebuilt().stream().forEach(group -> rebuildingSeats.set(layout.placeOfGroup(group)));
+    layout.rebuilt().stream().forEach(group -> rebuildingPlaces.set(layout.placeOfGroup(group)));
   }
 
   /**
@@ -99,11 +96,7 @@ final class StartWriter {
    * @param manifests from the one that covers the checkpoint's batch, if there is a checkpoint
    * @param recordScale see {@link takt.base.World#recordScale}
    */
-  void rebuildFrom(
-      List<Checkpoint.Index> layers,
-      List<Manifest> manifests,
-      RebuildPlanner rebuildPlanner,
-      int recordScale) {
+  void rebuildFrom(List<Checkpoint.Index> layers, List<Manifest> manifests, int recordScale) {
     long from = fenced.base().batch();
     IntPredicate rebuilt = layout.rebuilt()::get;
     Map<Integer, List<BlockRef>> chunks =
@@ -117,7 +110,7 @@ final class StartWriter {
     long lanes = layout.rebuilt().stream().map(g -> layout.laneOfGroup()[g]).distinct().count();
     double rebuiltShare = (double) layout.rebuilt().cardinality() / layout.laneOfGroup().length;
     double lanesShare = rebuiltShare / lanes;
-    double workersShare = rebuiltShare / Math.max(1, rebuildingSeats.cardinality());
+    double workersShare = rebuiltShare / Math.max(1, rebuildingPlaces.cardinality());
     int mostBatches =
         fenced.singlyBefore() > fenced.resume().batch() + 1
             ? 1
@@ -140,7 +133,7 @@ final class StartWriter {
         bytes = 0;
       }
       Lineage lineage = lineage(m.batch(), m, rebuilt);
-      lineage.cuts().keySet().forEach(rereadingSeats::set);
+      lineage.cuts().keySet().forEach(rereadingPlaces::set);
       open.add(lineage);
       records += lanesShare * m.totals().records() * recordScale;
       bytes += itsBytes;
@@ -148,10 +141,7 @@ final class StartWriter {
     }
     rebuilding =
         new Rebuilding(
-            lineage(from, from < 0 ? null : manifests.get(0), rebuilt),
-            batchRanges,
-            chunks,
-            rebuildPlanner);
+            lineage(from, from < 0 ? null : manifests.get(0), rebuilt), batchRanges, chunks);
   }
 
   /** A rebuild from an older checkpoint may need values that have left the job's record. */
@@ -160,8 +150,9 @@ final class StartWriter {
   }
 
   AttemptStart startOf(Control.Stopped worker, @Nullable CheckpointOrder unfinished) {
-    int seat = worker.seat();
-    boolean root = seat == layout.places()[layout.committer()];
+    int rank = placement.members().slotOf(worker.seat()) / Members.SIDES;
+    int place = layout.places()[rank];
+    boolean root = rank == layout.committer();
     Fence relativeTo =
         earlier != null && earlier.fence().equals(worker.layoutOf()) ? earlier.fence() : Fence.NONE;
     byte[] packed =
@@ -177,19 +168,21 @@ final class StartWriter {
             ? rebuilding.batchRanges().stream().flatMap(List::stream).map(Lineage::digests).toList()
             : List.of();
     // Any worker may help with a hot key, and the steps that it then runs may read the watermark.
-    boolean needsLineage = root || rebuildingSeats.get(seat) || hasWatermark();
+    boolean needsLineage = root || rebuildingPlaces.get(place) || hasWatermark();
     return new AttemptStart(
         job,
         worker.session(),
         roster.version(),
         relativeTo,
         packed,
-        committed.point(seat, true),
+        committed.point(place, true),
         inheritedThrough,
         fenced.head().ended(),
         plan,
-        moves.stream().filter(move -> move.fromPlace() == seat || move.toPlace() == seat).toList(),
-        rebuilding == null ? null : rebuildOf(rebuilding, seat, needsLineage),
+        placement.moves().stream()
+            .filter(move -> move.fromPlace() == place || move.toPlace() == place)
+            .toList(),
+        rebuilding == null ? null : rebuildOf(rebuilding, place, needsLineage, worker.seat()),
         unfinished,
         root ? fenced.spent() : List.of(),
         fenced.suspects(),
@@ -203,7 +196,7 @@ final class StartWriter {
             : null,
         roster.hasLevel(5),
         fenced.singlyBefore(),
-        null,
+        layout.isPaired() ? placement.members() : null,
         false,
         layout.isPaired());
   }
@@ -213,18 +206,18 @@ final class StartWriter {
     return carry != null && carry.length > 0 && !fenced.job().mode().iterates();
   }
 
-  private AttemptStart.Rebuild rebuildOf(Rebuilding all, int seat, boolean withLineage) {
+  private AttemptStart.Rebuild rebuildOf(Rebuilding all, int place, boolean withLineage, int seat) {
     return new AttemptStart.Rebuild(
-        all.checkpoint().point(seat, withLineage),
-        all.chunks().getOrDefault(seat, List.of()),
-        rereadingSeats.get(seat)
-            ? encodeBatchRanges(all, seat, withLineage)
+        all.checkpoint().point(place, withLineage),
+        all.chunks().getOrDefault(place, List.of()),
+        rereadingPlaces.get(place)
+            ? encodeBatchRanges(all, place, withLineage)
             : sharedBatchRanges.computeIfAbsent(
-                withLineage, unused -> encodeBatchRanges(all, seat, withLineage)),
-        all.rebuildPlanner().keptRunsOf(seat));
+                withLineage, unused -> encodeBatchRanges(all, place, withLineage)),
+        placement.keptRuns().apply(seat));
   }
 
-  private static byte[] encodeBatchRanges(Rebuilding all, int seat, boolean withLineage) {
+  private static byte[] encodeBatchRanges(Rebuilding all, int place, boolean withLineage) {
     List<AttemptStart.BatchRange> batchRanges = new ArrayList<>();
     for (List<Lineage> batches : all.batchRanges()) {
       batchRanges.add(
@@ -232,7 +225,7 @@ final class StartWriter {
               batches.get(0).batch(),
               batches.get(batches.size() - 1).batch(),
               batches.get(0).digests().work().length,
-              withLineage ? batches.stream().map(b -> b.point(seat, true)).toList() : List.of()));
+              withLineage ? batches.stream().map(b -> b.point(place, true)).toList() : List.of()));
     }
     return MessageCodec.encode(new AttemptStart.BatchRanges(batchRanges));
   }

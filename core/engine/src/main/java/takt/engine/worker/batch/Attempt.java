@@ -2,13 +2,12 @@ package takt.engine.worker.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +15,8 @@ import takt.api.connector.ReaderContext;
 import takt.base.Messenger;
 import takt.engine.commit.CommitNews;
 import takt.engine.commit.Committer;
+import takt.engine.commit.IndexParts;
+import takt.engine.commit.PartnerNews;
 import takt.engine.commit.PendingPuts;
 import takt.engine.commit.PossibleLoss;
 import takt.engine.meta.Countdown;
@@ -30,18 +31,19 @@ import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.Members;
+import takt.engine.protocol.PlaceMembers;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.FrameTransport;
 import takt.engine.shuffle.LargeFrame;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.shuffle.ShuffleRoutes;
 import takt.engine.worker.WorkerContext;
+import takt.engine.worker.checkpoint.CheckpointOrders;
 import takt.engine.worker.checkpoint.CheckpointTaker;
 import takt.engine.worker.host.LocalJobState;
-import takt.engine.worker.host.LogFollowers;
 import takt.engine.worker.move.CopySender;
 import takt.engine.worker.move.JoinMessages;
-import takt.engine.worker.move.OpenCheckpoint;
 import takt.engine.worker.move.PartnerCopy;
 import takt.engine.worker.replay.Replay;
 import takt.engine.worker.replay.StatePreparation;
@@ -52,7 +54,7 @@ import takt.store.TrimMarks;
  * any missing state, has it replayed, starts the {@link BatchSchedule}, and acts on the committer's
  * news.
  */
-public final class Attempt implements Committer.Host, OpenCheckpoint {
+public final class Attempt implements Committer.Host {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
 
   private final AttemptContext context;
@@ -67,9 +69,10 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
   private final Consumer<Exception> onFailure;
   private final long startedMs;
   private final ReadWatch reads;
+  private final CheckpointOrders checkpoints;
+  private final FollowerPlace followers;
   private long batchGroupEnd;
   private long tailBytes;
-  private long newsSequence;
 
   /** The last batch that has been acted on as verified. */
   private long done;
@@ -77,12 +80,9 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
   private long checkpointed = Long.MIN_VALUE;
   private @Nullable TrimMarks trimMarks;
   private @Nullable Replay replay;
-  private @Nullable CheckpointTaker checkpoint;
   private @Nullable CommitNews latestNews;
   private boolean willVerify;
   private boolean hasDoubt;
-  private boolean writesCheckpoint;
-  private boolean followsAsFirst;
   private boolean ready;
 
   /**
@@ -118,12 +118,14 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     verification = new Verification(layout.isPaired(), start.firstDone(), base, context.basis::at);
     ShuffleRoutes routes = context.transport.routes();
     preparation = new StatePreparation(context, onFailure);
-    copies = new CopySender(context, this::done, this);
+    checkpoints =
+        new CheckpointOrders(
+            context, () -> isBehind(CheckpointTuning.GIVE_WAY_BEHIND_MS), this::checkpointStored);
+    copies = new CopySender(context, this::done, checkpoints);
     tailBytes = start.plan().tailBytes();
     committer =
         routes.isRoot()
-            ? new Committer(
-                failing, node.clock(), puts, start, layout, routes, context.program, this)
+            ? new Committer(failing, node.clock(), puts, start, layout, context.program, this)
             : null;
     schedule = new BatchSchedule(context, committer, verification, this::maybeVerify);
     partnerCopy = new PartnerCopy(context, this::done, schedule::atRest);
@@ -149,13 +151,9 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
             }
           });
     }
-    context.tree.onNews(CommitNews.class, this::announce);
-    follow(context.job.twin() == null);
-    if (start.checkpoint() == null) {
-      localState.abandonCheckpoint();
-    } else {
-      checkpoint = localState.checkpoint(start.checkpoint());
-    }
+    context.tree.onNews(CommitNews.class, this::heard);
+    followers = new FollowerPlace(context, onFailure, this::suspect);
+    followers.update(context.job.twin() == null, start.inheritedThrough());
     if (!start.ended()) {
       prepare();
     }
@@ -204,6 +202,40 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
 
   public void receive(ShuffleFrame frame) {
     context.scope.run(() -> context.transport.receive(frame));
+  }
+
+  public void receive(PartnerNews news) {
+    context.scope.run(
+        () -> {
+          context.partner.heard(news);
+          if (news.stored() != null && context.pairedOutput != null) {
+            context.pairedOutput.heard(news.stored());
+          }
+          if (news.commits() != null && committer != null) {
+            committer.heard(news.commits());
+            heard(news.commits());
+          }
+        });
+  }
+
+  public void membersAre(Members latest) {
+    context.scope.run(
+        () -> {
+          context.members.update(latest);
+          followers.update(true, done());
+          if (ready) {
+            checkpoints.proceed(done);
+          }
+        });
+  }
+
+  /** The seat of a worker that has a key group, other than this one if it can be. */
+  public int seatOfGroup(int group) {
+    int rank = context.transport.routes().rankOfPlace(context.layout.placeOfGroup(group));
+    Members members = context.members.latest();
+    return rank == context.members.rank()
+        ? members.preferred(rank, 1 - context.members.side())
+        : members.first(rank);
   }
 
   public void plan(Control.Plan plan) {
@@ -274,6 +306,10 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     halt();
     if (committer != null) {
       committer.close();
+    }
+    checkpoints.close();
+    if (context.pairedOutput != null) {
+      context.pairedOutput.close();
     }
     schedule.close();
     if (replay != null) {
@@ -370,11 +406,30 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
   }
 
   @Override
+  public PlaceMembers members() {
+    return context.members;
+  }
+
+  @Override
+  public long basisAt(long batch) {
+    return batch <= verification.committed() ? 0 : context.basis.at(batch);
+  }
+
+  @Override
+  public void startOver(String why) {
+    onFailure.accept(new IOException(why));
+  }
+
+  @Override
   public void announce(CommitNews news) {
-    if (news.sequence() > newsSequence) {
-      newsSequence = news.sequence();
-      context.tree.spreadNews(news);
+    context.partner.announced(news);
+    heard(news);
+  }
+
+  private void heard(CommitNews news) {
+    if (latestNews == null || news.supersedes(latestNews, context.layout.isPaired())) {
       latestNews = news;
+      context.tree.spreadNews(news);
       if (context.layout.isPaired()) {
         context.transport.committedThrough(news.done());
       }
@@ -384,43 +439,6 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
         context.scope.execute(() -> actOn(news));
       }
     }
-  }
-
-  private void follow(boolean first) {
-    followsAsFirst = first;
-    ShuffleRoutes routes = context.transport.routes();
-    List<String> workers =
-        IntStream.range(0, routes.size())
-            .mapToObj(
-                rank -> context.node.coordinators().roster().member(routes.seat(rank)).address())
-            .toList();
-    context
-        .node
-        .followers()
-        .follow(
-            context.job,
-            context.localState.code(),
-            new LogFollowers.Place(
-                routes.self(),
-                workers,
-                busyRanks(),
-                first,
-                context.start.inheritedThrough(),
-                new SinkFailure(context.node, context.scope, context.job, onFailure),
-                context.scope::met,
-                rank -> suspect(routes.seat(rank), true)));
-  }
-
-  private BitSet busyRanks() {
-    ShuffleRoutes routes = context.transport.routes();
-    BitSet busy = new BitSet();
-    busy.set(context.layout.committer());
-    context
-        .job
-        .partitionSet()
-        .numbers()
-        .forEach(each -> busy.set(routes.rankOfPlace(context.layout.placeOfPartition(each))));
-    return busy;
   }
 
   private void prepare() {
@@ -439,7 +457,7 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
                 context.tree.expectNews();
               }
             });
-    preparation.run(checkpoint, one);
+    preparation.run(checkpoints.taker(), one);
     for (int index = 0; index < context.laneInputs.length; index++) {
       LaneInput laneInput = context.laneInputs[index];
       context.lanes.run(
@@ -461,7 +479,7 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
             context.job.spec().name(),
             context.scope.millis() - startedMs);
       }
-      schedule.begin();
+      beginLive();
     } else {
       long loadedMs = context.scope.millis();
       replay =
@@ -476,10 +494,11 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
                     context.job.spec().name(),
                     loadedMs - startedMs,
                     context.scope.millis() - loadedMs);
-                schedule.begin();
+                beginLive();
               });
-      if (checkpoint != null) {
-        checkpoint.begin(replay.groups);
+      CheckpointTaker resumed = checkpoints.taker();
+      if (resumed != null) {
+        resumed.begin(replay.groups);
       }
       replay.proceed();
     }
@@ -525,6 +544,23 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     onAstray.run();
   }
 
+  private void beginLive() {
+    schedule.begin(
+        () -> {
+          if (latestNews != null) {
+            maybeTakeOrder(latestNews);
+          }
+        });
+    checkpoints.proceed(done);
+  }
+
+  /** A member may hear an order while it still replays, since its partner was quicker. */
+  private void maybeTakeOrder(CommitNews news) {
+    if (schedule.hasBegun()) {
+      checkpoints.heard(news.order(), schedule.reached());
+    }
+  }
+
   private void actOn(CommitNews news) {
     verification.heard(news.done(), news.basis());
     verification.advance(settledThrough());
@@ -535,8 +571,10 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     long base = context.start.committed().batch();
     context.gate.heard(news.twin());
     news.twin().winners().forEach(winners -> context.node.store().heard(context.job.id(), winners));
-    if (news.twin().isFirst() && !followsAsFirst) {
-      follow(true);
+    if (context.pairedOutput != null) {
+      context.pairedOutput.committed(news.done());
+    } else if (news.twin().isFirst()) {
+      followers.update(true, context.start.inheritedThrough());
     }
     if (verification.verified() > done) {
       done = verification.verified();
@@ -559,7 +597,8 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     // This comes before the schedule hears the new limit, so that no lane runs past the
     // checkpoint's batch before it has begun the checkpoint. A replay also writes one as soon as it
     // has passed that batch, or repeated losses could keep any checkpoint from finishing.
-    maybeTakeCheckpoint(news);
+    maybeTakeOrder(news);
+    checkpoints.proceed(done);
     schedule.progress(news);
     copies.proceed();
     partnerCopy.proceed();
@@ -580,6 +619,7 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
   private void checkpointCounted(long counted, long firmBatch) {
     if (counted > checkpointed) {
       checkpointed = counted;
+      checkpoints.counted(counted);
       context.localState.shuffleBackup().checkpointCounted(counted);
       if (counted >= 0) {
         context.localState.revisions().checkpointCounted(counted, firmBatch, context.lanes);
@@ -588,35 +628,8 @@ public final class Attempt implements Committer.Host, OpenCheckpoint {
     }
   }
 
-  private void maybeTakeCheckpoint(CommitNews news) {
-    CheckpointOrder order = news.order();
-    if (order == null) {
-      return;
-    }
-    if (checkpoint == null || !checkpoint.order().equals(order)) {
-      checkpoint = context.localState.checkpoint(order);
-      checkpoint.begin(context.groups);
-      writesCheckpoint = false;
-    }
-    if (done >= order.batch() && !writesCheckpoint) {
-      writesCheckpoint = true;
-      checkpoint.write(
-          context,
-          () -> isBehind(CheckpointTuning.GIVE_WAY_BEHIND_MS),
-          index -> requireNonNull(committer).checkpointStored(index));
-    }
-  }
-
-  @Override
-  public long checkpointBatch() {
-    return checkpoint != null && writesCheckpoint ? checkpoint.order().batch() : -1;
-  }
-
-  @Override
-  public void finishCheckpointOf(int group) {
-    if (checkpoint != null && writesCheckpoint) {
-      checkpoint.finish(context, context.laneOfGroup(group), group);
-    }
+  private void checkpointStored(CheckpointOrder order, IndexParts index) {
+    requireNonNull(committer).checkpointStored(order, index);
   }
 
   private boolean isBehind(long byMs) {

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
 import takt.engine.commit.Level;
 import takt.engine.commit.PendingPuts;
@@ -62,7 +63,9 @@ public final class AttemptContext {
   public final FrameTransport transport;
   public final MergeTree tree;
   public final Basis basis;
+  public final PartnerLink partner;
   final OutputGate gate;
+  final @Nullable PairedOutput pairedOutput;
   final DelayReporter delays;
 
   /** This worker's key groups, by lane. */
@@ -123,6 +126,8 @@ public final class AttemptContext {
     basis = new Basis(layout.isPaired(), this::revisionAt, mark, start.committed().cuts());
     tree = new MergeTree(transport);
     gate = new OutputGate(scope, node.clock(), job);
+    partner = new PartnerLink(this);
+    pairedOutput = layout.isPaired() ? new PairedOutput(this) : null;
     int keyGroups = layout.laneOfGroup().length;
     groups = new BitSet[lanes.count()];
     Arrays.setAll(groups, lane -> new BitSet());

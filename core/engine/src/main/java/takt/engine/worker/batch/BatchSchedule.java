@@ -94,17 +94,18 @@ final class BatchSchedule implements StationChain.Listener {
     closed = committed;
   }
 
-  /** Starts the first batch, now that the lanes have their state. */
-  void begin() {
+  /**
+   * Starts the first batch, now that the lanes have their state.
+   *
+   * @param assigned runs once they have all their key groups, before any of those runs
+   */
+  void begin(Runnable assigned) {
     context.delays.rebuildEnds();
     liveBatches = LiveBatches.live(context);
+    assigned.run();
     noteRevisionEnds();
     beginPipeline();
     advanced();
-  }
-
-  boolean hasBegun() {
-    return pipeline != null;
   }
 
   Heartbeat.Milestones milestones() {
@@ -113,6 +114,15 @@ final class BatchSchedule implements StationChain.Listener {
 
   long plannedThrough() {
     return plannedThrough;
+  }
+
+  boolean hasBegun() {
+    return liveBatches != null;
+  }
+
+  /** No lane has begun a later live batch. */
+  long reached() {
+    return pipeline == null ? handedOn : Math.max(handedOn, pipeline.reached());
   }
 
   /** The last batch that all lanes have read, or know to be empty. */

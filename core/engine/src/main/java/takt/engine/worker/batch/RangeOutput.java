@@ -72,8 +72,13 @@ final class RangeOutput {
         store(batch, false, shelf, stored);
       } else {
         OutputLimit.require(batch.batch, batch.outputBytes());
-        context.gate.ask(
-            batch.batch, context.scope.guarded(needed -> store(batch, needed, shelf, stored)));
+        if (context.pairedOutput != null) {
+          context.pairedOutput.store(
+              batch, turn, blocks -> stored.accept(batch.receipt(blocks, NO_ROWS)));
+        } else {
+          context.gate.ask(
+              batch.batch, context.scope.guarded(needed -> store(batch, needed, shelf, stored)));
+        }
       }
     }
     PendingCuts.onceConfirmed(

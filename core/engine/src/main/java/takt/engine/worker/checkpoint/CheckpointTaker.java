@@ -22,6 +22,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.Members;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.worker.batch.AttemptContext;
@@ -296,7 +297,9 @@ public final class CheckpointTaker {
       deltaBytes += chunk.bytes().readableBytes();
       changedGroups.set(group);
     }
-    int number = chunks++;
+    // Partners may both save a key group, and cut it into other chunks.
+    int number =
+        context.layout.isPaired() ? Members.SIDES * chunks++ + context.members.side() : chunks++;
     BlockId id =
         context.blockId(
             BlockId.Kind.CHECKPOINT,
@@ -321,7 +324,8 @@ public final class CheckpointTaker {
   }
 
   private void report(Turn now) {
-    if (!now.context().puts.outputCopiedThrough(order.batch())) {
+    if (!now.context().puts.outputCopiedThrough(order.batch())
+        || !now.context().partner.hasCopiesThrough(order.batch())) {
       if (scope.millis() >= Math.max(overdueAtMs, nextSeekMs)) {
         nextSeekMs = scope.millis() + CheckpointTuning.SEEK_OUTPUT_MS;
         now.context().puts.seekOutputThrough(order.batch());
@@ -330,13 +334,17 @@ public final class CheckpointTaker {
       return;
     }
     turn = null;
-    now.context()
-        .tree
-        .gather(
-            FrameKeys.checkpoint(order.batch()),
-            IndexParts.class,
-            IndexParts.of(List.copyOf(stored.values()), order.rewritten()),
-            (parts, link) -> IndexParts.merge(parts),
-            now.atRoot());
+    passUp(now.context(), order, IndexParts.of(List.copyOf(stored.values()), order), now.atRoot());
+  }
+
+  /** Merges a place's list of chunks with those of its children, and passes that on. */
+  static void passUp(
+      AttemptContext context, CheckpointOrder order, IndexParts own, Consumer<IndexParts> atRoot) {
+    context.tree.gather(
+        FrameKeys.checkpoint(order.batch()),
+        IndexParts.class,
+        own,
+        (parts, link) -> IndexParts.merge(parts),
+        atRoot);
   }
 }

@@ -14,6 +14,7 @@ import takt.api.connector.InputLostException;
 import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.base.Messenger;
+import takt.engine.commit.PartnerNews;
 import takt.engine.commit.PendingPuts;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
@@ -28,6 +29,7 @@ import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Hold;
+import takt.engine.protocol.Members;
 import takt.engine.protocol.Preload;
 import takt.engine.shuffle.LargeFrame;
 import takt.engine.shuffle.ShuffleBuffers;
@@ -72,6 +74,12 @@ public final class JobHost {
   private Fence layoutOf = Fence.NONE;
   private @Nullable AttemptLayout layout;
   private Heartbeat.@Nullable Trouble trouble;
+
+  /** The latest list, while this worker is a member of a paired attempt. */
+  private @Nullable Members members;
+
+  /** Is open while it joins one. */
+  private @Nullable Scope joining;
 
   /** The {@linkplain Control.Stop#hashOf hash} of the last attempt's skips, or 0. */
   private int startedWith;
@@ -120,12 +128,13 @@ public final class JobHost {
         warmUp != null && warmUp.isNeeded(),
         next != null && next.isSettled() ? nextNumber : 0,
         hold,
-        running == null ? Fence.NONE : fence,
+        running == null && members == null ? Fence.NONE : fence,
         running == null ? -1 : running.plannedThrough(),
         running == null ? null : running.commits(),
         trouble,
         localState == null ? Heartbeat.Load.NONE : localState.load(),
-        node.followers().milestones(spec.id()));
+        node.followers().milestones(spec.id()),
+        memberState());
   }
 
   public void preload(Preload order) {
@@ -251,6 +260,10 @@ public final class JobHost {
   }
 
   public void start(AttemptStart start) {
+    if (start.joins()) {
+      invited(start, requireNonNull(start.members()));
+      return;
+    }
     boolean expected =
         start.fence().equals(fence)
             && start.session() == session
@@ -266,21 +279,121 @@ public final class JobHost {
               ? sent
               : sent.differenceFrom(requireNonNull(layout));
       layoutOf = fence;
-      startedWith = Control.Stop.hashOf(start.job());
-      Attempt started =
-          new Attempt(
-              node, scope.child(), localState, puts, start, layout, null, this::fail, () -> {});
-      attempt = started;
-      early.forEach(started::receive);
-      dropEarly();
+      members = start.members();
+      begin(start);
     }
     node.coordinators().report();
+  }
+
+  public void heard(Control.MembersAre news) {
+    Members known = members;
+    if (known == null || !news.fence().equals(fence) || !news.members().isNewerThan(known)) {
+      return;
+    }
+    if (!keepsItsSide(known, news.members())) {
+      leave(() -> {});
+      node.coordinators().report();
+      return;
+    }
+    members = news.members();
+    if (attempt != null) {
+      attempt.membersAre(news.members());
+    }
+  }
+
+  public void receive(PartnerNews news) {
+    if (attempt != null && news.fence().equals(fence)) {
+      attempt.receive(news);
+    }
+  }
+
+  /** A member that was dropped and gets its side back goes on, and has only to catch up. */
+  private void invited(AttemptStart start, Members listed) {
+    Members known = start.fence().equals(fence) ? members : null;
+    if (known != null
+        && (!listed.isNewerThan(known) || (keepsItsSide(known, listed) && trouble == null))) {
+      heard(new Control.MembersAre(spec.id(), fence, listed));
+    } else if (localState != null
+        && !start.fence().isBelow(fence)
+        && start.session() == session
+        && start.job().spec().code().revision() == spec.code().revision()
+        && node.coordinators().roster().version() >= start.rosterVersion()) {
+      Scope its = scope.child();
+      leave(its.guard(() -> join(its, start)));
+      joining = its;
+      fence = start.fence();
+      layout = MessageCodec.unpack(AttemptLayout.class, start.layout());
+      layoutOf = fence;
+      members = listed;
+    }
+    node.coordinators().report();
+  }
+
+  /** The lanes are empty. Goes on with {@link #joined} once they have the partner's state. */
+  private void join(Scope its, AttemptStart start) {}
+
+  /** Runs the attempt from the batch whose state the lanes have. */
+  private void joined(Scope its, AttemptStart start, AttemptStart.Point point) {
+    int rank = requireNonNull(members).slotOf(node.coordinators().seat()) / Members.SIDES;
+    if (rank == requireNonNull(layout).committer()) {
+      RootReading.read(
+          its, start.job(), root -> begin(start.joinedAt(point, root, requireNonNull(members))));
+    } else {
+      begin(start.joinedAt(point, null, requireNonNull(members)));
+    }
+  }
+
+  private void begin(AttemptStart start) {
+    startedWith = Control.Stop.hashOf(start.job());
+    Attempt started =
+        new Attempt(
+            node,
+            scope.child(),
+            requireNonNull(localState),
+            puts,
+            start,
+            requireNonNull(layout),
+            null,
+            this::fail,
+            () -> {});
+    attempt = started;
+    early.forEach(started::receive);
+    dropEarly();
+  }
+
+  /** Ends its part in an attempt that goes on without it, and drops all state. */
+  private void leave(Runnable done) {
+    LocalJobState held = requireNonNull(localState);
+    long confirmed = confirmed();
+    stopped = null;
+    trouble = null;
+    endAttempt();
+    requireNonNull(watch).nextAttempt(false, false);
+    node.followers().unfollow(held.code(), () -> {});
+    held.dropAll(confirmed, done);
+  }
+
+  private boolean keepsItsSide(Members known, Members next) {
+    int seat = node.coordinators().seat();
+    return next.slotOf(seat) == known.slotOf(seat);
+  }
+
+  private Heartbeat.@Nullable Member memberState() {
+    return members == null
+        ? null
+        : new Heartbeat.Member(
+            members.epoch(),
+            members.version(),
+            members.slotOf(node.coordinators().seat()),
+            attempt != null,
+            attempt != null && attempt.isInStep());
   }
 
   public void tellLayout() {
     if (layout != null) {
       node.coordinators()
-          .tellLeader(new Control.LayoutIs(spec.id(), layoutOf, MessageCodec.pack(layout)));
+          .tellLeader(
+              new Control.LayoutIs(spec.id(), layoutOf, MessageCodec.pack(layout), members));
     }
   }
 
@@ -361,11 +474,11 @@ public final class JobHost {
     boolean hasSameCode = ask.query().revision() == spec.code().revision();
     if (localState == null || !hasSameCode || !localState.keyReads().offer(from, ask)) {
       String owner =
-          attempt == null || layout == null
+          attempt == null
               ? null
               : node.coordinators()
                   .roster()
-                  .member(layout.placeOfGroup(ask.query().group()))
+                  .member(attempt.seatOfGroup(ask.query().group()))
                   .address();
       node.messenger().send(from, new KeyRead.NotHere(ask.ticket(), owner));
     }
@@ -596,6 +709,11 @@ public final class JobHost {
 
   private void endAttempt() {
     hold = null;
+    members = null;
+    if (joining != null) {
+      joining.close();
+      joining = null;
+    }
     if (attempt != null) {
       attempt.close();
       attempt = null;

@@ -34,6 +34,7 @@ public final class LocalJobState {
   private final Revisions revisions;
   private final Lanes lanes;
   private final StateRoom room;
+  private final int hotRecordsPerMs;
   private final ShuffleBackup shuffleBackup;
   private final LoadMeter meter;
   private final StateCopies copies;
@@ -60,6 +61,7 @@ public final class LocalJobState {
     this.revisions = revisions;
     lanes = new Lanes(node, spec, code(), node.config().lanes(), onFailure);
     room = node.stateRoom();
+    hotRecordsPerMs = node.config().hotRecordsPerMs();
     revisions.all().stream().skip(1).forEach(lanes::switchTo);
     shuffleBackup =
         new ShuffleBackup(
@@ -128,6 +130,13 @@ public final class LocalJobState {
       checkpoint = taker;
     }
     return taker;
+  }
+
+  /** Ends the checkpoint under way, whose size and pace the next one may still go by. */
+  public void releaseCheckpoint() {
+    if (checkpoint != null) {
+      checkpoint.abandon();
+    }
   }
 
   public void abandonCheckpoint() {
@@ -250,6 +259,17 @@ public final class LocalJobState {
     lanes.afterAll(scope.guard(() -> maybeDropAll(done)));
   }
 
+  /**
+   * Forgets all that an attempt has left.
+   *
+   * @param confirmed the last batch that the lanes cannot undo
+   */
+  void dropAll(long confirmed, Runnable done) {
+    Control.Stop stop =
+        new Control.Stop(0, Fence.NONE, confirmed, confirmed, Fence.NONE, false, 0, 0);
+    returnTo(stop, Long.MAX_VALUE, false, done);
+  }
+
   /** Has the next attempt rebuild all that this worker held, if any of it is lost. */
   private void maybeDropAll(Runnable done) {
     StateLostException loss = lanes.takeLossOfState();
@@ -282,7 +302,8 @@ public final class LocalJobState {
         laneOfEach,
         shuffleBackup.describe(),
         copies.report(),
-        checkpoint == null ? null : checkpoint.describe());
+        checkpoint == null ? null : checkpoint.describe(),
+        hotRecordsPerMs);
   }
 
   void close(Runnable done) {

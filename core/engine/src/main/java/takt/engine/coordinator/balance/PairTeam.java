@@ -1,0 +1,164 @@
+package takt.engine.coordinator.balance;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import takt.api.connector.Semantics;
+import takt.base.Roster;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
+import takt.engine.policy.PairTuning;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.Members;
+import takt.engine.protocol.Pairing;
+
+/**
+ * Chooses the workers of a job with pairs. A job gets pairs where it would get twins, on the
+ * workers of both. One worker stands for each place, so that the {@link Balancer} and a recovery
+ * weigh and move key groups as they do without pairs.
+ */
+public final class PairTeam {
+  /**
+   * @param firsts one for each place
+   * @param all those, their partners, and the spares that replace lost members
+   */
+  public record Choice(BitSet firsts, BitSet all) {}
+
+  private record Running(Pairing pairing, Members members) {}
+
+  private final LeaderTerm term;
+  private final TwinHalves halves;
+  private final Lag lag;
+  private final Supplier<JobRecord> job;
+  private @Nullable Running running;
+
+  /** When the job last had two workers for each of its places. */
+  private long enoughAtMs;
+
+  private long retryAtMs = Long.MIN_VALUE;
+
+  public PairTeam(LeaderTerm term, Supplier<JobRecord> job, TwinHalves halves, Lag lag) {
+    this.job = job;
+    this.term = term;
+    this.halves = halves;
+    this.lag = lag;
+  }
+
+  /**
+   * How pairs send, or null if the job gets twins instead. Before V4 a batch's first stage waits
+   * for the carry of the one before.
+   */
+  public Pairing.@Nullable Sending sending() {
+    JobSpec spec = job.get().spec();
+    boolean isRecent =
+        Stream.concat(
+                Stream.of(spec.code()), spec.predecessors().stream().map(JobSpec.Predecessor::code))
+            .allMatch(code -> code.semantics().compareTo(Semantics.V4) >= 0);
+    return isRecent && term.roster().hasLevel(6) ? term.context().config().pairs() : null;
+  }
+
+  /** Says what the job's latest attempt runs on. */
+  public void runsOn(AttemptLayout layout, Members members) {
+    Pairing pairing = layout.pairing();
+    if (running == null || members.all().count() == members.seats().length) {
+      enoughAtMs = term.scope().millis();
+    }
+    running = pairing == null ? null : new Running(pairing, members);
+  }
+
+  /** Whether it is time for another attempt that is only to pair the job. */
+  public boolean takeTurn() {
+    boolean isDue = term.scope().millis() >= retryAtMs;
+    retryAtMs = isDue ? term.scope().millis() + PairTuning.RETRY_MS : retryAtMs;
+    return isDue;
+  }
+
+  /** The roster, in which each member has only the lanes of its place. */
+  public Roster roster() {
+    Roster all = term.roster();
+    Running now = running;
+    if (now == null) {
+      return all;
+    }
+    List<Roster.Member> capped = new ArrayList<>(all.members());
+    for (int rank = 0; rank < now.members().places(); rank++) {
+      for (int seat : now.members().seatsOf(rank)) {
+        Roster.Member its = all.member(seat);
+        int lanes = Math.min(its.lanes(), now.pairing().lanes()[rank]);
+        capped.set(
+            seat,
+            new Roster.Member(
+                its.id(), its.address(), its.host(), lanes, its.incarnation(), its.standing()));
+      }
+    }
+    return new Roster(
+        all.version(), all.copies(), capped, all.spares(), all.retiring(), all.level());
+  }
+
+  /**
+   * Null if the job should have no pairs.
+   *
+   * @param holders one seat for each place that has key groups
+   */
+  public @Nullable Choice choose(BitSet candidates, BitSet holders) {
+    if (sending() == null) {
+      return null;
+    }
+    Running now = running;
+    BitSet members = (BitSet) holders.clone();
+    if (now != null) {
+      now.members().all().forEach(members::set);
+    }
+    BitSet all = halves.both(candidates, members);
+    Partners partners = new Partners(term.roster());
+    int pairs = partners.mostPairs(all);
+    // To the halves, a job that has its protection already is one whose holders are in one half.
+    boolean isWanted = halves.isWanted(candidates, now == null ? holders : new BitSet());
+    int places = isWanted && pairs > 0 ? Pairing.placesWithin(pairs) : 0;
+    if (now != null && awaitsWorkers(now, pairs)) {
+      int held = Pairing.placesFrom(Math.max(1, holders.cardinality()));
+      places = held <= all.cardinality() ? Math.max(places, held) : places;
+    }
+    return places == 0 ? null : new Choice(firsts(places, all, holders, partners), all);
+  }
+
+  private boolean awaitsWorkers(Running now, int pairs) {
+    if (pairs >= now.members().places()) {
+      enoughAtMs = term.scope().millis();
+      return false;
+    }
+    return lag.allows(Remedy.RESERVE_HALF)
+        && term.scope().millis() - enoughAtMs < PairTuning.SHORT_MS;
+  }
+
+  /** A worker that is a second member comes last, since it would have to drop its state. */
+  private BitSet firsts(int places, BitSet all, BitSet holders, Partners partners) {
+    BitSet free = (BitSet) all.clone();
+    free.andNot(holders);
+    Stream<Integer> earlier = Stream.empty();
+    Running now = running;
+    if (now != null) {
+      Members members = now.members();
+      members.all().forEach(free::clear);
+      earlier =
+          IntStream.range(0, members.places())
+              .filter(rank -> Arrays.stream(members.seatsOf(rank)).noneMatch(holders::get))
+              .mapToObj(members::first);
+    }
+    List<Integer> held = partners.firstsFirst(holders);
+    BitSet firsts = new BitSet();
+    Stream.of(held.stream(), earlier, partners.firstsFirst(free).stream(), all.stream().boxed())
+        .flatMap(seats -> seats)
+        .filter(all::get)
+        .distinct()
+        .limit(places)
+        .forEach(firsts::set);
+    return firsts;
+  }
+}

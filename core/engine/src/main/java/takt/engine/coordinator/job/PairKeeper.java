@@ -1,0 +1,270 @@
+package takt.engine.coordinator.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
+import takt.base.MessageCodec;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.balance.PairTeam;
+import takt.engine.coordinator.balance.Partners;
+import takt.engine.coordinator.balance.Remedy;
+import takt.engine.coordinator.recovery.Recovery;
+import takt.engine.meta.Scope;
+import takt.engine.policy.PairTuning;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.Members;
+import takt.store.TrimMarks;
+
+/**
+ * Keeps two members in each place of a paired attempt, with no new attempt. It drops a member that
+ * is lost, leaves or fails while its partner goes on, and has a free worker join in its place.
+ *
+ * <p>The list is not stored. No answer depends on it, and a new leader takes it from a committer.
+ */
+final class PairKeeper {
+  /** A start that was sent to a joining worker, and that it has not confirmed. */
+  private record Invitation(AttemptStart start, long sentAtMs) {}
+
+  private final LeaderTerm term;
+  private final Scope scope;
+  private final AttemptOwner owner;
+  private final ReadyWorkers readyWorkers;
+  private final StartedAttempt started;
+  private final Crew crew;
+  private final Fence fence;
+  private final Map<Integer, Long> sessions;
+  private final List<TrimMarks.Spent> spent;
+  private final Map<Integer, Invitation> invitations = new TreeMap<>();
+  private final Map<Integer, Long> troubledUntilMs = new HashMap<>();
+
+  private long invitedAtMs;
+  private boolean isAnnouncing;
+
+  /**
+   * @param sessions the attempt's, to which joining workers are added
+   */
+  PairKeeper(
+      LeaderTerm term,
+      Scope scope,
+      AttemptOwner owner,
+      ReadyWorkers readyWorkers,
+      StartedAttempt started,
+      Map<Integer, Long> sessions,
+      List<TrimMarks.Spent> spent) {
+    this.term = term;
+    this.scope = scope;
+    this.owner = owner;
+    this.readyWorkers = readyWorkers;
+    this.started = started;
+    this.sessions = sessions;
+    this.spent = spent;
+    crew = started.crew();
+    fence = crew.now().fence();
+    invitedAtMs = scope.millis();
+  }
+
+  /** Whether a member joins, whose copy a new attempt would throw away. */
+  boolean isBusy() {
+    return !crew.members().joining().isEmpty()
+        && scope.millis() - invitedAtMs < PairTuning.JOINING_MS;
+  }
+
+  /** Drops a member if its place can go on without it, and returns whether it can. */
+  boolean goOnWithout(int seat, String why) {
+    if (!crew.hasLivePartner(seat)) {
+      return false;
+    }
+    Members members = crew.members();
+    event(why + "; " + idOf(members.partnerOf(seat)) + " goes on alone");
+    invitations.remove(seat);
+    change(members.with(members.slotOf(seat), Members.NONE, false));
+    return true;
+  }
+
+  /** Likewise for a failure that its partner need not have. */
+  boolean goOnWithout(int seat, Heartbeat.Trouble trouble) {
+    boolean mayBeItsOwn =
+        trouble.inputLost() || (!trouble.fatal() && !trouble.cutLost() && trouble.held() == null);
+    troubledUntilMs.put(seat, scope.millis() + PairTuning.TROUBLED_MS);
+    return mayBeItsOwn && goOnWithout(seat, idOf(seat) + " has failed: " + trouble.message());
+  }
+
+  /** Has a member's partner do what only one of them should, and returns whether it can. */
+  boolean letPartnerLead(int seat) {
+    Members members = crew.members();
+    int slot = members.slotOf(seat);
+    if (crew.hasLivePartner(seat) && members.first(slot / Members.SIDES) == seat) {
+      change(members.ledBy(slot ^ 1));
+    }
+    return crew.hasLivePartner(seat);
+  }
+
+  /** Hears from a worker that runs this attempt, or once did and has not been told otherwise. */
+  void heard(int seat, Heartbeat.Member state) {
+    Members members = crew.members();
+    if (!crew.has(seat)) {
+      // While its side is free it may get that back, and then has only to catch up.
+      if (members.seats()[state.slot()] != Members.NONE || isTroubled(seat)) {
+        tell(seat);
+      }
+      return;
+    }
+    if (!state.knows(members) && !isAnnouncing) {
+      tell(seat);
+    }
+    Invitation invitation = invitations.get(seat);
+    if (members.slotOf(seat) != state.slot()
+        || (invitation != null && !state.knows(requireNonNull(invitation.start().members())))) {
+      return;
+    }
+    invitations.remove(seat);
+    if (!members.isLive(seat) && state.inStep()) {
+      event(idOf(seat) + " is in step with " + idOf(members.partnerOf(seat)));
+      change(members.with(state.slot(), seat, false));
+    } else if (members.isLive(seat) && !state.hasState()) {
+      lostState(seat, state.slot());
+    } else if (!state.inStep() && isInStep(members.partnerOf(seat))) {
+      letPartnerLead(seat);
+    }
+  }
+
+  /**
+   * @param mayInvite whether the attempt commits batches, so that there is state to copy
+   */
+  void review(boolean mayInvite) {
+    for (int seat : crew.members().all().filter(term.membership()::isLeaving).toArray()) {
+      goOnWithout(seat, idOf(seat) + " is leaving");
+    }
+    if (mayInvite && crew.seats().cardinality() < crew.members().seats().length) {
+      invite();
+    }
+    long nowMs = scope.millis();
+    invitations.replaceAll(
+        (seat, sent) -> {
+          if (nowMs - sent.sentAtMs() < Recovery.resendMs(sessions.size())) {
+            return sent;
+          }
+          term.membership().inquire(seat);
+          return sendStart(seat);
+        });
+  }
+
+  private void lostState(int seat, int slot) {
+    String why = idOf(seat) + " has fallen too far behind";
+    if (crew.hasLivePartner(seat)) {
+      event(why + ", and joins anew");
+      invitedAtMs = scope.millis();
+      change(crew.members().with(slot, seat, true));
+    } else {
+      owner.replace(fence, new RestartRequest(why));
+    }
+  }
+
+  private void invite() {
+    BitSet free = new BitSet();
+    readyWorkers.sessions().keySet().stream()
+        .filter(seat -> !crew.has(seat) && !isTroubled(seat))
+        .forEach(free::set);
+    PairTeam.Choice team =
+        free.isEmpty() ? null : readyWorkers.pairTeam(crew.now().onFirsts().holders());
+    if (team == null || !readyWorkers.lag().allows(Remedy.LOAD_TWIN)) {
+      return;
+    }
+    free.and(team.all());
+    for (int seat : free.stream().toArray()) {
+      Heartbeat.Member former = stateOf(seat);
+      if (former != null && crew.members().seats()[former.slot()] == Members.NONE) {
+        free.clear(seat);
+        admit(seat, former.slot());
+      }
+    }
+    Members members = crew.members();
+    Map<Integer, Integer> lanesOfSingles = new TreeMap<>();
+    int[] lanes = requireNonNull(crew.now().layout().pairing()).lanes();
+    IntStream.range(0, members.places())
+        .filter(rank -> members.seatsOf(rank).length == 1)
+        .forEach(rank -> lanesOfSingles.put(members.first(rank), lanes[rank]));
+    new Partners(term.roster())
+        .match(lanesOfSingles, free)
+        .forEach((single, partner) -> admit(partner, members.slotOf(single) ^ 1));
+  }
+
+  private void admit(int seat, int slot) {
+    sessions.put(seat, readyWorkers.sessionOn(seat));
+    change(crew.members().with(slot, seat, true));
+    event(idOf(seat) + " joins " + idOf(crew.members().partnerOf(seat)));
+    invitedAtMs = scope.millis();
+    invitations.put(seat, sendStart(seat));
+  }
+
+  private Invitation sendStart(int seat) {
+    AttemptStart start =
+        AttemptStart.joining(
+            owner.record(),
+            requireNonNull(sessions.get(seat)),
+            term.roster().version(),
+            MessageCodec.pack(crew.now().layout()),
+            started.afterBatch(),
+            started.planner().plan(),
+            spent,
+            owner.singlyBefore(),
+            crew.members());
+    term.send(seat, start);
+    return new Invitation(start, scope.millis());
+  }
+
+  /** Changes that come together, as when a zone is lost, share one message to each member. */
+  private void change(Members next) {
+    crew.set(next);
+    announce();
+  }
+
+  void announce() {
+    if (!isAnnouncing) {
+      isAnnouncing = true;
+      scope.execute(
+          () -> {
+            isAnnouncing = false;
+            crew.members().all().forEach(this::tell);
+          });
+    }
+  }
+
+  private void tell(int seat) {
+    term.send(seat, new Control.MembersAre(owner.record().id(), fence, crew.members()));
+  }
+
+  private boolean isTroubled(int seat) {
+    return scope.millis() < troubledUntilMs.getOrDefault(seat, Long.MIN_VALUE);
+  }
+
+  private boolean isInStep(int seat) {
+    Heartbeat.Member state = seat == Members.NONE ? null : stateOf(seat);
+    return state != null && state.inStep();
+  }
+
+  private Heartbeat.@Nullable Member stateOf(int seat) {
+    Heartbeat.Job state = readyWorkers.stateOn(seat);
+    return state != null && state.started().equals(fence) && state.trouble() == null
+        ? state.member()
+        : null;
+  }
+
+  private String idOf(int seat) {
+    return term.roster().member(seat).id();
+  }
+
+  private void event(String text) {
+    term.context().events().add(ClusterView.Kind.RECOVERY, owner.record().spec().name(), text);
+  }
+}

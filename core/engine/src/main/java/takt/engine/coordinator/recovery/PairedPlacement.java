@@ -1,0 +1,194 @@
+package takt.engine.coordinator.recovery;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import takt.base.Roster;
+import takt.engine.coordinator.balance.Partners;
+import takt.engine.job.Settings;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.Control;
+import takt.engine.protocol.Members;
+import takt.engine.protocol.Pairing;
+
+/**
+ * Turns a placement of single workers into one of pairs. Each worker becomes the first member of a
+ * place, and empty places fill the grid. A place begins with a partner only if that can do all that
+ * the first will. The others get theirs once the attempt runs.
+ */
+final class PairedPlacement {
+  private final Roster roster;
+  private final Placement single;
+  private final PlaceHolders holders;
+  private final @Nullable EarlierAttempt earlier;
+  private final Partners partners;
+
+  /** Those of the team that have answered, and have no place yet. */
+  private final BitSet free = new BitSet();
+
+  private final Map<Integer, long[]> keptRunsOfPartners = new HashMap<>();
+
+  /**
+   * @param roster the one that the single placement was made for
+   */
+  PairedPlacement(
+      Roster roster,
+      Placement single,
+      PlaceHolders holders,
+      BitSet team,
+      @Nullable EarlierAttempt earlier) {
+    this.roster = roster;
+    this.single = single;
+    this.holders = holders;
+    this.earlier = earlier;
+    partners = new Partners(roster);
+    holders.answers().forEach(answer -> free.set(answer.seat()));
+    free.and(team);
+    IntStream.of(single.layout().places()).forEach(free::clear);
+  }
+
+  /** Gives the single placement back if no worker would be left to be a partner. */
+  Placement make(long epoch, Pairing.Sending sending, Settings.Shuffling shuffling) {
+    AttemptLayout layout = single.layout();
+    int places = Pairing.placesFrom(layout.places().length);
+    if (places - layout.places().length >= free.cardinality()) {
+      return single;
+    }
+    Members members = withPartners(seated(firsts(places)));
+    int[] rankOf = new int[roster.members().size()];
+    int[] lanes = new int[places];
+    for (int rank = 0; rank < places; rank++) {
+      rankOf[members.first(rank)] = rank;
+      lanes[rank] = lanesOf(members.first(rank));
+    }
+    int stride = layout.laneStride();
+    int hotRecordsPerMs =
+        holders.answers().stream().mapToInt(Control.Stopped::hotRecordsPerMs).max().orElseThrow();
+    return new Placement(
+        AttemptLayout.paired(
+            new Pairing(Pairing.sidesOf(places, shuffling), lanes, sending, hotRecordsPerMs),
+            rankOf[layout.places()[layout.committer()]],
+            stride,
+            IntStream.of(layout.laneOfGroup())
+                .map(lane -> rankOf[lane / stride] * stride + lane % stride)
+                .toArray(),
+            layout.rebuilt()),
+        new Members(epoch, 0, members.seats(), members.joining(), members.swapped()),
+        single.moves().stream()
+            .map(
+                move ->
+                    new AttemptStart.Move(
+                        move.group(),
+                        rankOf[move.fromPlace()],
+                        rankOf[move.toPlace()],
+                        move.sinceBatch()))
+            .toList(),
+        seat -> keptRunsOfPartners.getOrDefault(seat, single.keptRuns().apply(seat)));
+  }
+
+  /** An empty place takes a worker that has a partner's state only if no other is left. */
+  private List<Integer> firsts(int places) {
+    List<Integer> firsts = new ArrayList<>(IntStream.of(single.layout().places()).boxed().toList());
+    BitSet alike = new BitSet();
+    firsts.forEach(first -> holders.like(first).forEach(answer -> alike.set(answer.seat())));
+    firsts.addAll(
+        free.stream()
+            .boxed()
+            .sorted(Comparator.comparing(alike::get))
+            .limit(places - firsts.size())
+            .toList());
+    firsts.forEach(free::clear);
+    return firsts;
+  }
+
+  /** Workers keep their places and sides where they can, since their links are open. */
+  private Members seated(List<Integer> firsts) {
+    int[] seats = new int[Members.SIDES * firsts.size()];
+    Arrays.fill(seats, Members.NONE);
+    BitSet taken = new BitSet();
+    BitSet swapped = new BitSet();
+    List<Integer> others = new ArrayList<>();
+    for (int first : firsts) {
+      int slot = earlier != null && earlier.isPaired() ? earlier.members().slotOf(first) : -1;
+      int rank = slot / Members.SIDES;
+      if (slot < 0 || slot >= seats.length || taken.get(rank)) {
+        others.add(first);
+      } else {
+        seats[slot] = first;
+        taken.set(rank);
+        swapped.set(rank, slot % Members.SIDES == 1);
+      }
+    }
+    for (int first : others) {
+      int rank = taken.nextClearBit(0);
+      seats[Members.SIDES * rank] = first;
+      taken.set(rank);
+    }
+    return new Members(0, 0, seats, new BitSet(), swapped);
+  }
+
+  private Members withPartners(Members firsts) {
+    BitSet copying = new BitSet();
+    for (AttemptStart.Move move : single.moves()) {
+      if (move.sinceBatch() >= 0) {
+        copying.set(move.fromPlace());
+        copying.set(move.toPlace());
+      }
+    }
+    BitSet withState = withState();
+    Map<Integer, Integer> chosen = new TreeMap<>();
+    Map<Integer, Integer> lanesOfEmpty = new TreeMap<>();
+    // Only the first members have made and taken the copies ahead.
+    for (int first : firsts.all().filter(seat -> !copying.get(seat)).toArray()) {
+      if (withState.get(first)) {
+        partnerWithStateOf(first).ifPresent(partner -> chosen.put(first, partner));
+      } else {
+        lanesOfEmpty.put(first, lanesOf(first));
+      }
+    }
+    chosen.putAll(partners.match(lanesOfEmpty, free));
+    int[] seats = firsts.seats().clone();
+    chosen.forEach((first, partner) -> seats[firsts.slotOf(first) ^ 1] = partner);
+    return new Members(0, 0, seats, firsts.joining(), firsts.swapped());
+  }
+
+  /** The workers of which the attempt needs anything that they hold. */
+  private BitSet withState() {
+    BitSet seats = new BitSet();
+    for (Control.Stopped answer : holders.answers()) {
+      seats.set(
+          answer.seat(),
+          !IntStream.of(answer.groups()).allMatch(single.layout().rebuilt()::get)
+              || single.keptRuns().apply(answer.seat()).length > 0);
+    }
+    return seats;
+  }
+
+  private OptionalInt partnerWithStateOf(int first) {
+    for (Control.Stopped partner : holders.like(first)) {
+      Optional<long[]> runs = holders.sameRuns(partner, first, single.keptRuns().apply(first));
+      if (free.get(partner.seat())
+          && partners.fits(partner.seat(), first, lanesOf(first))
+          && runs.isPresent()) {
+        free.clear(partner.seat());
+        keptRunsOfPartners.put(partner.seat(), runs.get());
+        return OptionalInt.of(partner.seat());
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  private int lanesOf(int seat) {
+    return roster.member(seat).lanes();
+  }
+}

@@ -1,0 +1,45 @@
+package takt.engine.policy;
+
+/** How the members of paired places stand in for each other, and are replaced. */
+public final class PairTuning {
+  /**
+   * A job keeps its places for this long while it lacks the workers to pair them all, since most
+   * come back, and fewer places cost two moves.
+   */
+  public static final long SHORT_MS = 60_000;
+
+  /** Between attempts that are started only to give a job its pairs. */
+  public static final long RETRY_MS = 30_000;
+
+  /** A recovery that has one member of each place waits this long for the others. */
+  public static final long PARTNERS_MS = 100;
+
+  /** A member that has met a failure of its own takes no place for this long. */
+  public static final long TROUBLED_MS = 10_000;
+
+  /** Key groups are not moved while a member joins, unless that takes longer than this. */
+  public static final long JOINING_MS = 60_000;
+
+  /**
+   * A second member does a write itself once it has waited this long beyond twice the usual time
+   * for it.
+   */
+  public static final long HEDGE_MS = 10;
+
+  /**
+   * The longest such wait of a job that is on time. Rows and their commit may each cost it, and a
+   * batch has 300 ms from its close.
+   */
+  public static final long LONGEST_HEDGE_MS = 60;
+
+  /** A member puts one batch's rows on at most this many shelves. */
+  public static final int MOST_PUTS = 2;
+
+  /** A worker's output lies on this many sets of holders. */
+  public static final int SHELVES_TRIED = 9;
+
+  /** The usual time is a moving average, in which the newest has 1 / this of the weight. */
+  public static final int SMOOTHED_WRITES = 8;
+
+  private PairTuning() {}
+}
