@@ -15,7 +15,9 @@ import takt.engine.job.ExportStore;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.log.Head;
+import takt.engine.log.Manifest;
 import takt.platform.PrivateFiles;
+import takt.runtime.LocalRun;
 
 /** Writes a job's latest checkpoint to a folder or a bucket. */
 public final class Exporter {
@@ -34,6 +36,14 @@ public final class Exporter {
     /** See {@link Export#landmarks}. An export is made without them if they cannot be had. */
     default List<String> landmarks(Endpoint source, List<Position> cuts, Consumer<String> notices) {
       return List.of();
+    }
+
+    /** Replays a finished job through a batch, which needs its code and its input. */
+    default LocalRun.Checkpoint stateAfter(JobHistory history, long batch, Consumer<String> notices)
+        throws IOException {
+      throw new TaktException(
+          "job '%s' has finished without a checkpoint to go on from; 'takt export' can make one"
+              .formatted(history.job().spec().name()));
     }
   }
 
@@ -115,6 +125,15 @@ public final class Exporter {
       throws IOException {
     for (int overtaken = 0, asks = 0; ; ) {
       try (JobHistory history = client.history(job, notices)) {
+        long replayed = lastToReplay(history);
+        if (replayed >= 0) {
+          return withOutputs(
+              client,
+              history,
+              new PackWriter(
+                      history, store, notices, connectors.stateAfter(history, replayed, notices))
+                  .write(connectors));
+        }
         requireCheckpoint(history.job(), history.head());
         // The record is read after the head, and may know nothing of the code of an older one.
         if (!client
@@ -125,9 +144,8 @@ public final class Exporter {
           continue;
         }
         if (goesOnWithOneCode(history)) {
-          boolean notesOutputs = client.catalog().roster().hasLevel(5);
-          Export export = new PackWriter(history, store, notices).write(connectors);
-          return notesOutputs ? export.withOutputs(history.job().traits().outputs()) : export;
+          return withOutputs(
+              client, history, new PackWriter(history, store, notices, null).write(connectors));
         }
         requireActive(history.job());
       } catch (OvertakenException e) {
@@ -143,6 +161,37 @@ public final class Exporter {
       client.hastenCheckpoint(job);
       Waits.sleep(ASK_AGAIN_MS);
     }
+  }
+
+  private static Export withOutputs(TaktClient client, JobHistory history, Export export) {
+    return client.catalog().roster().hasLevel(5)
+        ? export.withOutputs(history.job().traits().outputs())
+        : export;
+  }
+
+  /**
+   * For a job that has finished without a checkpoint to go on from, the last batch that did not
+   * know of its input's end, which closes all windows and fires all timers. Otherwise -1.
+   */
+  private static long lastToReplay(JobHistory history) {
+    JobRecord job = history.job();
+    Head head = history.head();
+    long saved = head.checkpoint().batch();
+    if (job.state() != JobState.FINISHED
+        || job.mode().iterates()
+        || (saved >= 0 && saved < head.committed())) {
+      return -1;
+    }
+    for (long batch = head.committed(); batch >= job.spec().firstBatch(); ) {
+      Manifest its = history.lineage(batch).get(0);
+      if (!its.inputEnded()) {
+        return its.revision() == job.spec().code().revision() ? batch : -1;
+      }
+      batch = Math.min(batch, its.batch()) - 1;
+    }
+    throw new TaktException(
+        "job '%s' has had all its input in its first batch, so there is no state from before its end to go on from"
+            .formatted(job.spec().name()));
   }
 
   /**

@@ -33,6 +33,7 @@ import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.log.StateRequests;
 import takt.engine.meta.Scope;
+import takt.platform.Access;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
@@ -66,6 +67,7 @@ public final class JobHistory implements AutoCloseable {
   private record Transfer<T>(BlockId block, CompletableFuture<T> done) {}
 
   private final Scope scope;
+  private final Access access;
   private final Blocks blocks;
   private final MetastoreReads catalog;
   private final LostCheckpoints losses;
@@ -78,12 +80,14 @@ public final class JobHistory implements AutoCloseable {
   private List<Checkpoint.Layer> reading = List.of();
 
   JobHistory(
+      Access access,
       World world,
       Blocks blocks,
       MetastoreReads catalog,
       LostCheckpoints losses,
       String name,
       Consumer<String> notices) {
+    this.access = access;
     this.blocks = blocks;
     this.catalog = catalog;
     this.losses = losses;
@@ -102,6 +106,10 @@ public final class JobHistory implements AutoCloseable {
             && job.state() == JobState.STOPPED
             && job.upgrade() == null
             && head.checkpoint().batch() == head.committed();
+  }
+
+  public Access access() {
+    return access;
   }
 
   public JobRecord job() {

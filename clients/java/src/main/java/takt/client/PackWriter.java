@@ -1,14 +1,17 @@
 package takt.client;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import takt.engine.job.Code;
 import takt.engine.job.Export;
 import takt.engine.job.ExportStore;
@@ -18,6 +21,8 @@ import takt.engine.job.Parameter;
 import takt.engine.job.StoredFile;
 import takt.engine.log.Head;
 import takt.engine.log.Manifest;
+import takt.runtime.LocalRun;
+import takt.store.BlockId;
 import takt.store.BlockRef;
 
 /** Writes the packs of a job's latest checkpoint, and describes them. */
@@ -33,13 +38,24 @@ final class PackWriter {
   /** Not the job's own, so that this export's packs are never another's that aims at the store. */
   private final Pack.Origin origin;
 
-  PackWriter(JobHistory history, ExportStore store, Consumer<String> notices) {
+  /** The state that takes the place of the checkpoint, if a replay has made one. */
+  private final LocalRun.@Nullable Checkpoint replayed;
+
+  private final long batch;
+
+  PackWriter(
+      JobHistory history,
+      ExportStore store,
+      Consumer<String> notices,
+      LocalRun.@Nullable Checkpoint replayed) {
+    this.replayed = replayed;
     this.notices = notices;
     this.history = history;
     this.store = store;
     job = history.job();
     head = history.head();
-    origin = new Pack.Origin(new SecureRandom().nextLong(), head.checkpoint().batch() + 1);
+    batch = replayed != null ? replayed.batch() : head.checkpoint().batch();
+    origin = new Pack.Origin(new SecureRandom().nextLong(), batch + 1);
   }
 
   /** A failure leaves no pack, as far as the store still answers. */
@@ -61,16 +77,20 @@ final class PackWriter {
   }
 
   private Export writeAll(Exporter.Connectors connectors) throws IOException {
-    long batch = head.checkpoint().batch();
     Manifest last = history.lineage(batch).get(0);
-    for (Pack pack : history.packsOf(head.checkpoint().layers())) {
-      add(pack, history.bytesOf(pack));
+    if (replayed != null) {
+      addState(replayed.chunks());
+    } else {
+      for (Pack pack : history.packsOf(head.checkpoint().layers())) {
+        add(pack, history.bytesOf(pack));
+      }
     }
     Code code = job.spec().code();
     byte[] jar = history.jar(code);
     addFile(Pack.JAR, code.jarBlocks(), jar);
     List<Parameter> parameters = new ArrayList<>();
-    List<Parameter> dated = Parameter.dated(job.parameters(), head.committed() + 1);
+    JobRecord valued = replayed != null ? history.jobFor(batch + 1, head.committed()) : job;
+    List<Parameter> dated = Parameter.dated(valued.parameters(), head.committed() + 1);
     for (Parameter each : Parameter.neededFrom(dated, batch + 1)) {
       String value = each.json();
       if (StoredFile.isReference(value)) {
@@ -103,6 +123,23 @@ final class PackWriter {
         files.getOrDefault(Export.shortReference(value), 0L) == 1
             ? Export.shortReference(value)
             : value;
+  }
+
+  /** The chunks are no blocks of the cluster, and get names only since a pack needs them. */
+  private void addState(List<LocalRun.Chunk> chunks) throws IOException {
+    int index = 0;
+    for (List<LocalRun.Chunk> some : Pack.split(chunks, chunk -> chunk.bytes().length)) {
+      List<BlockRef> blocks = new ArrayList<>();
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      for (LocalRun.Chunk chunk : some) {
+        BlockId id =
+            new BlockId(
+                job.id(), job.fence(), BlockId.Kind.CHECKPOINT, batch, chunk.group(), index++);
+        blocks.add(new BlockRef(id, chunk.bytes().length, Export.checksum(chunk.bytes())));
+        bytes.writeBytes(chunk.bytes());
+      }
+      add(new Pack("", Pack.STATE, blocks, new BitSet()), bytes.toByteArray());
+    }
   }
 
   private void addFile(String file, List<BlockRef> blocks, byte[] bytes) throws IOException {

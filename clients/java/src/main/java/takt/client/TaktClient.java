@@ -244,7 +244,7 @@ public final class TaktClient implements AutoCloseable {
    * @param notices hears what a call has long been waiting for
    */
   public JobHistory history(String name, Consumer<String> notices) {
-    return new JobHistory(world, blocks, catalog, lostCheckpoints, name, notices);
+    return new JobHistory(access, world, blocks, catalog, lostCheckpoints, name, notices);
   }
 
   /** How far a job has come since {@code known}. Empty if its log is not read within seconds. */

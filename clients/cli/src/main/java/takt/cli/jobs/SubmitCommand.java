@@ -23,6 +23,7 @@ import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 import takt.engine.job.TentativeChange;
 import takt.s3.S3Address;
+import takt.server.source.SeedProvider;
 
 /** {@code takt submit}. */
 @Command(name = "submit", sortOptions = false, description = "Starts a job.")
@@ -36,8 +37,16 @@ public final class SubmitCommand extends JobCommand {
       paramLabel = "[NAME=]SRC",
       order = 2,
       description =
-          "synthetic:PROFILE.json, files:DIR, parquet:PLACE or kafka://HOST:PORT/TOPIC?format=json. Give it once for each of the job's sources.")
+          "synthetic:PROFILE.json, files:DIR, parquet:PLACE, job:NAME/OUTPUT or kafka://HOST:PORT/TOPIC?format=json. Give it once for each of the job's sources.")
   List<String> sources;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "NAME=SRC",
+      order = 2,
+      description =
+          "A source that is read whole before any other's records, and is then no longer needed.")
+  List<String> seeds = new ArrayList<>();
 
   @Option(
       names = "--sink",
@@ -115,6 +124,11 @@ public final class SubmitCommand extends JobCommand {
   void run(TaktClient client) throws IOException {
     ExportFolder folder = openExport();
     Map<String, String> namedSources = byName("--source", sources);
+    for (Map.Entry<String, String> seed : byName("--seed", seeds).entrySet()) {
+      if (namedSources.put(seed.getKey(), SeedProvider.SPENT + seed.getValue()) != null) {
+        throw misuse("each --seed needs the name of a source that has no --source");
+      }
+    }
     String source = requireNonNullElse(namedSources.remove(""), "");
     Map<String, String> namedSinks = byName("--sink", sinks);
     String sink = requireNonNullElse(namedSinks.remove(""), "store");

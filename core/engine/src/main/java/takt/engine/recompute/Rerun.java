@@ -85,6 +85,13 @@ public final class Rerun implements Closeable {
     }
   }
 
+  /** The state after a batch, which is the last that was run or an empty one after that. */
+  public LocalRun.Checkpoint stateAfter(long batch) {
+    LocalRun run = requireNonNull(current).run;
+    run.skipTo(batch + 1);
+    return run.fullCheckpoint();
+  }
+
   private LocalRun.Batch run(Manifest manifest, String name) throws IOException {
     Revision revision = use(manifest.revision());
     LocalRun run = revision.run;

@@ -8,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import takt.connectors.LocalPaths;
 import takt.engine.job.Endpoint;
+import takt.server.source.SeedProvider;
 
 /** What can be said of a source's or a sink's address without asking its connector. */
 public final class Addresses {
@@ -22,6 +23,10 @@ public final class Addresses {
   /** Resolves a relative path in the address, since the cluster has another working directory. */
   public static String absolute(String address, Path workingDirectory) {
     String scheme = scheme(address);
+    if (address.startsWith(SeedProvider.SPENT)) {
+      return SeedProvider.SPENT
+          + absolute(address.substring(SeedProvider.SPENT.length()), workingDirectory);
+    }
     if (scheme.equals("kafka")) {
       return CONFIG_FILE
           .matcher(address)

@@ -17,6 +17,7 @@ import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
 import takt.api.connector.SourceProvider;
 import takt.client.Exporter;
+import takt.client.JobHistory;
 import takt.client.TaktClient;
 import takt.connectors.Providers;
 import takt.engine.job.Endpoint;
@@ -27,6 +28,8 @@ import takt.engine.job.JobSpec;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.AppendProgress;
 import takt.platform.Daemons;
+import takt.runtime.LocalRun;
+import takt.server.replay.FinishedState;
 
 /**
  * Asks a job's connectors what a job from its export must keep. It does not define the job, which
@@ -53,6 +56,12 @@ public final class ConnectorFacts {
             .ifPresent(progress -> reached.put(route.index(), progress.reached()));
       }
       return ConnectorFacts.of(job, jar, reached, Path.of(System.getProperty("java.io.tmpdir")));
+    }
+
+    @Override
+    public LocalRun.Checkpoint stateAfter(JobHistory history, long batch, Consumer<String> notices)
+        throws IOException {
+      return FinishedState.after(history, batch, notices);
     }
 
     @Override

@@ -13,17 +13,19 @@ import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
 import takt.connectors.Providers;
-import takt.connectors.files.FilesProvider;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.JobSpec;
 import takt.engine.job.Settings;
 import takt.engine.job.Submission;
 import takt.kafka.source.KafkaSourceProvider;
+import takt.platform.Access;
 import takt.runtime.input.CombinedSource;
 import takt.runtime.input.EachPart;
 import takt.runtime.input.InputSchema;
 import takt.runtime.time.EventTime;
+import takt.server.source.JobOutputProvider;
+import takt.server.source.SeedProvider;
 
 /**
  * Matches the sources that a job declares with their addresses. A job's only source is stored
@@ -33,7 +35,15 @@ final class JobSources {
   private final CompiledJob code;
   private final List<InputSchema> inputs;
 
+  /** Null where no job's output can be read. */
+  private final @Nullable Access cluster;
+
   JobSources(CompiledJob code) {
+    this(code, null);
+  }
+
+  JobSources(CompiledJob code, @Nullable Access cluster) {
+    this.cluster = cluster;
     this.code = code;
     inputs = code.program().inputs();
   }
@@ -58,8 +68,9 @@ final class JobSources {
         if (from != null && !isNew && provider(address) instanceof KafkaSourceProvider) {
           pinned = SourceSchemas.afterExport(pinned, context, from, index);
         }
-        if (isNew && isOfFiles(address) && !addresses.stream().allMatch(this::isOfFiles)) {
-          FilesProvider.requireStatedPace(address, pinned);
+        if (isNew) {
+          new SourceOrder(addresses.stream().map(this::provider).toList())
+              .check(index, address, pinned);
         }
         parts.add(Addresses.member(name, address, pinned));
       } catch (IllegalArgumentException e) {
@@ -67,10 +78,6 @@ final class JobSources {
       }
     }
     return Endpoint.of(parts);
-  }
-
-  private boolean isOfFiles(String address) {
-    return provider(address) instanceof FilesProvider;
   }
 
   /** An export's sources are the first of the new job's, in their order. */
@@ -171,6 +178,14 @@ final class JobSources {
                 .formatted(name.isEmpty() ? "without a name" : "'" + name + "'", flags(names)));
       }
     }
+    Export.Connectors exported = submission.from() == null ? null : submission.from().connectors();
+    for (int i = 0;
+        exported != null && i < Math.min(names.size(), exported.sources().size());
+        i++) {
+      if (exported.sources().get(i).scheme().equals(SeedProvider.SCHEME)) {
+        given.putIfAbsent(names.get(i), SeedProvider.SPENT);
+      }
+    }
     List<String> missing = names.stream().filter(name -> !given.containsKey(name)).toList();
     if (!missing.isEmpty()) {
       throw new IllegalArgumentException(
@@ -197,7 +212,11 @@ final class JobSources {
   }
 
   private SourceProvider provider(String address) {
-    return Providers.source(code.providers(SourceProvider.class), address);
+    SourceProvider provider = Providers.source(code.providers(SourceProvider.class), address);
+    if (provider instanceof JobOutputProvider && cluster != null) {
+      return JobOutputProvider.on(cluster);
+    }
+    return provider instanceof SeedProvider ? new SeedProvider(this::provider) : provider;
   }
 
   private static String flags(List<String> names) {

@@ -17,7 +17,7 @@ public final class LentProgram {
   }
 
   public JobLoader.Pinned pin(long jobId, Submission submission) throws IOException {
-    return Loader.pin(code, jobId, submission);
+    return Loader.pin(code, jobId, submission, null);
   }
 
   /**

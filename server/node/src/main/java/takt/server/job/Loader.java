@@ -30,6 +30,7 @@ import takt.engine.job.Submission;
 import takt.kafka.KafkaAddress;
 import takt.kafka.sink.KafkaSinkProvider;
 import takt.parquet.write.ParquetSinkProvider;
+import takt.platform.Access;
 import takt.runtime.input.PartitionSet;
 import takt.s3.S3Address;
 
@@ -44,9 +45,16 @@ public final class Loader implements JobLoader {
 
   private final Path scratch;
   private final Rehearser rehearser;
+  private final @Nullable Access cluster;
 
   /** The scratch folder holds each jar while it is loaded. */
   public Loader(Path scratch, Rehearser rehearser) {
+    this(scratch, rehearser, null);
+  }
+
+  /** With the cluster on which jobs may read other jobs' output. */
+  public Loader(Path scratch, Rehearser rehearser, @Nullable Access cluster) {
+    this.cluster = cluster;
     this.scratch = scratch;
     this.rehearser = rehearser;
   }
@@ -68,7 +76,7 @@ public final class Loader implements JobLoader {
             Code.untried(submission.code(), submission.options(), 0).with(semantics),
             submission.jar(),
             scratch)) {
-      return pin(code, jobId, submission);
+      return pin(code, jobId, submission, cluster);
     }
   }
 
@@ -115,7 +123,8 @@ public final class Loader implements JobLoader {
     return S3Address.parse(address).open();
   }
 
-  static Pinned pin(CompiledJob code, long jobId, Submission submission) throws IOException {
+  static Pinned pin(CompiledJob code, long jobId, Submission submission, @Nullable Access cluster)
+      throws IOException {
     Export from = submission.from();
     if (from != null) {
       Optional<String> refusal =
@@ -125,7 +134,7 @@ public final class Loader implements JobLoader {
         throw new IllegalArgumentException(refusal.get());
       }
     }
-    JobSources sources = new JobSources(code);
+    JobSources sources = new JobSources(code, cluster);
     Endpoint source = sources.pin(jobId, submission);
     Moved moved = from == null ? null : Mirrors.find(from, source, sources.addresses(submission));
     return new JobSinks(code).pin(jobId, submission, source, moved);
@@ -135,7 +144,7 @@ public final class Loader implements JobLoader {
   public OpenJob load(JobSpec spec, byte[] jar) throws IOException {
     CompiledJob code = open(spec, jar);
     try {
-      return new OpenJob(code, spec, new JobSources(code).open(spec), rehearser, code);
+      return new OpenJob(code, spec, new JobSources(code, cluster).open(spec), rehearser, code);
     } catch (IOException | RuntimeException | Error e) {
       code.close();
       throw e;
@@ -152,7 +161,7 @@ public final class Loader implements JobLoader {
       throws IOException {
     try (CompiledJob code = open(job.spec(), jar)) {
       return new Pinned(
-          new JobSources(code).repin(job.spec(), sources),
+          new JobSources(code, cluster).repin(job.spec(), sources),
           new JobSinks(code).repin(job, sinks, standings));
     }
   }

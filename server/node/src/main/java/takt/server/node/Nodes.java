@@ -91,7 +91,7 @@ public final class Nodes {
     private Loader loader(Loader.Rehearser rehearser) {
       Path scratch = dir.resolve("scratch");
       FileUtils.deleteQuietly(scratch.toFile()); // The jars of the process before.
-      return new Loader(scratch, rehearser);
+      return new Loader(scratch, rehearser, access);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
@@ -22,6 +23,7 @@ import takt.engine.job.LoadedJob;
 import takt.engine.log.Head;
 import takt.engine.log.Manifest;
 import takt.engine.recompute.Rerun;
+import takt.runtime.LocalRun;
 import takt.server.job.Loader;
 
 /**
@@ -101,7 +103,22 @@ public final class OfflineReplay {
    * @throws TaktException if one comes out differently, naming the cause
    */
   public void run(Path scratch, Listener listener, LongConsumer progress) throws IOException {
-    Loader loader = new Loader(scratch);
+    var unused = run(scratch, listener, progress, rerun -> true);
+  }
+
+  /** Like {@link #run}, for the state after the range's last batch. */
+  LocalRun.Checkpoint stateAtEnd(Path scratch) throws IOException {
+    return run(
+        scratch,
+        (batch, records, digest, revision, rows) -> {},
+        batch -> {},
+        rerun -> rerun.stateAfter(zero + toBatch));
+  }
+
+  private <T> T run(
+      Path scratch, Listener listener, LongConsumer progress, Function<Rerun, T> atEnd)
+      throws IOException {
+    Loader loader = new Loader(scratch, Loader.Rehearser.NONE, history.access());
     Rerun.Revisions revisions =
         revision -> {
           Code code = history.code(revision).orElse(null);
@@ -125,9 +142,9 @@ public final class OfflineReplay {
       for (long next = base + 1; next <= end; ) {
         for (Manifest manifest : history.lineage(next)) {
           if (manifest.batch() > end) {
-            return;
+            break;
           }
-          if (manifest.isSkipped()) {
+          if (manifest.isSkipped() && manifest.lastBatch() <= end) {
             rerun.passOver(manifest);
           }
           byte[] made =
@@ -155,6 +172,7 @@ public final class OfflineReplay {
           }
         }
       }
+      return atEnd.apply(rerun);
     } catch (Rerun.Mismatch e) {
       throw new TaktException(String.valueOf(e.getMessage()), e);
     } catch (InputLostException e) {

@@ -1,0 +1,2 @@
+/** The sources that need the cluster or another source: a job's stored output, and a seed. */
+package takt.server.source;
