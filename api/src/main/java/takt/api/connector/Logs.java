@@ -243,6 +243,18 @@ public interface Logs extends AutoCloseable {
     return CompletableFuture.completedFuture(null);
   }
 
+  /**
+   * Says why writes to a log are slow, for the job's status. Takt asks every few seconds while that
+   * keeps the sink behind. The message and the remedy are as for {@link LogException.Kind#REFUSED}.
+   */
+  default CompletableFuture<LogException> whySlow(int log) {
+    return CompletableFuture.completedFuture(
+        new LogException(
+            LogException.Kind.REFUSED,
+            "the sink, whose writes are slow",
+            "Speed them up, or submit the job with a longer --batch."));
+  }
+
   @Override
   void close();
 }

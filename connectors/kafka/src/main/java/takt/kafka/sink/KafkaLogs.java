@@ -317,6 +317,21 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
   }
 
   @Override
+  public CompletableFuture<LogException> whySlow(int log) {
+    SinkPartition partition = topicOfLog.get(log).partition(log);
+    CompletableFuture<LogException> why = new CompletableFuture<>();
+    return onOwnThread(
+            () ->
+                why.complete(
+                    SlowCopy.among(
+                        pinned.connection(),
+                        partition.topic(),
+                        partition.index(),
+                        ordersAcrossLogs)))
+        .thenCompose(done -> why);
+  }
+
+  @Override
   public void writeAs(int generation) {
     restoredJobs = new SuccessorWatch(pinned, claimant, generation);
   }
@@ -332,23 +347,23 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
     return Marker.decode(listed.value()).whole();
   }
 
-  private interface Claiming {
+  private interface Blocking {
     void run() throws IOException;
   }
 
-  private CompletableFuture<Void> onOwnThread(Claiming claiming) {
-    CompletableFuture<Void> won = new CompletableFuture<>();
-    Runnable claim =
+  private CompletableFuture<Void> onOwnThread(Blocking call) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Runnable task =
         () -> {
           try {
-            claiming.run();
-            won.complete(null);
+            call.run();
+            done.complete(null);
           } catch (IOException | RuntimeException e) {
-            won.completeExceptionally(e);
+            done.completeExceptionally(e);
           }
         };
-    KafkaConnection.daemon("kafka-claim-" + jobName, claim).start();
-    return won;
+    KafkaConnection.daemon("kafka-call-" + jobName, task).start();
+    return done;
   }
 
   @Override

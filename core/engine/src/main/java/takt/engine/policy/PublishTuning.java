@@ -184,6 +184,9 @@ public final class PublishTuning {
   /** After so many it is made again. That is long, since the work on a batch is then lost. */
   public static final int HUNG_CALL_LOOKS = 20;
 
+  /** While slow writes keep a sink behind, it is asked this often why. */
+  public static final long SLOW_WRITES_LOOK_MS = 10_000;
+
   /** Idle logs that need no order with the others go ahead once those have stood this long. */
   public static final long STALLED_MS = 1_000;
 

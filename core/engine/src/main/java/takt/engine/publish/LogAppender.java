@@ -48,6 +48,9 @@ final class LogAppender {
     /** When the request was made that confirmed the tip. */
     long confirmedAtMs;
 
+    /** How long its last write took. */
+    long writeMs;
+
     long afterLosses;
     boolean wasLookedAt;
     boolean confirmed;
@@ -168,6 +171,15 @@ final class LogAppender {
   /** Like {@link #has}, for these ends by log. */
   boolean hasAll(Map<Integer, Long> ends) {
     return ends.entrySet().stream().allMatch(end -> has(end.getKey(), end.getValue()));
+  }
+
+  /** A log of rows whose last write took longer than this, or -1. */
+  int slowerThan(long limitMs) {
+    return links.values().stream()
+        .filter(link -> link.log < openLogs.logCount - 1 && link.writeMs > limitMs)
+        .mapToInt(link -> link.log)
+        .findFirst()
+        .orElse(-1);
   }
 
   List<End> tips() {
@@ -346,6 +358,7 @@ final class LogAppender {
     boolean sound = wrote || !link.refused || tip.entries() > link.tail.tip().entries();
     link.tail.endsAt(tip);
     link.confirmedAtMs = askedAtMs;
+    link.writeMs = wrote ? scope.millis() - askedAtMs : link.writeMs;
     link.confirmed = true;
     link.busy = false;
     link.tail.dropDurable(notice.of(link.log));

@@ -19,6 +19,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.ArchiveTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.PublishTuning;
+import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.SinkMilestone;
 import takt.engine.publish.AppendProgress.Mark;
 import takt.engine.worker.host.LogFollowers.Host;
@@ -72,6 +73,8 @@ final class LogsPublisher {
 
   private final Scope scope;
   private final Owner owner;
+  private final JobRecord job;
+  private final ClusterClock clock;
   private final PublisherSlot slot;
   private final OpenLogs openLogs;
   private final ProgressStore store;
@@ -80,6 +83,7 @@ final class LogsPublisher {
   private final LogAppender appender;
   private final ReleasePoint point;
   private final Bypasses bypasses;
+  private final SlowWrites slowWrites;
   private final PublisherPeers peers;
   private final AppendProgress from;
   private final FirstWriteClaim firstWrite;
@@ -116,6 +120,8 @@ final class LogsPublisher {
       Owner owner) {
     this.firstWrite = firstWrite;
     this.owner = owner;
+    this.job = job;
+    clock = host.clock();
     this.slot = slot;
     this.from = from;
     mostUnlisted =
@@ -148,6 +154,7 @@ final class LogsPublisher {
             this::shrank);
     point = new ReleasePoint(appender, mark);
     bypasses = new Bypasses(host, context, job, owner::stage, appender);
+    slowWrites = new SlowWrites(scope, host.reasons(), job, openLogs);
     finishedAtMs = scope.millis();
     peers =
         new PublisherPeers(
@@ -224,6 +231,7 @@ final class LogsPublisher {
   /** Frees what outlasts its scope. */
   void close() {
     bypasses.close();
+    slowWrites.close();
   }
 
   private long latestAttempt(CommittedBatches log) {
@@ -370,6 +378,7 @@ final class LogsPublisher {
           steps.lacksRoomFor(released.size())
               && scope.millis() - finishedAtMs >= PublishTuning.STALLED_MS);
     }
+    slowWrites.review(isBehind(), scope.millis() - finishedAtMs, appender);
     for (int share : awaitedFor(Intervals.QUICK_LOOK_MS)) {
       peers.ask(share);
     }
@@ -377,6 +386,12 @@ final class LogsPublisher {
     if (missing != null) {
       owner.lacks(missing);
     }
+  }
+
+  private boolean isBehind() {
+    return job.hasSchedule()
+        && released.size() > 1
+        && clock.millis() - job.closesAtMs(mark.nextBatch()) >= PublishTuning.SINK_STILL_MS / 2;
   }
 
   private void storeProgress() {

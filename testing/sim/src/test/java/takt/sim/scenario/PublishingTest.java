@@ -64,6 +64,23 @@ class PublishingTest {
     run.finish();
   }
 
+  @ParameterizedTest
+  @EnumSource(
+      value = Settings.Twin.class,
+      names = {"ON", "OFF"})
+  void theStatusSaysThatSlowWritesKeepTheSinkBehind(Settings.Twin twin) {
+    run = Runs.paced(trial, new Fraud(500), Traffic.steady(6, 300, 10), SETTINGS.withTwin(twin));
+    sink = Sinks.add(trial, run.owner(), new SimSink.Layout(2, true, 1_000, 2, 1 << 20));
+    sink.setAppendTime(250);
+    run.until(150);
+    assertThat(Runs.clusterView(trial).jobs().get(0).waitingFor()).contains("writes are slow");
+
+    sink.setAppendTime(0);
+    run.until(220);
+    assertThat(Runs.clusterView(trial).jobs().get(0).waitingFor()).isEmpty();
+    run.finish();
+  }
+
   @Test
   void aJobFailsAtOnceIfItsSinkHasTooManyLogs() {
     submit(15_000, 150);

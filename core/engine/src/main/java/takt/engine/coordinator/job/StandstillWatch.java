@@ -121,7 +121,15 @@ final class StandstillWatch {
       // Whatever the workers then wait for follows from it.
       return seen(held.cause().get(), stillSinceMs(record));
     }
-    return given != null && (seen != null || !hasTwin) ? given : seen;
+    return given != null && (seen != null || !hasTwin || isSinkBehind(record)) ? given : seen;
+  }
+
+  /** Twins share the sink, so neither makes up for its pace. */
+  private boolean isSinkBehind(JobRecord record) {
+    long dueMs =
+        PublishTuning.SINK_STILL_MS + term.context().loader().gatheringMs(record.spec().sink());
+    return published != Long.MIN_VALUE
+        && (committed - published - 1) * record.spec().settings().intervalMs() >= dueMs;
   }
 
   private @Nullable Finding watch(JobRecord record) {
