@@ -7,7 +7,10 @@
 **Fix.** Under V6 the readers take exactly the three words that Takt writes. To refuse to write them instead would have broken jobs that only publish.
 A seeded round trip then found more of the kind: null elements of lists and maps, decimals whose plain form is long, and text with a no-break space or a byte order mark at its edge, which CSV now quotes.
 
-**Left.** A CSV row of only nulls is a blank line. A decimal such as `1E+5000` is rejected by name.
+**A row of only nulls** is `,,`, which spreadsheets also write for a blank line. To read it always would add records to their files, and to refuse it in `takt read` would break programs that print such rows.
+So the job's record decides: if it needs a value, the row is no record. Otherwise the job fails there until `empty_rows` says which is meant. The pin keeps the answer, so that an upgrade cannot renumber the rows (`TwoReadingsTest`).
+
+**Left.** A decimal such as `1E+5000` is rejected by name.
 
 **Test.** `RoundTripTest`.
 

@@ -21,7 +21,11 @@ no longer excuses the rows before it. Delimiters inside quotes that close on the
 **The cost.** Each record is searched once more for a line end, which was not timed. In a file of one or two columns, ordinary text with commas often looks like rows, and needs `rows_in_cells=true`.
 The random cells of `recordsAreTheSameWhereverCutsAndBuffersEnd` did so at once.
 
-**Left.** Two stray quotes in adjacent rows of which one is also cut short look like a cell of two lines, and are read so. Nothing in the bytes says otherwise.
-And in a file with decimal commas, `12.000` is read as 12.0. Not yet tried: refusing a file in whose first rows a number has a decimal comma.
+**Rows that are cut short** are too narrow for that count. But they still begin as rows do, so a record is also doubtful if most of its later lines begin with a cell of the first line's form:
+it has a digit, the same punctuation, and letters only if that has (`LineStarts`). To doubt every cell of several lines would be complete, but refuses each file with a postal address.
+If the rows begin with plain words, the bytes are those of a sound file, and are read so.
 
-**Tests.** `FilesTest`. Seven tests whose files relied on the guess now declare the option, and expect the same rows.
+**Decimal commas.** `1.250,5` was rejected, while `12.000` beside it was read as 12.0. A submit or request is now refused if its numbers have both forms, and none that shows a decimal point (`DecimalMarks`).
+To refuse at any comma would turn one slip among whole amounts from a reject into a refusal. The search stops at the first sure point, which most files have in their first row, and skips jobs without fractions.
+
+**Tests.** `FilesTest`, `TwoReadingsTest`, `BodiesTest`. Seven tests whose files relied on the guess now declare the option, and expect the same rows.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import takt.api.connector.InputLostException;
 import takt.api.connector.Semantics;
+import takt.connectors.files.CsvRules.EmptyRows;
 import takt.connectors.format.CsvSplitter;
 import takt.connectors.format.DecodeException;
 
@@ -21,16 +22,20 @@ public final class CsvText {
   private int rowStart;
 
   /**
+   * @param emptyRowsMayBeRecords whether a row without any value is refused, and not skipped
    * @param beforeSplit gets each row before its cells are made, and may throw
    */
-  public CsvText(byte[] text, char delimiter, Consumer<byte[]> beforeSplit) throws IOException {
+  public CsvText(
+      byte[] text, char delimiter, boolean emptyRowsMayBeRecords, Consumer<byte[]> beforeSplit)
+      throws IOException {
     this.beforeSplit = beforeSplit;
     this.text = text;
-    scanner = scan(text, delimiter);
+    scanner = scan(text, delimiter, emptyRowsMayBeRecords ? EmptyRows.READ : EmptyRows.SKIP);
     splitter = new CsvSplitter(delimiter);
   }
 
-  private static RecordScanner scan(byte[] text, char delimiter) throws IOException {
+  private static RecordScanner scan(byte[] text, char delimiter, EmptyRows emptyRows)
+      throws IOException {
     var scanner =
         new RecordScanner(
             "the text",
@@ -38,7 +43,7 @@ public final class CsvText {
             0,
             FileLayout.separatedBy(delimiter),
             Semantics.LATEST,
-            CsvRules.DEFAULT,
+            CsvRules.DEFAULT.with(emptyRows),
             RecordScanner.Buffer.forAllOf(text.length));
     scanner.skipByteOrderMark();
     return scanner;
@@ -51,10 +56,14 @@ public final class CsvText {
    *     after a byte order mark
    */
   public List<CsvSplitter.Cell> next() throws IOException {
-    if (!scanner.hasNext()) {
+    if (!(header.length == 0 ? scanner.hasValue() : scanner.hasNext())) {
       return List.of();
     }
     rowStart = (int) scanner.position();
+    if (!scanner.hasValue() || scanner.position() > rowStart) {
+      throw new DecodeException(
+          "a row without any value, which may be a record or a blank line; remove it, or send such records as JSON");
+    }
     byte[] row;
     try {
       row = scanner.nextCopy();

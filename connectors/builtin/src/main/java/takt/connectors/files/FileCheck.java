@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.Decoder;
 import takt.api.connector.RecordSink;
 import takt.api.connector.SourceContext;
+import takt.connectors.format.DecimalMarks;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Delimiters;
 
@@ -40,6 +41,7 @@ final class FileCheck implements RecordSink {
    *
    * @param anyDelimiter whether the header decides what separates CSV columns
    * @param unpack whether a compressed file is checked to its end
+   * @param marks of the files before this one, to which its own are added
    * @throws IllegalArgumentException with the cause, if there is none
    */
   static PinnedFile check(
@@ -48,6 +50,7 @@ final class FileCheck implements RecordSink {
       @Nullable CsvRules rules,
       boolean anyDelimiter,
       boolean unpack,
+      DecimalMarks marks,
       SourceContext job)
       throws IOException {
     FileGuard guard = FileGuard.trusting(folder.resolve(file.name()), file);
@@ -67,6 +70,13 @@ final class FileCheck implements RecordSink {
           requireOneReading(candidate, decoder, byHabit.decoder(job.recordType()), rules);
         }
         new FileCheck(decoder).tryRecords(candidate, firstLine);
+        if (rules != null) {
+          marks.add(candidate.decimalMarks());
+        }
+        if (marks.doubt() != null) {
+          throw new IllegalArgumentException(
+              input.path() + " or a file before it " + marks.doubt());
+        }
         return file.as(layout);
       } catch (DecodeException e) {
         String cause = "has a bad header: " + e.getMessage() + ". The first line must name the";

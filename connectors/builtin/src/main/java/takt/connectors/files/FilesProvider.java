@@ -18,12 +18,22 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
 import takt.connectors.PathAddress;
 import takt.connectors.Pins;
+import takt.connectors.files.CsvRules.EmptyRows;
+import takt.connectors.format.DecimalMarks;
 import takt.connectors.format.DecodeException;
+import takt.connectors.format.InputField;
 
 /** Serves {@code files:DIR?OPTIONS}. The list of files is fixed at submit. */
 public final class FilesProvider implements SourceProvider {
   private static final List<String> OPTIONS =
-      List.of("records", "delimiter", "include", "format", "spare_cells", "rows_in_cells");
+      List.of(
+          "records",
+          "delimiter",
+          "include",
+          "format",
+          "spare_cells",
+          "rows_in_cells",
+          "empty_rows");
   private static final int USUAL_RECORDS_PER_BATCH = 10_000;
   private static final int MAX_RECORDS_PER_BATCH = 10_000_000;
 
@@ -43,7 +53,7 @@ public final class FilesProvider implements SourceProvider {
     char delimiter = delimiter(options.getOrDefault("delimiter", ","));
     boolean anyDelimiter = !options.containsKey("delimiter");
     FileLayout unnamed = format(options.get("format"));
-    CsvRules rules = rules(options, context.semantics());
+    CsvRules rules = rules(options, context);
     Path path = parsed.path();
     if (!Files.exists(path)) {
       throw new IllegalArgumentException("there is no folder at " + path);
@@ -56,6 +66,7 @@ public final class FilesProvider implements SourceProvider {
             : Listing.of(folder, options.get("include"), unnamed != null);
     List<PinnedFile> files = new ArrayList<>();
     long packedBytes = 0;
+    DecimalMarks marks = new DecimalMarks();
     for (String name : names) {
       FileLayout usual = FileLayout.usualFor(name);
       FileLayout layout = usual != null ? usual : unnamed;
@@ -70,7 +81,13 @@ public final class FilesProvider implements SourceProvider {
       try {
         files.add(
             FileCheck.check(
-                folder, file, rules, anyDelimiter, packedBytes <= MAX_UNPACKED_BYTES, context));
+                folder,
+                file,
+                rules,
+                anyDelimiter,
+                packedBytes <= MAX_UNPACKED_BYTES,
+                marks,
+                context));
       } catch (InputLostException e) {
         throw new IllegalArgumentException(e.getMessage(), e);
       }
@@ -170,7 +187,7 @@ public final class FilesProvider implements SourceProvider {
   }
 
   /** Null while some node may be of a release that cannot read them. */
-  private static @Nullable CsvRules rules(Map<String, String> options, Semantics semantics) {
+  private static @Nullable CsvRules rules(Map<String, String> options, SourceContext job) {
     String spare = options.getOrDefault("spare_cells", "0");
     String rows = options.getOrDefault("rows_in_cells", "false");
     if (!spare.matches("[0-9]{1,3}")) {
@@ -181,9 +198,25 @@ public final class FilesProvider implements SourceProvider {
       throw new IllegalArgumentException(
           "rows_in_cells is '" + rows + "', but must be true or false");
     }
-    return semantics.atLeastV6()
-        ? new CsvRules(Integer.parseInt(spare), Boolean.parseBoolean(rows))
+    EmptyRows emptyRows = emptyRows(options.get("empty_rows"), job);
+    return job.semantics().atLeastV6()
+        ? new CsvRules(Integer.parseInt(spare), Boolean.parseBoolean(rows), emptyRows)
         : null;
+  }
+
+  private static EmptyRows emptyRows(@Nullable String text, SourceContext job) {
+    if (text == null) {
+      boolean areNoRecords =
+          InputField.ofTextFormats(job).stream().anyMatch(InputField::needsValue);
+      return areNoRecords ? EmptyRows.SKIP : EmptyRows.REFUSE;
+    }
+    return switch (text) {
+      case "skip" -> EmptyRows.SKIP;
+      case "read" -> EmptyRows.READ;
+      default ->
+          throw new IllegalArgumentException(
+              "empty_rows is '" + text + "', but must be read or skip");
+    };
   }
 
   private static int records(String text) {

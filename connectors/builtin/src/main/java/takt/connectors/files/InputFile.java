@@ -16,6 +16,7 @@ import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
 import takt.api.connector.SourceContext;
 import takt.connectors.format.CsvDecoder;
+import takt.connectors.format.DecimalMarks;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Format;
 
@@ -26,6 +27,7 @@ import takt.connectors.format.Format;
 final class InputFile {
   private static final int SHORT_RECORD_BYTES = 32;
   private static final int SHORT_COMPRESSED_RECORD_BYTES = 4;
+  private static final int ROWS_FOR_MARKS = 100_000;
 
   private final Path path;
   private final PinnedFile pinned;
@@ -87,7 +89,7 @@ final class InputFile {
     };
   }
 
-  private <T> Decoder<T> csvDecoder(Class<T> type, byte[] header) throws IOException {
+  private <T> CsvDecoder<T> csvDecoder(Class<T> type, byte[] header) throws IOException {
     if (rules != null) {
       return CsvDecoder.withHeader(type, job, header, layout().delimiter(), rules.spareCells());
     }
@@ -99,12 +101,30 @@ final class InputFile {
     }
   }
 
+  /** How its first rows write decimals; all its rows, if those have decimal commas. */
+  DecimalMarks decimalMarks() throws IOException {
+    DecimalMarks marks = new DecimalMarks();
+    byte[] header =
+        layout().isCsv() && CsvDecoder.readsFractions(job) ? firstRecord() : new byte[0];
+    if (header.length > 0) {
+      CsvDecoder<?> decoder = csvDecoder(job.recordType(), header);
+      try (RecordScanner rows = records(0, RecordScanner.Buffer.small())) {
+        for (long seen = 0;
+            (seen < ROWS_FOR_MARKS || marks.hasCommas()) && !marks.hasPoints() && rows.hasNext();
+            seen++) {
+          decoder.showNumbers(rows.nextCopy(), marks);
+        }
+      }
+    }
+    return marks;
+  }
+
   /** The header or the first line of JSON, or no bytes if the file is blank. */
   byte[] firstRecord() throws IOException {
     Map<String, Object> stamp = guard.requireUnchanged();
     try (RecordScanner scanner = scanner(0, RecordScanner.Buffer.small())) {
       scanner.skipByteOrderMark();
-      byte[] first = scanner.nextCopy();
+      byte[] first = scanner.nextHeader();
       requireStill(stamp);
       return first;
     }
@@ -132,7 +152,7 @@ final class InputFile {
       if (mark == 0) {
         scanner.skipByteOrderMark();
         if (layout().isCsv()) {
-          scanner.nextCopy();
+          scanner.nextHeader();
         }
       }
       return scanner;

@@ -15,8 +15,8 @@ final class LongCsvRecord {
   static final long BROKEN = -1;
 
   /**
-   * Most of the record's lines are as wide as the file's rows. So it may as well be rows between
-   * two stray quotes.
+   * Most of the record's lines are as wide as the file's rows, or begin alike. So it may as well be
+   * rows between two stray quotes.
    */
   static final long DOUBTFUL = -2;
 
@@ -51,7 +51,9 @@ final class LongCsvRecord {
     long cellAtQuote = -1;
     boolean hasLines = false;
     boolean quoteBeginsLine = false;
+    LineStarts starts = new LineStarts(delimiter);
     for (int next = in.read(), last = 0; next >= 0; last = next, next = in.read(), length++) {
+      starts.add(next);
       if (next == delimiter) {
         cell++;
       } else if (next > ' ' && next != '"') {
@@ -89,7 +91,7 @@ final class LongCsvRecord {
     boolean endsLikeARow = cell + 1 >= named && lastFilled <= header.size();
     boolean mayBeRows =
         judgesAllLines
-            ? hasLines && rowsAhead + (endsLikeARow ? 1 : -1) > 0
+            ? hasLines && (rowsAhead + (endsLikeARow ? 1 : -1) > 0 || starts.areMostlyAlike())
             : rowsAhead > 1 && (endsLikeARow || !quoteBeginsLine);
     return place == Place.IN_QUOTES ? BROKEN : named > 0 && mayBeRows ? DOUBTFUL : length;
   }

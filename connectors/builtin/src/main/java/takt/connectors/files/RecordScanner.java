@@ -11,13 +11,14 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
+import takt.connectors.files.CsvRules.EmptyRows;
 import takt.connectors.format.ByteOrderMark;
 import takt.connectors.format.CsvSplitter;
 import takt.connectors.format.DecodeException;
 
 /**
  * Finds the records in a file's bytes, without decoding them, so that a bad record spoils no other.
- * It skips a byte order mark and blank lines, to which CSV rows without any value count. A line
+ * It skips a byte order mark and blank lines, to which CSV rows without any value may count. A line
  * ends with LF, CR or both.
  */
 final class RecordScanner implements Closeable {
@@ -64,7 +65,7 @@ final class RecordScanner implements Closeable {
   private final boolean measuresLongRecords;
   private final boolean csv;
   private final char delimiter;
-  private final boolean skipsEmptyRows;
+  private final boolean knowsEmptyRows;
   private final @Nullable CsvRules rules;
   private final Buffer buffer;
   private @Nullable List<String> columnNames;
@@ -93,7 +94,7 @@ final class RecordScanner implements Closeable {
     this.base = position;
     this.csv = layout.isCsv();
     this.delimiter = layout.delimiter();
-    this.skipsEmptyRows = csv && semantics != Semantics.V1;
+    this.knowsEmptyRows = csv && semantics != Semantics.V1;
     this.buffer = buffer;
   }
 
@@ -119,22 +120,50 @@ final class RecordScanner implements Closeable {
 
   /** Moves past blank lines, and tells whether a record follows. */
   boolean hasNext() throws IOException {
+    return hasNext(rules == null ? EmptyRows.SKIP : rules.emptyRows());
+  }
+
+  /** The same, but it moves past rows without any value in any case. */
+  boolean hasValue() throws IOException {
+    return hasNext(EmptyRows.SKIP);
+  }
+
+  private boolean hasNext(EmptyRows emptyRows) throws IOException {
+    boolean hasCells = false;
     for (int blanks = 0; blanks <= buffer.maxRecordBytes; ) {
-      if (start + blanks == limit && !fill()) {
-        start = limit;
-        return false;
-      }
-      byte next = buffer.bytes[start + blanks];
+      boolean ended = start + blanks == limit && !fill();
+      byte next = ended ? (byte) '\n' : buffer.bytes[start + blanks];
       if (RecordEnds.isLineEnd(next)) {
+        if (hasCells && emptyRows != EmptyRows.SKIP) {
+          return isRecord(emptyRows);
+        }
+        if (ended) {
+          start = limit;
+          return false;
+        }
         start += blanks + 1;
         blanks = 0;
-      } else if (next == ' ' || next == '\t' || (skipsEmptyRows && next == delimiter)) {
+        hasCells = false;
+      } else if (knowsEmptyRows && next == delimiter) {
+        hasCells = true;
         blanks++;
-      } else if (next == '"' && skipsEmptyRows && isEmptyCellOfSeveral(blanks)) {
+      } else if (next == ' ' || next == '\t') {
+        blanks++;
+      } else if (next == '"' && knowsEmptyRows && isEmptyCellOfSeveral(blanks)) {
         blanks += 2;
       } else {
         break;
       }
+    }
+    return true;
+  }
+
+  private boolean isRecord(EmptyRows emptyRows) throws InputLostException {
+    if (emptyRows == EmptyRows.REFUSE) {
+      throw new InputLostException(
+          ("%s has a row without any value at byte %d, and the job's record needs none."
+                  + " Add empty_rows=read to the address if such rows are records, or empty_rows=skip if they are blank lines. Then submit the file again")
+              .formatted(name, position()));
     }
     return true;
   }
@@ -228,6 +257,11 @@ final class RecordScanner implements Closeable {
 
   private boolean isFull() {
     return limit - start > buffer.maxRecordBytes;
+  }
+
+  /** The first record that has a value, or an empty array if there is none. */
+  byte[] nextHeader() throws IOException {
+    return hasValue() ? nextCopy() : new byte[0];
   }
 
   /** The next record, or an empty array if there is none. */

@@ -122,6 +122,27 @@ public final class CsvDecoder<T> implements Decoder<T> {
         type, shape, delimiter, columns, FieldNames.namedWidth(names), width, columnOf);
   }
 
+  /** Whether a field of the job's records can hold a fraction. */
+  public static boolean readsFractions(SourceContext job) {
+    RecordShape shape = new RecordShape(job.recordType(), job.optionalFields(), job.semantics());
+    return IntStream.range(0, shape.size()).anyMatch(field -> isFraction(shape, field));
+  }
+
+  private static boolean isFraction(RecordShape shape, int field) {
+    return shape.field(field).type() instanceof Scalar scalar
+        && scalar.isNumber()
+        && !scalar.isWhole();
+  }
+
+  /** Shows the numbers of a row to the marks. */
+  public void showNumbers(byte[] row, DecimalMarks marks) throws IOException {
+    try {
+      marks.see(cells.cellsOf(row), columnOf, field -> isFraction(shape, field));
+    } catch (DecodeException expected) {
+      // It is rejected when it is read.
+    }
+  }
+
   @Override
   public T decode(byte[] bytes, int start, int length) throws IOException {
     int mark = shape.semantics().atLeastV5() ? ByteOrderMark.lengthAt(bytes, start, length) : 0;

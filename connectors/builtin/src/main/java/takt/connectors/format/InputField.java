@@ -39,6 +39,11 @@ public record InputField(
     return Boolean.TRUE.equals(required);
   }
 
+  /** Whether an empty CSV cell is surely no value of it. */
+  public boolean needsValue() {
+    return mustBePresent() && (!text || choice);
+  }
+
   public boolean mayBeAbsent() {
     return Boolean.FALSE.equals(required);
   }

@@ -38,7 +38,6 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
 import takt.connectors.SourceReading;
 import takt.testsupport.Fuzzer;
-import takt.testsupport.KnownBug;
 
 class FilesTest {
   record Sale(long saleId, String item, byte label) {}
@@ -574,10 +573,15 @@ class FilesTest {
     assertThat(records(open(""))).singleElement().asString().startsWith("0 0 0 1/t");
   }
 
-  @Test
-  @KnownBug(id = "R4-T41", failsWith = "Expecting code to raise a throwable")
-  void twoStrayQuotesAreNoticedAlsoIfARowIsCutShort() throws IOException {
-    write("a.csv", "sale_id,item,note\n1,tea,\"cut off\n3,screen 27\"\n");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,tea,\"cut off\n3,screen 27\"",
+        "1,\"cut off\n3,screen,27\"",
+        "tx-1a,\"cut off\r\ntx-2b,screen 27\""
+      })
+  void twoStrayQuotesAreNoticedAlsoIfARowIsCutShort(String rows) throws IOException {
+    write("a.csv", "sale_id,item,note\n" + rows + "\n");
     assertThatThrownBy(() -> records(open(""))).hasMessageContaining("stray");
   }
 
@@ -628,7 +632,8 @@ class FilesTest {
         Files.readString(Path.of("src/test/resources/files-v3.json"))
             .replace("/data", folder.toString());
 
-    assertThat(FilesPin.read(pinned).rules()).isEqualTo(new CsvRules(1, true));
+    assertThat(FilesPin.read(pinned).rules())
+        .isEqualTo(new CsvRules(1, true, CsvRules.EmptyRows.SKIP));
     assertThat(records(new FilesProvider().open(pinned, CONTEXT)))
         .containsExactly("0 0 0 1/tea", "1 0 1 2/jam");
   }

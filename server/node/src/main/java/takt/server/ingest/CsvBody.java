@@ -26,6 +26,7 @@ import takt.client.Room;
 import takt.connectors.files.CsvText;
 import takt.connectors.format.CsvSplitter.Cell;
 import takt.connectors.format.CsvWidth;
+import takt.connectors.format.DecimalMarks;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.Delimiters;
 import takt.connectors.format.FieldNames;
@@ -72,7 +73,7 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
   /** The body's first records, up to a limit. */
   List<byte[]> records(byte[] body, int limit) {
     try (Room.Part ofRow = room.part()) {
-      CsvText text = textOf(body, delimiter(body, ofRow), ofRow);
+      CsvText text = textOf(body, delimiter(body, ofRow), needsNoValue(), ofRow);
       try {
         return records(text, limit);
       } catch (DecodeException e) {
@@ -87,7 +88,7 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
   static int rows(byte[] body, Room room) {
     try (Room.Part own = room.part()) {
       own.reserve(Bodies.COPIES_OF_TEXT * body.length);
-      CsvText text = textOf(body, delimiters(body).get(0), own.part());
+      CsvText text = textOf(body, delimiters(body).get(0), false, own.part());
       int rows = 0;
       while (!text.next().isEmpty()) {
         rows++;
@@ -98,10 +99,17 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
     }
   }
 
-  private static CsvText textOf(byte[] body, char delimiter, Room.Part ofRow) throws IOException {
+  private boolean needsNoValue() {
+    return fields.stream().noneMatch(InputField::needsValue);
+  }
+
+  private static CsvText textOf(
+      byte[] body, char delimiter, boolean emptyRowsMayBeRecords, Room.Part ofRow)
+      throws IOException {
     return new CsvText(
         body,
         delimiter,
+        emptyRowsMayBeRecords,
         row -> {
           int cells = 1;
           for (byte each : row) {
@@ -142,6 +150,7 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
     CsvWidth width =
         CsvWidth.declared(header.size(), fields, i -> !fields.get(i).mustBePresent(), columns, 0);
     long sizeBytes = 0;
+    DecimalMarks marks = new DecimalMarks();
     while (records.size() < limit) {
       List<Cell> row = text.next();
       if (row.isEmpty()) {
@@ -149,6 +158,7 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
       }
       requireWhole(row, header, width, text);
       List<@Nullable String> values = values(row, columns);
+      marks.see(row, columns, field -> !fields.get(field).text());
       // An object with only the other columns' keys would be rejected as one of another kind.
       Set<Integer> kept = resembled;
       if (others.length > 0 && values.stream().allMatch(Objects::isNull)) {
@@ -168,6 +178,10 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
       room.reserve(Bodies.RECORD_BYTES + record.length);
       records.add(record);
     }
+    String doubt = marks.doubt();
+    if (doubt != null) {
+      throw refusal("the CSV " + doubt);
+    }
     return records;
   }
 
@@ -180,7 +194,7 @@ record CsvBody(Format topic, List<InputField> fields, Room room) {
     List<Character> all = delimiters(body);
     for (char each : all) {
       try {
-        new FieldNames(fields).columns(trimmed(textOf(body, each, ofRow).next()));
+        new FieldNames(fields).columns(trimmed(textOf(body, each, false, ofRow).next()));
         return each;
       } catch (DecodeException notThisOne) {
         // The likeliest one's complaint is shown if none fits.

@@ -66,6 +66,20 @@ class BodiesTest {
         .containsExactly(new Remark(null, null));
   }
 
+  @Test
+  void aRowWithoutValuesIsRefusedWhereItCouldBeARecord() {
+    for (String body : List.of("id,text\n1,a\n,\n2,b", ",\nid,text\n,")) {
+      assertThatThrownBy(() -> read(true, Format.JSON, body, fields(Remark.class), Remark.class))
+          .hasMessageContainingAll("line 3", "without any value");
+    }
+  }
+
+  @Test
+  void aPointThatMayGroupThousandsIsRefused() {
+    String body = "shop_name;country;price;paid;items\na;1;12.000;true;[]\nb;1;0,5;true;[]\n";
+    assertThatThrownBy(() -> read(true, Format.JSON, body)).hasMessageContaining("12.000");
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"CSV", "JSON"})
   void csvIsReadAsAFileWouldBe(Format topic) {
