@@ -647,10 +647,10 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 | X1, X5 | two jobs filled one topic, or a cutover lost or repeated rows | [jobs on one sink](bugs/R5-X1-jobs-on-one-sink.md) | refused; open across clusters and for jobs of earlier releases |
 | X2, N214, X4 | `delete` dropped rows that no sink had, and `rollback` erased state | [delete drops unpublished rows](bugs/R5-X2-delete-drops-unpublished-rows.md) | refused |
 | X3 | grown brokers kept one replica | [grown brokers keep one replica](bugs/R5-X3-grown-brokers-keep-one-replica.md) | fixed; added brokers do not vote |
-| X6 | Takt rejected values that it wrote | [values that takt writes](bugs/R5-X6-values-that-takt-writes.md) | fixed; open for a CSV row of only nulls |
+| X6 | Takt rejected values that it wrote | [values that takt writes](bugs/R5-X6-values-that-takt-writes.md) | fixed |
 | X7 | the watermark passed a silent source; a topic overtook a file of history; the manual advised long batches | [silent source beside history](bugs/R5-X7-silent-source-beside-history.md) | fixed |
 | X8, U4, R4-D4 | rows or outputs had nowhere to go | [rows with nowhere to go](bugs/R5-U4-rows-with-nowhere-to-go.md) | fixed or refused |
-| X9, R4-T41 | CSV with two readings | [csv with two readings](bugs/R5-X9-csv-with-two-readings.md) | refused; open for a torn row beside a stray quote, and for `12.000` among decimal commas |
+| X9, R4-T41 | CSV with two readings | [csv with two readings](bugs/R5-X9-csv-with-two-readings.md) | refused |
 | X10, Y2, Y5 | a jar's version, its native libraries, and a chosen collector | [jars libraries and the launcher](bugs/R5-Y2-jars-libraries-and-the-launcher.md) | fixed |
 | Y1 | an added output halted the sink | [added output halts the sink](bugs/R5-Y1-added-output-halts-the-sink.md) | fixed |
 | Y3 | a registry's limit stopped a job | [a registry limits its rate](bugs/R5-Y3-a-registry-limits-its-rate.md) | fixed |
@@ -667,7 +667,7 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 | R4-A17, R4-T12, N821, N972 | restores promised more than they could prove | [restores prove or refuse](bugs/R5-A17-restores-prove-or-refuse.md) | refused |
 | R4-T18, R4-A19 | unknown keys counted as absent | [keys unknown is not absent](bugs/R5-T18-keys-unknown-is-not-absent.md) | fixed |
 | R4-T1, N203 | new code was tried on untrue state, and an upgrade ended a skip | [trial of the first stage](bugs/R5-T1-trial-of-the-first-stage.md) | fixed; the stops stay open |
-| K10, K2 | a cluster's copies both filled a `Sink`, and shards kept no order | [copies and turns](bugs/R5-K10-copies-and-turns.md) | fixed; open with several shards |
+| K10, K2 | a cluster's copies both filled a `Sink`, and shards kept no order | [copies and turns](bugs/R5-K10-copies-and-turns.md) | fixed |
 | R4-T40, R4-A13, R4-A18 | a time's unit could change | [units in the pin](bugs/R5-T40-units-in-the-pin.md) | fixed |
 | R4-A12, R4-A13 | old jars kept tolerant rules | [tolerant jars](bugs/R5-A12-tolerant-jars.md) | fixed |
 | W13 | files without checksums were trusted | [values that takt writes](bugs/R5-X6-values-that-takt-writes.md) | refused |

@@ -21,9 +21,17 @@ On real processes with PostgreSQL, with one shard and with three, one copy faile
 
 **Cost.** A read and a write of the metastore for each claim; not timed. A restored cluster now also fails if its sink has got batches since the backup that the backup had already committed, under a later opening.
 
-**Left.** With several shards, each is won by its own first commit. If the copies win different shards, both fail, but the few batches until then can be from either. That matters only where the copies' batches differ, so not for files or stored cuts.
-The gate that [jobs from an export](K10-a-sink-stores-its-writer.md) have does not help: it must open while shard 0 is ahead, and then opens for both. Two designs would close it, and neither was built.
-An empty commit of shard 0 before any other writes gives sinks a commit without progress, which their contract does not announce. A gate for each attempt adds a claim and a wait to every recovery.
+**Several shards.** Each was won by its own first commit. If the copies won different shards, both failed, but the batches until then could be from either.
+Now **no shard commits beyond what this cluster has committed of shard 0** (`ShardLead`). Only one copy can commit shard 0 past the batches that both have, so the sink holds one history.
+
+| option | why not |
+| --- | --- |
+| The gate that [jobs from an export](K10-a-sink-stores-its-writer.md) have | It is open in the copied metastore too. |
+| A gate for each attempt or opening | An original that runs on has passed it long ago. |
+| Each shard waits for this cluster's commit of the batch before | It needs no commits in series. But the copies may differ in which batches are empty, so every shard must read all others' entries for each batch. |
+
+**Its cost** is for sinks of several shards alone: a batch shows one commit and one write of the metastore later. That was not timed. In a backlog shard 0 takes the following batches that are not its own, so the extra write comes once a turn.
+The first draft could deadlock: after a claim, shard 0 waited for an idle shard that waited for the lead. It now learns from the log which batches had rows. The test is `OwnSinkTest.noShardFollowsACopyOfTheClusterThatHasWonShardZero`.
 
 ## A `LogSink` without `claimFrom`
 

@@ -28,6 +28,7 @@ import takt.base.Metastore;
 import takt.engine.job.JobRecord;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.ShardBound;
+import takt.engine.publish.SinkWon;
 import takt.platform.RealWorld;
 
 @ExtendWith(Shared.class)
@@ -113,6 +114,7 @@ class OwnSinkTest {
 
         public takt.api.connector.ShardWriter claim(int shard) throws java.io.IOException {
           if (new java.io.File(file + ".held").exists()) throw new java.io.IOException("held");
+          if (shard == 0 && new java.io.File(file + ".lost").exists()) throw new java.io.IOException("fenced by the copy");
           var at = of(shard);
           var open = new java.util.TreeSet<Long>();
           return new takt.api.connector.ShardWriter() {
@@ -122,6 +124,7 @@ class OwnSinkTest {
               if (new java.io.File(file + ".threw").createNewFile()) throw new java.io.IOError(new java.io.IOException("passing"));
               if (of(1 - shard).nextBatch() < batch) new java.io.File(file + ".early").createNewFile();
               while (rows.next()) open.add(batch);
+              new java.io.File(file + ".wrote-" + batch).createNewFile();
             }
 
             public void commit(takt.api.connector.ShardProgress to) throws java.io.IOException {
@@ -388,6 +391,30 @@ class OwnSinkTest {
             .toList();
     assertThat(later).startsWith("3 in 1", "4 in 0", "5 in 1", "6 in 0", "7 in 1");
     takt("delete", "--name=switched").ok();
+  }
+
+  /** The copy's commits of shard 0 show in the sink, but this cluster has not made them. */
+  @Test
+  void noShardFollowsACopyOfTheClusterThatHasWonShardZero() throws IOException {
+    Path commits = Files.writeString(folder.resolve("commits"), "0 2 0\n1 1 1\n");
+    Path held = Files.createFile(folder.resolve("commits.held"));
+    Files.createFile(folder.resolve("commits.lost"));
+    submitToShards("second-copy", commits);
+    JobRecord job = Shared.client().catalog().jobOrThrow("second-copy");
+    SinkRoute route = SinkRoute.of(job).get(0);
+    String bound = route.boundPath(job.id(), 1);
+    write(
+        new Metastore.Create(bound, ShardBound.FORMAT.encode(new ShardBound(1))),
+        new Metastore.Create(
+            route.wonPath(job.id()), SinkWon.FORMAT.encode(SinkWon.NEVER.orIn(0))));
+    Files.delete(held);
+    Shared.await("its try at batch 1", () -> boundAt(bound).orElseThrow().nextBatch() > 1);
+    Shared.await("all batches", () -> Shared.client().job("second-copy").committedBatch() >= 7);
+    takt("cancel", "--name=second-copy").ok();
+    takt("delete", "--name=second-copy", "--drop-unpublished").ok();
+
+    assertThat(folder.resolve("commits.wrote-1")).exists();
+    assertThat(Files.readAllLines(commits)).containsExactly("0 2 0", "1 1 1");
   }
 
   private static Optional<ShardBound> boundAt(String path) {

@@ -99,6 +99,11 @@ public record SinkRoute(int index, Endpoint.Member sink, List<OutputSchema> outp
     return MetastorePaths.head(jobId) + "/turns-" + index;
   }
 
+  /** Has how far this cluster has committed shard 0, which the other shards do not pass. */
+  public String leadPath(long jobId) {
+    return MetastorePaths.head(jobId) + "/lead-" + index;
+  }
+
   /** Where its {@code SinkWon} is stored. */
   public String wonPath(long jobId) {
     return MetastorePaths.head(jobId) + "/won-" + index;

@@ -128,7 +128,8 @@ final class ShardPublisher implements RepeatingTask.Work {
               log.disk(),
               LogFiller.memoryBytes(log.job()) / shards,
               batch -> !takesTurns || batch % shards == shard);
-      new ShardPump(reader, order, writer, permit, shard, sink.shards(), this::wholeBefore)
+      ShardLead lead = shards > 1 ? new StoredLead(log, route) : ShardLead.NONE;
+      new ShardPump(reader, order, writer, permit, lead, shard, sink.shards(), this::wholeBefore)
           .run(this::isAwaited, isFirstOfSeveral() ? title::won : () -> {});
     }
     return takesTurns || turnsFrom == Turns.NEVER;

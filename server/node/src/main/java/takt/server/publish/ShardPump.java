@@ -23,6 +23,9 @@ import takt.runtime.OutputSchema;
  * commits before all others have committed every batch with rows that precedes its transaction. So
  * batches show in order if a transaction has only one with rows. A sink's only shard needs no such
  * bound, and lets the batches that are at hand share a transaction.
+ *
+ * <p>No shard commits beyond the {@link ShardLead}. So that this costs a backlog no time, shard 0
+ * also takes the batches at hand that are not its own.
  */
 final class ShardPump {
   private static final Duration LONGEST_TRANSACTION = Duration.ofMillis(250);
@@ -35,6 +38,7 @@ final class ShardPump {
   private final BatchOrder order;
   private final ShardWriter writer;
   private final ShardPermit permit;
+  private final ShardLead lead;
   private final boolean tellsWhole;
   private final boolean isAlone;
   private final LongConsumer wholeBefore;
@@ -59,6 +63,7 @@ final class ShardPump {
       BatchOrder order,
       ShardWriter writer,
       ShardPermit permit,
+      ShardLead lead,
       int shard,
       int shards,
       LongConsumer wholeBefore) {
@@ -66,6 +71,7 @@ final class ShardPump {
     this.order = order;
     this.writer = writer;
     this.permit = permit;
+    this.lead = lead;
     tellsWhole = shard == 0;
     isAlone = shards == 1;
     this.wholeBefore = wholeBefore;
@@ -74,9 +80,10 @@ final class ShardPump {
     }
     committed = writer.claimedAt();
     nextBatch = committed.nextBatch();
-    // Which earlier batches had rows is not known, and idle shards commit within a second.
-    afterRows = nextBatch;
-    afterCommittedRows = nextBatch;
+    // Which earlier batches had rows is not known, and idle shards commit within a second. Shard 0
+    // learns it from here on, and must not wait for an idle shard that waits for the lead.
+    afterRows = committed.nextWhole();
+    afterCommittedRows = afterRows;
   }
 
   /**
@@ -92,6 +99,9 @@ final class ShardPump {
     while (more || !untold.isEmpty()) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
+      }
+      if (tellsWhole) {
+        lead.raiseTo(committed.nextBatch());
       }
       if (!more) {
         writer.othersNextBatch(nextBatch);
@@ -117,7 +127,9 @@ final class ShardPump {
         return false;
       }
       write(batch);
-    } while ((isAlone || afterRows == afterCommittedRows)
+    } while ((isAlone
+            || afterRows == afterCommittedRows
+            || (tellsWhole && !order.hasPartIn().test(nextBatch)))
         && reader.hasWholeBatch()
         && System.nanoTime() - startNanos < LONGEST_TRANSACTION.toNanos());
     return true;
@@ -133,8 +145,9 @@ final class ShardPump {
       }
     }
     // The digest tells of rows in other shards. It is a sum of 64-bit hashes.
-    if (fresh && batch.digest() != 0) {
+    if (batch.digest() != 0) {
       afterRows = batch.number() + 1;
+      afterCommittedRows = fresh ? afterCommittedRows : afterRows;
     }
     long last = reader.skipRun();
     nextBatch = Math.max(nextBatch, last + 1);
@@ -171,9 +184,12 @@ final class ShardPump {
     }
   }
 
-  private void commit() throws IOException {
+  private void commit() throws IOException, InterruptedException {
     permit.cover(nextBatch, !reader.isCaughtUp());
     awaitOthers();
+    if (!tellsWhole) {
+      lead.await(nextBatch);
+    }
     long nextWhole = tellsWhole ? committed.nextWhole() : nextBatch;
     long others = writer.othersNextBatch(0);
     while (!untold.isEmpty() && untold.getFirst().batch() < others) {
@@ -190,6 +206,9 @@ final class ShardPump {
     committed = progress;
     committedNanos = System.nanoTime();
     afterCommittedRows = afterRows;
+    if (tellsWhole) {
+      lead.raiseTo(nextBatch);
+    }
     tellWholeBefore();
   }
 
