@@ -49,6 +49,11 @@ A submit from a marked one is refused until `--last-change` says which it was. O
 **Traps.** A restored job that read the archive just *before* a change has the same terms as one that was told to undo it, and must not undo it. So the second has its terms inverted in `OriginalJob`.
 A replica's `before-change` can be of an earlier change, so the mark names the decisions that it must have. A copy of a sound running job can read the mark, which stands for two writes; the command reads again for up to 3 s before it asks.
 
+**An export had the same hole,** found by reading. It copies the job's record, which has the value for the 15 s before a withdrawal. It now waits until the archive has the record's decisions, or the job does not run; a job that is seen not running gives up the right to withdraw.
+Leaving the value out would need no wait, but a change also prunes the list of values, so the record does not show what it was before.
+
+That test, on a real store, showed that a job never withdrew if the store's error had another text each time. Each round then notes its trouble, and the withdrawal's own note expected the version from before that. The simulator's store always says the same.
+
 **Cost.** One more write of the description before a `set` is answered. A marked description is of version 5, which the command of 2b5a7ad3 cannot read.
 
-**Tests.** `WithdrawnChangesTest`, from `soDoesOneThatCannotReadTheOwnershipRecords` on, and `SameJobTest.aCopyOfAnArchiveWithAChangeInDoubtGoesByTheOperatorsWord`.
+**Tests.** `WithdrawnChangesTest`, from `soDoesOneThatCannotReadTheOwnershipRecords` on, and `SameJobTest.aCopyOfAnArchiveWithAChangeInDoubtGoesByTheOperatorsWord` and `anExportLacksAChangeThatIsThenWithdrawn`.

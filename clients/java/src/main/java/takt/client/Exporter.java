@@ -29,6 +29,9 @@ public final class Exporter {
   private static final long ASK_AGAIN_MS = 200;
   private static final int ASKS_UNTIL_NOTICE = 10;
 
+  /** Twice as long as a job takes to withdraw a change. */
+  private static final int LOOKS_AT_A_CHANGE = 160;
+
   /** Asks a job's connectors what a job from its export must keep. */
   public interface Connectors {
     Export.Connectors of(JobRecord job, byte[] jar) throws IOException;
@@ -123,7 +126,7 @@ public final class Exporter {
       Connectors connectors,
       Consumer<String> notices)
       throws IOException {
-    for (int overtaken = 0, asks = 0; ; ) {
+    for (int overtaken = 0, asks = 0, looks = 0; ; ) {
       try (JobHistory history = client.history(job, notices)) {
         long replayed = lastToReplay(history);
         if (replayed >= 0) {
@@ -141,6 +144,10 @@ public final class Exporter {
             .head(history.job())
             .checkpoint()
             .equals(history.head().checkpoint())) {
+          continue;
+        }
+        if (mayWithdrawAChange(client, history)) {
+          awaitChange(job, ++looks, notices);
           continue;
         }
         if (goesOnWithOneCode(history)) {
@@ -192,6 +199,29 @@ public final class Exporter {
     throw new TaktException(
         "job '%s' has had all its input in its first batch, so there is no state from before its end to go on from"
             .formatted(job.spec().name()));
+  }
+
+  /** Whether the job's record has a value or a skip that its archive has yet to confirm. */
+  private static boolean mayWithdrawAChange(TaktClient client, JobHistory history) {
+    JobRecord job = history.job();
+    return job.state() == JobState.RUNNING
+        && client
+            .catalog()
+            .archived(job)
+            .filter(noted -> job.latestCode().revision() < noted.nextRevision())
+            .filter(noted -> !noted.hasDecisionsOf(job))
+            .isPresent();
+  }
+
+  private static void awaitChange(String job, int looks, Consumer<String> notices) {
+    if (looks == ASKS_UNTIL_NOTICE) {
+      notices.accept("waiting for the job's archive to take its last change");
+    } else if (looks == LOOKS_AT_A_CHANGE) {
+      throw new TaktException(
+          "job '%s' waits for its archive to take a change, which it may yet withdraw; export it once the store is back, or cancel it first"
+              .formatted(job));
+    }
+    Waits.sleep(ASK_AGAIN_MS);
   }
 
   /**

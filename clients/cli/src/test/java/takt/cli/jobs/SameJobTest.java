@@ -1,6 +1,7 @@
 package takt.cli.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import takt.cli.SeaweedFs;
 import takt.client.ExportFolder;
+import takt.client.Exporter;
 import takt.client.JobStatus;
 import takt.client.TaktClient;
 import takt.commands.cluster.LocalCluster;
@@ -313,6 +316,25 @@ class SameJobTest {
           .hasSize(word.equals("kept") ? 1 : 0);
       client.cancel(name);
     }
+  }
+
+  @Test
+  void anExportLacksAChangeThatIsThenWithdrawn() throws IOException {
+    job = "undone";
+    assertThat(submit(job, jar)).startsWith("0");
+    JobRecord record = client.catalog().jobOrThrow(job);
+    BenchCluster.await(
+        "a checkpoint", () -> client.catalog().head(record).checkpoint().batch() >= 0);
+    // SeaweedFS takes no object in the place of a folder, so it fails in the middle of a change.
+    archive().write(ArchiveStore.BEFORE_CHANGE + "/object", new byte[1]);
+    var set = CompletableFuture.runAsync(() -> client.setParameter(job, "note", "1"));
+    BenchCluster.await("the value", () -> !client.catalog().jobOrThrow(job).parameters().isEmpty());
+
+    Export export = Exporter.export(client, job, dir.resolve(job), notice -> {});
+
+    assertThatThrownBy(set::join).hasMessageContaining("is withdrawn");
+    assertThat(export.parameters()).isEmpty();
+    client.cancel(job);
   }
 
   private String copy(String name, String... more) throws IOException {

@@ -561,7 +561,7 @@ public final class Archiver {
             return;
           }
           job.takeBack(
-              now -> Withdrawal.undoes(confirmed, now),
+              now -> now.state() == JobState.RUNNING && Withdrawal.undoes(confirmed, now),
               confirmed,
               () -> {
                 if (allowsBatches()) {
@@ -656,6 +656,7 @@ public final class Archiver {
             applied -> {
               if (applied) {
                 noted = next;
+                notedVersion++; // A withdrawal writes again before the next round reads it.
                 withdrawal.saw(job.record(), next, scope.millis());
                 job.archived();
                 stored.run();

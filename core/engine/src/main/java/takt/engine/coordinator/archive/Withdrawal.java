@@ -27,6 +27,9 @@ final class Withdrawal {
     if (noted.hasDecisionsOf(job)) {
       confirmed = job;
       confirmedAtMs = nowMs;
+    } else if (job.state() != JobState.RUNNING) {
+      // An export of it may now have the change.
+      giveUp();
     }
   }
 
