@@ -40,7 +40,7 @@ public interface ShardWriter extends Closeable {
   /**
    * Asked several times a second while there is something to commit. A sink of one shard may say
    * false to gather more batches, as for larger files: the job keeps their rows meanwhile. A job
-   * that ends or stops commits without asking. Must not block.
+   * that ends or waits for its sink commits without asking. Must not block.
    */
   default boolean wantsCommit() {
     return true;

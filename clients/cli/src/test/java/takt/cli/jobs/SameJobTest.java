@@ -116,6 +116,17 @@ class SameJobTest {
     client.cancel("priced-restored");
   }
 
+  @Test
+  void aChangeThatTheArchiveMustHaveDoesNotWaitForAFileToRoll() throws IOException {
+    job = "rolling";
+    String sink = "--sink=parquet:s3://" + SeaweedFs.BUCKET + "/lake?roll=1h";
+    assertThat(submit(job, jar, sink)).startsWith("0");
+    awaitBatch(job, 1);
+    client.upgrade(job, "fees.jar", Files.readAllBytes(Path.of(jar)), Map.of("fee", "3"));
+    awaitBatch(job, client.setParameter(job, "note", "1") + 2);
+    client.cancel(job);
+  }
+
   /** As release c9991584 has written it. */
   @Test
   void aDescriptionWithoutADigestOfTheOptionsGetsOneFromItsJob() throws IOException {

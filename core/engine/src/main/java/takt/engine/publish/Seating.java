@@ -32,6 +32,7 @@ final class Seating {
         busy,
         place.first(),
         place.inheritedThrough(),
+        place.runsNoBatch(),
         place.failJob(),
         place.broke(),
         position -> place.accuse().accept(ranks[position]));

@@ -41,6 +41,7 @@ final class JobLog {
   private volatile JobRecord job;
   private volatile Consumer<Exception> failJob = cause -> {};
   private volatile long inheritedThrough = -1;
+  private volatile boolean runsNoBatch;
 
   JobLog(World world, Blocks blocks, MetastoreReads catalog, JobRecord job) {
     this.world = world;
@@ -57,6 +58,7 @@ final class JobLog {
   void enter(JobRecord attempt, Place place) {
     failJob = place.failJob();
     inheritedThrough = place.inheritedThrough();
+    runsNoBatch = place.runsNoBatch();
     job = attempt;
   }
 
@@ -82,6 +84,11 @@ final class JobLog {
 
   Head head() {
     return catalog.head(job);
+  }
+
+  /** See {@link Place#runsNoBatch}. */
+  boolean runsNoBatch() {
+    return runsNoBatch;
   }
 
   /** See {@link Place#inheritedThrough}. */

@@ -10,7 +10,6 @@ import takt.api.connector.Sink;
 import takt.client.JobReader;
 import takt.client.Reading;
 import takt.engine.job.JobRecord;
-import takt.engine.job.JobState;
 import takt.engine.job.SinkRoute;
 
 /**
@@ -136,8 +135,7 @@ final class ShardPublisher implements RepeatingTask.Work {
   }
 
   private boolean isAwaited(long nextBatch) {
-    JobRecord job = log.job();
-    return job.state() != JobState.RUNNING && nextBatch > log.head().shownCommitted(job.mode());
+    return log.runsNoBatch() && nextBatch > log.head().shownCommitted(log.job().mode());
   }
 
   private boolean isFirstOfSeveral() {

@@ -60,6 +60,7 @@ final class FollowerPlace {
                 busyAmong(side),
                 first,
                 inheritedThrough,
+                context.start.runsNoBatch(),
                 new SinkFailure(context.node, context.scope, context.job, onFailure),
                 context.scope::met,
                 index -> doubts.report(side.get(index), true)));

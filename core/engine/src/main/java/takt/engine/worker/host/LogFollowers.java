@@ -42,6 +42,7 @@ public interface LogFollowers {
    *     source
    * @param first false in a second twin, which does only what is safe to do twice at once
    * @param inheritedThrough see {@link takt.engine.protocol.AttemptStart#inheritedThrough}
+   * @param runsNoBatch whether the job stands still in this attempt, and may wait for its sinks
    * @param failJob fails the job with the exception's message, once it can be exported
    * @param broke gets an exception that nothing foresaw, and has the job leave this worker
    * @param accuse tells the coordinator that the worker of a rank is silent on every path
@@ -52,6 +53,7 @@ public interface LogFollowers {
       BitSet busy,
       boolean first,
       long inheritedThrough,
+      boolean runsNoBatch,
       Consumer<Exception> failJob,
       Consumer<Throwable> broke,
       IntConsumer accuse) {}
