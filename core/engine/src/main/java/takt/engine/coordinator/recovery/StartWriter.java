@@ -198,7 +198,7 @@ final class StartWriter {
         fenced.singlyBefore(),
         layout.isPaired() ? placement.members() : null,
         false,
-        layout.isPaired());
+        roster.hasLevel(6));
   }
 
   private boolean hasWatermark() {
