@@ -35,6 +35,9 @@ public final class SimMain implements Callable<Integer> {
   @Option(names = "--workers", description = "The cluster's size (default: 1 to 20, by the seed).")
   private int workers = Scenario.ANY_SIZE;
 
+  @Option(names = "--pairs", description = "Runs storms in which jobs have pairs.")
+  private boolean pairs;
+
   @Option(names = "--threads", description = "Seeds to run at once (default: one a core).")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -100,7 +103,7 @@ public final class SimMain implements Callable<Integer> {
   private void runSeeds() {
     for (long i = started.getAndIncrement(); i < seeds; i = started.getAndIncrement()) {
       try {
-        simulatedMs.add(new Seed(first + i, workers).run(this::prepare).millis());
+        simulatedMs.add(new Seed(first + i, workers, pairs).run(this::prepare).millis());
       } catch (AssertionError e) {
         failed.increment();
         if (log) {

@@ -121,6 +121,10 @@ public final class SimMachine {
     }
   }
 
+  public boolean isFrozen() {
+    return process != null && !process.runs();
+  }
+
   public void thaw() {
     if (process != null) {
       process.thaw();

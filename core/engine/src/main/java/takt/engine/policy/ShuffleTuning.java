@@ -54,6 +54,9 @@ public final class ShuffleTuning {
   /** The ring takes no more of the heap than one part in this many. */
   public static final long HEAP_TO_RING_BYTES = 32;
 
+  /** It has this much in any case, since empty frames weigh too. */
+  public static final long LEAST_RING_BYTES = 1 << 20;
+
   /** A member that has this many rings' worth of committed batches to run gives up, and joins. */
   public static final long RINGS_OF_A_LAGGARD = 2;
 

@@ -107,14 +107,20 @@ public final class FrameTransport {
     World world = scope.world();
     cargo = new Cargo(world.allocator(), routes.self(), routes::nextToLane);
     peers = new Peers(setting.members(), routes.pairing(), setting.roster());
-    long roomBytes =
-        Math.min(ShuffleTuning.RING_BYTES, world.heapBytes() / ShuffleTuning.HEAP_TO_RING_BYTES);
-    ringBytes = peers.isPaired ? roomBytes / world.recordScale() : 0;
+    ringBytes = peers.isPaired ? ringBytes(world) : 0;
     outbox = new FrameOutbox(scope, messenger, peers, setting.wholeBytes(), ringBytes);
     assemblies = new FrameAssemblies(scope, messenger, routes.self());
     asker = new FrameAsker(setting, peers, waits.values(), assemblies);
     connect();
     setting.members().onChange(this::connect);
+  }
+
+  /** See {@link ShuffleTuning#RING_BYTES}. */
+  public static long ringBytes(World world) {
+    long ofHeap = world.heapBytes() / ShuffleTuning.HEAP_TO_RING_BYTES;
+    return Math.max(
+        ShuffleTuning.LEAST_RING_BYTES,
+        Math.min(ShuffleTuning.RING_BYTES, ofHeap) / world.recordScale());
   }
 
   private void connect() {

@@ -38,6 +38,7 @@ import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.host.JobHost;
 import takt.engine.worker.host.LogFollowers;
 import takt.engine.worker.host.NextCode;
+import takt.engine.worker.move.JoinMessages;
 import takt.runtime.disk.StateRoom;
 import takt.store.Blocks;
 import takt.store.client.BlockClient;
@@ -137,6 +138,9 @@ public final class Worker {
         m -> withJob(m.job(), job -> job.copyAhead(m)));
     messenger.on(CopyAhead.Piece.class, (from, m) -> withJob(m.job(), job -> job.receive(from, m)));
     messenger.on(CopyAhead.Loaded.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
+    messenger.on(
+        JoinMessages.Ask.class, (from, m) -> withJob(m.job(), job -> job.receive(from, m)));
+    messenger.on(JoinMessages.Snapshot.class, (from, m) -> withJob(m.job(), job -> job.receive(m)));
     messenger.on(KeyRead.Ask.class, this::readKey);
     RecomputeParts parts = recomputations.parts();
     messenger.on(

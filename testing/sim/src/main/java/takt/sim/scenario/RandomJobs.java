@@ -32,6 +32,9 @@ final class RandomJobs {
   private final boolean sluggish;
   private final long stormMs;
 
+  /** Of a large cluster. */
+  private Settings.Shuffling usualShuffling = Settings.Shuffling.AUTOMATIC;
+
   RandomJobs(Simulation sim, int workers, boolean sluggish, long stormMs) {
     this.sim = sim;
     this.workers = workers;
@@ -66,7 +69,7 @@ final class RandomJobs {
             AUTOMATIC,
             Pick.of(random, 0L, 200L, 1_000L, 3_000L),
             Pick.of(random, Settings.DAY_MS, Settings.DAY_MS, 8_000L, 0L),
-            large ? Settings.Shuffling.AUTOMATIC : Pick.of(random, Settings.Shuffling.values()),
+            large ? usualShuffling : Pick.of(random, Settings.Shuffling.values()),
             random.nextInt(5) > 0,
             Pick.of(
                 random, AUTOMATIC, AUTOMATIC, AUTOMATIC, Settings.ALL_WORKERS, (workers + 1) / 2),
@@ -77,6 +80,21 @@ final class RandomJobs {
       settings = settings.withTwin(Settings.Twin.AUTO);
     }
     return new SimJob(name, workload, log, settings, Pick.of(random, 0, 0, 3_000));
+  }
+
+  /** One that runs by the clock on repeatable cuts, which it often guesses, and asks for pairs. */
+  SimJob nextForPairs(String name) {
+    usualShuffling = Settings.Shuffling.GRID;
+    SimJob job;
+    do {
+      job = next(name);
+    } while (job.log().kind() != PACED || job.settings().twin() != Settings.Twin.ON);
+    SimLog log = job.log();
+    if (random.nextBoolean()) {
+      long cuts = (long) log.traffic().partitions() * (log.traffic().lastBatch() + 1);
+      log.setEarlyCuts((int) Math.max(2, Pick.of(random, cuts / 2, cuts, 100 * cuts)));
+    }
+    return job;
   }
 
   private long intervalMs(Workload workload) {

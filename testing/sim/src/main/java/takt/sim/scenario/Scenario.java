@@ -2,13 +2,18 @@ package takt.sim.scenario;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import takt.base.Roster;
 import takt.engine.log.Head;
 import takt.engine.protocol.Machine;
+import takt.engine.protocol.Pairing;
 import takt.sim.archive.SimBucket;
 import takt.sim.check.Fallbacks;
+import takt.sim.check.MemberJudge;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
 import takt.simworld.Simulation;
@@ -35,13 +40,29 @@ public final class Scenario {
   private final boolean sluggish;
 
   private final Trial trial;
+  private final Map<String, MemberJudge> judges = new TreeMap<>();
 
   /** Starts the cluster. */
   public Scenario(Simulation sim, int workers) {
+    this(sim, workers, false);
+  }
+
+  /**
+   * @param pairs whether to have mostly jobs that can get pairs, and the workers for those
+   */
+  public Scenario(Simulation sim, int workers, boolean pairs) {
     this.sim = sim;
     random = sim.newRandom();
     int few = random.nextInt(16) == 0 ? random.nextInt(7, 21) : random.nextInt(1, 7);
+    if (pairs) {
+      // 32 make a grid of four hops, and 16 one of three.
+      few = Pick.of(random, 3, 4, 4, 5, 6, 7, 8, 8, 9, 9, 12, 13, 16, 17, 25, 33);
+    }
     Shape drawn = Shape.random(random, workers == ANY_SIZE ? few : workers);
+    if (pairs) {
+      int perHost = Math.min(drawn.workersPerHost(), Math.max(1, drawn.workers() / 3));
+      drawn = drawn.onHostsOf(perHost).withPairs(Pick.of(random, Pairing.Sending.values()));
+    }
     drawn = lacksMemory(sim.seed()) ? drawn.on(smallMachine(sim.seed())) : drawn;
     shape = cutsFrames(sim.seed()) ? drawn.cuttingFramesOver(SMALL_FRAME_BYTES) : drawn;
     stormMs = random.nextLong(3_000, shape.workers() > 6 ? 8_000 : 20_000);
@@ -50,6 +71,16 @@ public final class Scenario {
         .setLatency(50, sluggish ? Pick.of(random, 600L, 5_000L) : Pick.of(random, 100L, 600L));
     sim.setTaskTime(sluggish ? Pick.of(random, 200L, 3_000L) : 200);
     trial = new Trial(sim, shape);
+    if (pairs) {
+      trial
+          .cluster()
+          .loader()
+          .wrapPrograms(
+              (spec, program) -> {
+                MemberJudge judge = judges.get(spec.name());
+                return judge == null ? program : judge.watch(program);
+              });
+    }
   }
 
   /** This is not drawn, so that the seeds that tests name keep their storms. */
@@ -90,6 +121,11 @@ public final class Scenario {
     return trial;
   }
 
+  /** With pairs, one for each job. */
+  Collection<MemberJudge> judges() {
+    return judges.values();
+  }
+
   /** Throws if a promise is broken. */
   public void run() {
     run(List.of(Fault.values()));
@@ -102,12 +138,20 @@ public final class Scenario {
     RandomJobs jobs = new RandomJobs(sim, shape.workers(), sluggish, stormMs);
     long clockErrorMs = faults.contains(Fault.SKEW_CLOCK) ? 2 * Storm.COORDINATOR_SKEW_MS : 50;
     for (int left = Pick.of(random, 1, 1, 1, 1, 2, 3); left > 0; left--) {
-      Owner owner = trial.submit(maybeWithArchive(jobs.next("j" + left)));
+      Owner owner =
+          trial.submit(
+              maybeWithArchive(
+                  shape.pairs() == null ? jobs.next("j" + left) : jobs.nextForPairs("j" + left)));
+      if (shape.pairs() != null) {
+        judges.put(owner.job().name(), new MemberJudge(owner.ledger()));
+      }
       owner.ledger().allowClockError(clockErrorMs);
       Sinks.maybeAdd(trial, owner, stormMs);
     }
+    Runnable calmDown = shape.pairs() == null ? () -> {} : Hiccups.begin(trial);
     Storm storm = new Storm(trial, faults, Pick.scaled(random, 100, 3_000), sim.millis() + stormMs);
     sim.runFor(stormMs);
+    calmDown.run();
     trial.goOnWith(storm.end());
     trial.catchUp(CATCH_UP_MS);
     trial.finish(stormMs + Trial.PATIENCE_MS);

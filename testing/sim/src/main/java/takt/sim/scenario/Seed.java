@@ -7,8 +7,13 @@ import takt.simworld.Simulation;
  * Names one {@link Scenario}.
  *
  * @param workers or {@link Scenario#ANY_SIZE}
+ * @param pairs whether its jobs get pairs
  */
-public record Seed(long number, int workers) {
+public record Seed(long number, int workers, boolean pairs) {
+  public Seed(long number, int workers) {
+    this(number, workers, false);
+  }
+
   /** Runs it quietly. A broken promise is thrown, with the command that repeats the run. */
   public Simulation run() {
     return run(sim -> {});
@@ -19,10 +24,11 @@ public record Seed(long number, int workers) {
     Simulation sim = new Simulation(number);
     prepare.accept(sim);
     try {
-      new Scenario(sim, workers).run();
+      new Scenario(sim, workers, pairs).run();
       return sim;
     } catch (AssertionError | RuntimeException e) {
       String size = workers == Scenario.ANY_SIZE ? "" : " --workers " + workers;
+      size += pairs ? " --pairs" : "";
       throw new AssertionError(
           "seed %d failed at %.3f s: %s%n  repeat it with: testing/sim/run --log%s %d"
               .formatted(number, sim.nanos() / 1e9, e.getMessage(), size, number),

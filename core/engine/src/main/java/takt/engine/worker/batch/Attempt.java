@@ -8,11 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.ReaderContext;
 import takt.base.Messenger;
+import takt.base.Roster;
 import takt.engine.commit.CommitNews;
 import takt.engine.commit.Committer;
 import takt.engine.commit.IndexParts;
@@ -62,7 +64,7 @@ public final class Attempt implements Committer.Host {
   private final CopySender copies;
   private final PartnerCopy partnerCopy;
   private final Verification verification;
-  private final Runnable onAstray;
+  private final Consumer<Attempt> onAstray;
   private final @Nullable Committer committer;
   private final BatchSchedule schedule;
   private final Map<String, Integer> seatOfPeer = new HashMap<>();
@@ -81,8 +83,11 @@ public final class Attempt implements Committer.Host {
   private @Nullable TrimMarks trimMarks;
   private @Nullable Replay replay;
   private @Nullable CommitNews latestNews;
+  private @Nullable CommitNews actedOn;
+  private boolean wasInStep;
   private boolean willVerify;
   private boolean hasDoubt;
+  private boolean isAstray;
   private boolean ready;
 
   /**
@@ -99,7 +104,7 @@ public final class Attempt implements Committer.Host {
       AttemptLayout layout,
       Basis.@Nullable Mark mark,
       Consumer<Exception> onFailure,
-      Runnable onAstray) {
+      Consumer<Attempt> onAstray) {
     this.onAstray = onAstray;
     long base = start.committed().batch();
     this.onFailure = onFailure;
@@ -133,9 +138,10 @@ public final class Attempt implements Committer.Host {
     done = start.firstDone();
     startedMs = scope.millis();
     reads = new ReadWatch(context, schedule);
-    for (int rank : routes.peers()) {
-      seatOfPeer.put(
-          node.coordinators().roster().member(routes.seat(rank)).address(), routes.seat(rank));
+    notePeers();
+    context.members.onChange(this::notePeers);
+    if (start.joins()) {
+      context.transport.forgetThrough(FrameKeys.receipt(base));
     }
     // Reports silent holders of blocks. A holder may have no part in the attempt, and then no
     // shuffle would miss it.
@@ -159,6 +165,16 @@ public final class Attempt implements Committer.Host {
     }
   }
 
+  private void notePeers() {
+    Roster roster = context.node.coordinators().roster();
+    seatOfPeer.clear();
+    IntStream.concat(
+            IntStream.of(context.transport.routes().peers()), IntStream.of(context.members.rank()))
+        .flatMap(rank -> IntStream.of(context.members.seatsOf(rank)))
+        .filter(seat -> seat != context.seat && seat < roster.members().size())
+        .forEach(seat -> seatOfPeer.put(roster.member(seat).address(), seat));
+  }
+
   public FrameTransport transport() {
     return context.transport;
   }
@@ -175,14 +191,15 @@ public final class Attempt implements Committer.Host {
    * Whether the lanes have run a batch as it is committed, given that this attempt committed it.
    */
   public boolean hasRun(long batch, long basis) {
-    return verification.holds(batch, basis, schedule.confirmedThrough());
+    return !(isAstray && batch > done())
+        && verification.holds(batch, basis, schedule.confirmedThrough());
   }
 
   /** Whether this member could go on without its partner, with no batch late for that. */
   public boolean isInStep() {
     long behindMs = (verification.committed() - done) * context.job.spec().settings().intervalMs();
     return ready
-        && latestNews != null
+        && actedOn != null
         && context.scope.isOpen()
         && done >= context.start.committed().batch()
         && (verification.committed() <= done + 1 || behindMs <= ShuffleTuning.IN_STEP_MS);
@@ -518,7 +535,7 @@ public final class Attempt implements Committer.Host {
       context.scope.execute(
           () -> {
             willVerify = false;
-            actOn(requireNonNull(latestNews));
+            actOn(requireNonNull(actedOn));
           });
     }
   }
@@ -540,8 +557,9 @@ public final class Attempt implements Committer.Host {
 
   private void goAstray(String why) {
     LOG.info("Job {} copies its state anew, since {}", context.job.spec().name(), why);
+    isAstray = true;
     halt();
-    onAstray.run();
+    onAstray.accept(this);
   }
 
   private void beginLive() {
@@ -562,6 +580,7 @@ public final class Attempt implements Committer.Host {
   }
 
   private void actOn(CommitNews news) {
+    actedOn = news;
     verification.heard(news.done(), news.basis());
     verification.advance(settledThrough());
     if (verification.isMisled()) {
@@ -602,6 +621,10 @@ public final class Attempt implements Committer.Host {
     schedule.progress(news);
     copies.proceed();
     partnerCopy.proceed();
+    if (context.members.isJoining(context.seat) && !wasInStep && isInStep()) {
+      report();
+    }
+    wasInStep = isInStep();
     if (isBehind(CommitTuning.REPAIR_BEHIND_MS)) {
       context.node.store().giveWay();
     }

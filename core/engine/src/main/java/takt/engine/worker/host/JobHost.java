@@ -3,7 +3,6 @@ package takt.engine.worker.host;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,11 +31,14 @@ import takt.engine.protocol.Hold;
 import takt.engine.protocol.Members;
 import takt.engine.protocol.Preload;
 import takt.engine.shuffle.LargeFrame;
-import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.batch.Attempt;
+import takt.engine.worker.batch.Basis;
 import takt.engine.worker.batch.CutLostException;
+import takt.engine.worker.batch.Rest;
+import takt.engine.worker.move.JoinMessages;
+import takt.engine.worker.move.Joining;
 import takt.engine.worker.replay.StateDroppedException;
 import takt.runtime.BatchHeldException;
 import takt.runtime.JobFailedException;
@@ -56,8 +58,7 @@ public final class JobHost {
   private final PendingPuts puts;
   private final Consumer<Throwable> onDefect;
 
-  /** Frames of the coming attempt, from workers that got their start sooner. */
-  private final List<ShuffleFrame> early = new ArrayList<>();
+  private final EarlyFrames early;
 
   private @Nullable LocalJobState localState;
   private @Nullable LaneWatch watch;
@@ -81,6 +82,11 @@ public final class JobHost {
   /** Is open while it joins one. */
   private @Nullable Scope joining;
 
+  private @Nullable Joining copying;
+
+  /** The furthest that has come since a member's start, for when it has joined. */
+  private Control.@Nullable Plan plan;
+
   /** The {@linkplain Control.Stop#hashOf hash} of the last attempt's skips, or 0. */
   private int startedWith;
 
@@ -101,6 +107,7 @@ public final class JobHost {
     this.load = load;
     spec = load.spec();
     scope = new Scope(node.world()).containing(this::broke);
+    early = new EarlyFrames(node.world());
     puts = new PendingPuts(node.blocks());
     revisions = new Revisions(node, scope, spec, ready, this::loaded, this::notLoaded);
   }
@@ -129,7 +136,7 @@ public final class JobHost {
         next != null && next.isSettled() ? nextNumber : 0,
         hold,
         running == null && members == null ? Fence.NONE : fence,
-        running == null ? -1 : running.plannedThrough(),
+        running != null ? running.plannedThrough() : plan != null ? plan.throughBatch() : -1,
         running == null ? null : running.commits(),
         trouble,
         localState == null ? Heartbeat.Load.NONE : localState.load(),
@@ -280,7 +287,7 @@ public final class JobHost {
               : sent.differenceFrom(requireNonNull(layout));
       layoutOf = fence;
       members = start.members();
-      begin(start);
+      begin(start, null);
     }
     node.coordinators().report();
   }
@@ -329,21 +336,55 @@ public final class JobHost {
     node.coordinators().report();
   }
 
-  /** The lanes are empty. Goes on with {@link #joined} once they have the partner's state. */
-  private void join(Scope its, AttemptStart start) {}
+  /** Gets the partner's state into lanes that are empty. */
+  private void join(Scope its, AttemptStart start) {
+    LocalJobState held = requireNonNull(localState);
+    copying =
+        new Joining(
+            node,
+            its.child(),
+            start,
+            held.copies(),
+            () -> requireNonNull(members).partnerOf(node.coordinators().seat()),
+            (rest, whole) -> {
+              copying = null;
+              held.joinAt(rest.point().batch(), whole);
+              joined(its, start, rest);
+            });
+  }
 
-  /** Runs the attempt from the batch whose state the lanes have. */
-  private void joined(Scope its, AttemptStart start, AttemptStart.Point point) {
-    int rank = requireNonNull(members).slotOf(node.coordinators().seat()) / Members.SIDES;
-    if (rank == requireNonNull(layout).committer()) {
-      RootReading.read(
-          its, start.job(), root -> begin(start.joinedAt(point, root, requireNonNull(members))));
-    } else {
-      begin(start.joinedAt(point, null, requireNonNull(members)));
+  /** For a member that cannot go on from its own state. It keeps its side. */
+  private void joinAnew(Attempt astray, AttemptStart start) {
+    if (astray.equals(attempt)) {
+      Members known = members;
+      Control.Plan latest = plan;
+      Scope its = scope.child();
+      leave(its.guard(() -> join(its, start)));
+      joining = its;
+      members = known;
+      plan = latest;
+      node.coordinators().report();
     }
   }
 
-  private void begin(AttemptStart start) {
+  /** Runs the attempt from the batch whose state the lanes have. */
+  private void joined(Scope its, AttemptStart start, Rest rest) {
+    Consumer<AttemptStart.@Nullable Root> begin =
+        root -> {
+          LOG.info(
+              "Job {} has its partner's state after batch {}", spec.name(), rest.point().batch());
+          begin(start.joinedAt(rest.point(), root, requireNonNull(members)), rest.mark());
+          node.coordinators().report();
+        };
+    int rank = requireNonNull(members).slotOf(node.coordinators().seat()) / Members.SIDES;
+    if (rank == requireNonNull(layout).committer()) {
+      RootReading.read(its, start.job(), begin::accept);
+    } else {
+      begin.accept(null);
+    }
+  }
+
+  private void begin(AttemptStart start, Basis.@Nullable Mark mark) {
     startedWith = Control.Stop.hashOf(start.job());
     Attempt started =
         new Attempt(
@@ -353,12 +394,14 @@ public final class JobHost {
             puts,
             start,
             requireNonNull(layout),
-            null,
+            mark,
             this::fail,
-            () -> {});
+            astray -> scope.execute(() -> joinAnew(astray, start)));
     attempt = started;
-    early.forEach(started::receive);
-    dropEarly();
+    if (plan != null) {
+      started.plan(plan);
+    }
+    early.handTo(started::receive);
   }
 
   /** Ends its part in an attempt that goes on without it, and drops all state. */
@@ -397,9 +440,14 @@ public final class JobHost {
     }
   }
 
-  public void plan(Control.Plan plan) {
-    if (attempt != null && plan.fence().equals(fence)) {
-      attempt.plan(plan);
+  public void plan(Control.Plan later) {
+    if (later.fence().equals(fence)) {
+      if (members != null && (plan == null || later.throughBatch() >= plan.throughBatch())) {
+        plan = later;
+      }
+      if (attempt != null) {
+        attempt.plan(later);
+      }
     }
   }
 
@@ -426,6 +474,18 @@ public final class JobHost {
     }
   }
 
+  public void receive(Messenger.Route from, JoinMessages.Ask ask) {
+    if (attempt != null && ask.fence().equals(fence)) {
+      attempt.receive(from, ask);
+    }
+  }
+
+  public void receive(JoinMessages.Snapshot snapshot) {
+    if (copying != null && snapshot.fence().equals(fence)) {
+      copying.receive(snapshot);
+    }
+  }
+
   public void receive(CopyAhead.Loaded answer) {
     if (attempt != null && answer.fence().equals(fence)) {
       attempt.receive(answer);
@@ -439,8 +499,7 @@ public final class JobHost {
     if (attempt != null) {
       attempt.receive(frame);
     } else {
-      ShuffleBuffers.retain(frame.shuffleBuffers());
-      early.add(frame);
+      early.add(frame, joining != null);
     }
   }
 
@@ -710,6 +769,8 @@ public final class JobHost {
   private void endAttempt() {
     hold = null;
     members = null;
+    plan = null;
+    copying = null;
     if (joining != null) {
       joining.close();
       joining = null;
@@ -718,11 +779,6 @@ public final class JobHost {
       attempt.close();
       attempt = null;
     }
-    dropEarly();
-  }
-
-  private void dropEarly() {
-    early.forEach(frame -> ShuffleBuffers.release(frame.shuffleBuffers()));
-    early.clear();
+    early.handTo(frame -> {});
   }
 }

@@ -205,6 +205,23 @@ public final class LocalJobState {
     doubtful.or(arriving);
   }
 
+  /** Takes over copies that all stand at one committed batch, in lanes that have nothing else. */
+  void joinAt(long committed, List<CopyAhead.Copy> whole) {
+    BitSet taken = new BitSet();
+    for (CopyAhead.Copy copy : whole) {
+      taken.set(copy.group());
+      present[copy.lane()].set(copy.group());
+    }
+    copies.dropAllBut(taken);
+    batch = committed;
+    lanes.changeAll(
+        lane -> {
+          lane.undoAfter(committed);
+          lane.committed(committed);
+        });
+    keyReads.committed(committed);
+  }
+
   /** Hears that the attempt has run all batches up to this one as they are committed. */
   public void reached(long committed) {
     confirm();

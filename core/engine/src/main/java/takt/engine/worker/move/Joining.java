@@ -1,10 +1,9 @@
 package takt.engine.worker.move;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import takt.base.Roster;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
@@ -24,23 +23,27 @@ public final class Joining {
   private final WorkerContext node;
   private final Scope scope;
   private final StateCopies copies;
-  private final Consumer<Rest> done;
-  private AttemptStart start;
+  private final BiConsumer<Rest, List<CopyAhead.Copy>> done;
+  private final AttemptStart start;
+  private final IntSupplier partner;
   private long number;
 
   /** When it began to load a snapshot. */
   private long loadsSinceMs = Long.MAX_VALUE;
 
   /**
-   * @param copies must have none
-   * @param done called once the lanes have all of the place's key groups
+   * @param partner gives its seat, or {@link Members#NONE}
+   * @param done called once the lanes have all of the place's key groups, which it must take over
    */
   public Joining(
       WorkerContext node,
       Scope scope,
       AttemptStart start,
       StateCopies copies,
-      Consumer<Rest> done) {
+      IntSupplier partner,
+      BiConsumer<Rest, List<CopyAhead.Copy>> done) {
+    this.partner = partner;
+    copies.dropAllBut(new BitSet());
     this.node = node;
     this.scope = scope;
     this.start = start;
@@ -49,15 +52,6 @@ public final class Joining {
     number = scope.world().random().nextLong();
     ask();
     scope.every(BalanceTuning.JOIN_ASK_MS, this::ask);
-  }
-
-  /** With the latest plan and members. */
-  public AttemptStart start() {
-    return start;
-  }
-
-  public void update(AttemptStart later) {
-    start = later;
   }
 
   public void receive(JoinMessages.Snapshot snapshot) {
@@ -74,18 +68,11 @@ public final class Joining {
     }
   }
 
-  public void close() {
-    scope.close();
-  }
-
   /** A late piece of an earlier copy may have replaced a key group meanwhile. */
   private void loaded(long ofNumber, List<CopyAhead.Copy> wanted, Rest rest) {
     if (ofNumber == number && wanted.stream().allMatch(copies::has)) {
-      close();
-      BitSet groups = new BitSet();
-      wanted.forEach(copy -> groups.set(copy.group()));
-      copies.dropAllBut(groups);
-      done.accept(rest);
+      scope.close();
+      done.accept(rest, wanted);
     }
   }
 
@@ -94,14 +81,13 @@ public final class Joining {
       loadsSinceMs = Long.MAX_VALUE;
       number++;
     }
-    Members members = requireNonNull(start.members());
     int seat = node.coordinators().seat();
-    int partner = members.seats()[members.slotOf(seat) ^ 1];
+    int giver = partner.getAsInt();
     Roster roster = node.coordinators().roster();
-    if (partner != Members.NONE && partner < roster.members().size()) {
+    if (giver != Members.NONE && giver < roster.members().size()) {
       node.messenger()
           .send(
-              roster.member(partner).address(),
+              roster.member(giver).address(),
               new JoinMessages.Ask(start.job().id(), start.fence(), seat, number));
     }
   }

@@ -45,6 +45,11 @@ public final class StatePreparation {
    * @param checkpoint one that an earlier attempt began
    */
   public void run(@Nullable CheckpointTaker checkpoint, Runnable done) {
+    if (context.start.joins()) {
+      context.localState.begin(context.job.fence(), context.groups, new BitSet());
+      context.lanes.afterAll(context.scope.guard(done));
+      return;
+    }
     Runnable part = Countdown.of(3, () -> context.lanes.afterAll(context.scope.guard(done)));
     BitSet arriving = (BitSet) context.layout.rebuilt().clone();
     context.start.moves().stream()
