@@ -182,7 +182,9 @@ final class CheckpointPolicy {
     hasOrdered = true;
     // A new base goes to the other side than the checkpoint that will be its fallback, so
     // that one loss seldom takes both.
-    int side = lastIsDamaged ? last.side() : 1 - last.side();
+    // A state that the job was given is its fallback too, so then no side has a sound one.
+    boolean hasFallback = head.older().side() != last.side();
+    int side = lastIsDamaged && hasFallback ? last.side() : 1 - last.side();
     return new CheckpointOrder(
         batch, plan.sinceBatch(), plan.rewritten(), clock.millis(), rosterVersion, spreadMs, side);
   }

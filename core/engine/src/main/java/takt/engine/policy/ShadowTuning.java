@@ -17,6 +17,9 @@ public final class ShadowTuning {
    */
   public static final long CHECKPOINT_MS = 20_000;
 
+  /** The code is tried again if a value was set meanwhile, up to this often in all. */
+  public static final int TRIALS = 3;
+
   /** The live job stands still for at most this long, and then goes on with its own code. */
   public static final long LONGEST_PAUSE_MS = 8000;
 

@@ -28,7 +28,7 @@ import takt.simworld.Simulation;
 
 /** Whatever fails during a promotion, each batch is the plain loop's, and is in the sink once. */
 class PromotionFaultsTest {
-  /** For a longer search: {@code -Dsim.promotions=500}. */
+  /** For a longer search: {@code -Dsim.promotions=500}, and then {@code -Dsim.seed=N}. */
   private static final int STORMS = Integer.getInteger("sim.promotions", 6);
 
   private static final SimSink.Layout SINK = new SimSink.Layout(3, true, 1_000, 1, 1L << 20);
@@ -95,7 +95,8 @@ class PromotionFaultsTest {
   }
 
   static LongStream seeds() {
-    return LongStream.range(0, STORMS);
+    Long only = Long.getLong("sim.seed");
+    return only != null ? LongStream.of(only) : LongStream.range(0, STORMS);
   }
 
   /** It has no upgrades, which would be rollbacks. */

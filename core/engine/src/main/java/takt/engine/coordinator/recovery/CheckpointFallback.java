@@ -18,6 +18,7 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.RestartRequest;
 import takt.engine.coordinator.job.WaitCause;
 import takt.engine.job.JobRecord;
+import takt.engine.job.Promotion;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Head;
 import takt.engine.log.SegmentRef;
@@ -39,6 +40,9 @@ import takt.store.placement.Shelves;
  * fallback that fails for either reason is replaced by a recomputation of the lost checkpoint,
  * which has neither limit. If even the lineage since the last checkpoint is too long, the
  * recomputation goes on to the committed batch.
+ *
+ * <p>No state from before a promotion is chosen. The one that the shadow gave is recomputed as the
+ * shadow's own, which still has its earlier checkpoints and its lineage.
  */
 public final class CheckpointFallback {
   static final String TOO_LONG = "the lineage is too long to hand out at once";
@@ -93,6 +97,9 @@ public final class CheckpointFallback {
    */
   private @Nullable Checkpoint recomputed;
 
+  /** The job's last, if it has had one. */
+  private @Nullable Promotion promotion;
+
   private int recomputerSeat = -1;
   private boolean recomputesCommitted;
 
@@ -114,6 +121,7 @@ public final class CheckpointFallback {
 
   /** The newest state that may be whole. If there is none, the attempt waits for the checkpoint. */
   public Checkpoint choose(JobRecord record, Head head) {
+    promotion = record.spec().promotions().stream().reduce((earlier, later) -> later).orElse(null);
     long earliest = record.spec().earliestBaseOf(head.committed() + 1);
     return choose(
         head,
@@ -133,7 +141,9 @@ public final class CheckpointFallback {
             .or(
                 () ->
                     Optional.ofNullable(recomputed)
-                        .filter(made -> made.batch() == recomputedBatch(head)));
+                        .filter(
+                            made ->
+                                made.batch() == recomputedBatch(head) || isShadows(made.batch())));
     Choice next = new Choice(head, bases, usable, scope.millis());
     choice = next;
     return next.base;
@@ -168,7 +178,7 @@ public final class CheckpointFallback {
     for (BlockId block : heartbeat.missingBlocks()) {
       if (hasChosen) {
         seek(block);
-      } else if (block.job() == job && block.kind() == BlockId.Kind.CHECKPOINT) {
+      } else if (block.kind() == BlockId.Kind.CHECKPOINT && isOwn(block)) {
         hasChosen = true;
         again("an earlier leader's attempt waits for a block of its checkpoint");
       }
@@ -217,6 +227,25 @@ public final class CheckpointFallback {
     }
   }
 
+  /**
+   * Whether the state after this batch is the one that a shadow gave, and no replay from it has
+   * failed.
+   */
+  private boolean isShadows(long batch) {
+    return promotion != null && promotion.afterBatch() == batch && !failures.containsKey(batch);
+  }
+
+  private boolean lacksShadowsState() {
+    return lost.keySet().stream().anyMatch(this::isShadows);
+  }
+
+  private boolean isOwn(BlockId block) {
+    return block.job() == job
+        || term.jobs().stream()
+            .map(one -> one.record().spec())
+            .anyMatch(spec -> spec.id() == job && spec.promotionOf(block.job()).isPresent());
+  }
+
   private long recomputedBatch(Head head) {
     return recomputesCommitted ? head.committed() : head.checkpoint().batch();
   }
@@ -255,7 +284,7 @@ public final class CheckpointFallback {
     if (now == null || (lost.isEmpty() && !recomputesCommitted)) {
       return Optional.empty();
     }
-    if (!now.isHopeless || (!failures.isEmpty() && refusal.isEmpty())) {
+    if (!now.isHopeless || ((!failures.isEmpty() || lacksShadowsState()) && refusal.isEmpty())) {
       return Optional.of(
           new WaitCause(
               "its state to be made again from %s, since %s"
@@ -363,8 +392,10 @@ public final class CheckpointFallback {
       failures.clear();
       refusal = "";
       again("the input may be back");
+    } else if (now.isHopeless && promotion != null && lacksShadowsState()) {
+      askForState(promotion.shadowId(), promotion.afterBatch());
     } else if (now.isHopeless && !failures.isEmpty()) {
-      askForState(recomputedBatch(now.head));
+      askForState(job, recomputedBatch(now.head));
     } else if (!now.isHopeless && flaw.isPresent()) {
       noteDamage(now.head.checkpoint().batch());
       again(flaw.get());
@@ -379,8 +410,8 @@ public final class CheckpointFallback {
    * Asks a worker to recompute a checkpoint. It keeps to the same one while that is up, since
    * another would begin anew.
    */
-  private void askForState(long batch) {
-    RecomputeMessages.StateIs answer = term.takeStateAnswer(job);
+  private void askForState(long of, long batch) {
+    RecomputeMessages.StateIs answer = term.takeStateAnswer(of);
     if (answer != null && answer.batch() == batch) {
       refusal = answer.refusal().isEmpty() ? refusal : answer.refusal();
       recomputed = answer.made();
@@ -395,7 +426,7 @@ public final class CheckpointFallback {
           Arrays.binarySearch(up, recomputerSeat) >= 0
               ? recomputerSeat
               : up[Math.floorMod(job, up.length)];
-      term.send(recomputerSeat, new RecomputeMessages.StateAsked(job, batch));
+      term.send(recomputerSeat, new RecomputeMessages.StateAsked(of, batch));
     }
   }
 

@@ -59,6 +59,7 @@ final class Promoter {
   private long hastenedAt;
 
   private long checkpointDueMs;
+  private int trials;
   private @Nullable Cutover cutover;
 
   /**
@@ -190,6 +191,7 @@ final class Promoter {
   }
 
   private void tryUpgrade(byte[] jar) {
+    List<Parameter> values = live.record().parameters();
     Code code = tried.spec().code();
     Map<String, String> all = new TreeMap<>(code.options());
     all.putAll(options);
@@ -197,7 +199,9 @@ final class Promoter {
     onceDone(refusal, () -> {});
     var fromShadow =
         new JobUpgrade.FromShadow(
-            code, List.copyOf(ownValues), scope.guarded(this::awaitCheckpoint));
+            code,
+            List.copyOf(ownValues),
+            scope.guarded(upgrade -> awaitCheckpoint(() -> cutOver(upgrade, values, jar))));
     live.decide(
         ChangeRequests.Kind.CODE,
         scope.guard(
@@ -207,25 +211,31 @@ final class Promoter {
         refusal);
   }
 
-  private void awaitCheckpoint(UnaryOperator<JobRecord> upgrade) {
+  private void awaitCheckpoint(Runnable then) {
     whenLevel(
         head -> {
           if (head.checkpoint().batch() < hastenedAt && scope.millis() < checkpointDueMs) {
-            scope.after(Intervals.QUICK_LOOK_MS, () -> awaitCheckpoint(upgrade));
-            return;
+            scope.after(Intervals.QUICK_LOOK_MS, () -> awaitCheckpoint(then));
+          } else {
+            then.run();
           }
-          // What would be refused at the end of the pause is refused before it, if it shows.
-          var unused = promoted(upgrade, live.record(), head.committed());
-          cutover =
-              new Cutover(
-                  term,
-                  live,
-                  shadow,
-                  logs,
-                  (now, batch) -> promoted(upgrade, now, batch),
-                  this::succeed);
-          cutover.begin();
         });
+  }
+
+  /**
+   * @param checked the live job's values that the code was tried with
+   */
+  private void cutOver(UnaryOperator<JobRecord> upgrade, List<Parameter> checked, byte[] jar) {
+    if (!live.record().parameters().equals(checked) && ++trials < ShadowTuning.TRIALS) {
+      tryUpgrade(jar);
+      return;
+    }
+    // What would be refused at the end of the pause is refused before it, if it shows.
+    var unused = promoted(upgrade, live.record(), hastenedAt);
+    cutover =
+        new Cutover(
+            term, live, shadow, logs, (now, batch) -> promoted(upgrade, now, batch), this::succeed);
+    cutover.begin();
   }
 
   /** The live job's record with the shadow's code and values after a batch. */
