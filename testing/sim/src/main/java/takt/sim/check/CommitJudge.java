@@ -217,6 +217,7 @@ public final class CommitJudge {
     Fallbacks.require(
         head,
         next,
+        now.spec().earliestBaseOf(next.committed() + 1),
         batch -> hasExpired(Objects.requireNonNull(kept.floorEntry(batch)).getValue().manifest()));
     sealed(now, next);
     head = next;

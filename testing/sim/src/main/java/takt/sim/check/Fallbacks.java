@@ -22,10 +22,24 @@ public final class Fallbacks {
         .orElseThrow();
   }
 
-  static void require(Head before, Head next, LongPredicate hasExpired) {
+  /**
+   * No state from before a promotion counts as a fallback. The shadow's counts for both sides,
+   * since the shadow's own judge holds it to this rule, and a loss has it made again there.
+   *
+   * @param promotedAfter the batch of the job's last promotion, or less than any
+   */
+  static void require(Head before, Head next, long promotedAfter, LongPredicate hasExpired) {
+    long earliest = Math.max(next.released().batch(), promotedAfter);
+    boolean hasShadows =
+        next.bases(false).stream()
+            .anyMatch(
+                base ->
+                    base.batch() == promotedAfter
+                        && base.batch() >= earliest
+                        && base.revision() == Checkpoint.IMPORTED);
     for (int side : IntStream.range(0, Shelves.SIDES).toArray()) {
       Violation.unless(
-          bases(next, side).anyMatch(batch -> batch >= next.released().batch()),
+          hasShadows || bases(next, side).anyMatch(batch -> batch >= earliest),
           () -> "side " + side + " has no checkpoint whose input is kept");
     }
     long first = firstOnBothSides(next);

@@ -20,6 +20,8 @@ import takt.engine.job.Submission;
 import takt.engine.log.Checkpoint;
 import takt.sim.check.CommitJudge;
 import takt.sim.cluster.SimCluster;
+import takt.sim.cluster.SimNode;
+import takt.simworld.Simulation;
 
 /**
  * A shadow follows its live job without holding it up, and is promoted at one batch or not at all.
@@ -189,6 +191,23 @@ class ShadowsTest {
 
     jobs.until(LIVE, cluster.head(LIVE).committed() + 60);
     assertThat(cluster.head(LIVE).checkpoint().baseBatch()).isGreaterThan(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void threeDisksMayBeLostAtThePromotion(int firstWorker) {
+    Trial six = new Trial(new Simulation(1), Shape.of(6).onHostsOf(6));
+    Shadowed jobs = Shadowed.ofReleases(six, 1500, SETTINGS, null);
+    jobs.submitShadowAfter(20);
+    jobs.until(SHADOW, 60);
+    long first = jobs.promote();
+    List<SimNode> hit = six.cluster().workers().subList(firstWorker, firstWorker + 3);
+
+    six.cluster().workers().forEach(worker -> worker.machine().kill());
+    hit.forEach(worker -> worker.machine().disk().wipe());
+    six.cluster().workers().forEach(SimNode::start);
+
+    jobs.until(LIVE, first + 60);
   }
 
   @Test
