@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import takt.base.Metastore;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.JobStates;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.JobSupervisor;
@@ -105,6 +106,12 @@ final class Cutover {
                     .formatted(ShadowTuning.LONGEST_PAUSE_MS / 1000, awaited));
           }
         });
+    term.context()
+        .events()
+        .add(
+            ClusterView.Kind.JOB,
+            live.record().spec().name(),
+            "pauses for the promotion of its shadow " + shadowName);
     live.beginPause(pause, new RestartRequest("its shadow " + shadowName + " is being promoted"));
     await(() -> pause.point() != null, this::catchUp);
   }
