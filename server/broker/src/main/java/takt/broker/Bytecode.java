@@ -143,6 +143,13 @@ final class Bytecode {
         "the methods that " + ownershipRecord);
   }
 
+  static int slotOf(MethodNode method, String variable) {
+    return only(
+            method.localVariables.stream().filter(each -> each.name.equals(variable)),
+            "'" + variable + "' in '" + method.name + "'")
+        .index;
+  }
+
   static Predicate<AbstractInsnNode> isCall(String name) {
     return step -> step instanceof MethodInsnNode call && call.name.equals(name);
   }

@@ -21,7 +21,7 @@ import takt.broker.KafkaSegment.Batch;
  * not as a disk gives them back. Nothing is synced, since a lost entry only spares a check. For one
  * thread.
  */
-public final class GapWriter {
+final class GapWriter {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final Path file;
@@ -64,11 +64,10 @@ public final class GapWriter {
   }
 
   /**
-   * Replaces {@link LocalLog#append}; see {@link Patches}. A follower copies its leader's gaps, and
-   * after a truncation it may get records where another leader had none.
+   * Appends to a log, and lists the gaps. A follower copies its leader's gaps, and after a
+   * truncation it may get records where another leader had none.
    */
-  public static void append(LocalLog log, long lastOffset, MemoryRecords records)
-      throws IOException {
+  static void append(LocalLog log, long lastOffset, MemoryRecords records) throws IOException {
     if (records.sizeInBytes() == 0 || !Guards.OWNERS.containsKey(log.parentDir())) {
       log.append(lastOffset, records);
       return;

@@ -69,7 +69,10 @@ final class Patches {
           "org.apache.kafka.storage.internals.log.",
           "UnifiedLog",
           "OffsetPosition",
-          Patches::guard);
+          log -> {
+            guard(log);
+            FlowPatches.ofLog(log);
+          });
       define(
           "org.apache.kafka.storage.internals.log.",
           "Cleaner",
@@ -79,7 +82,10 @@ final class Patches {
           "org.apache.kafka.storage.internals.log.",
           "LogCleanerManager",
           "OffsetPosition",
-          Patches::skipWithoutRoom);
+          chooser -> {
+            skipWithoutRoom(chooser);
+            FlowPatches.ofCleaners(chooser);
+          });
       define(
           "org.apache.kafka.storage.internals.log.",
           "LogSegment",
@@ -109,6 +115,7 @@ final class Patches {
             noteProducers(requests);
             applyTopicQuotas(requests);
             checkGreetings(requests, "isForBroker");
+            FlowPatches.ofRequests(requests);
           });
       define(
           "kafka.server.",
@@ -122,7 +129,14 @@ final class Patches {
           "TransactionMarkerChannelManager$",
           "TransactionCoordinator$",
           Patches::greetByName);
-      define("kafka.cluster.", "Partition", "DelayedOperations", Patches::awaitStampedAppend);
+      define(
+          "kafka.cluster.",
+          "Partition",
+          "DelayedOperations",
+          partition -> {
+            awaitStampedAppend(partition);
+            FlowPatches.ofPartition(partition);
+          });
       define("kafka.raft.", "KafkaRaftManager", "KafkaRaftManager$", Patches::awaitVoters);
       define(
           "org.apache.kafka.server.",
@@ -145,6 +159,7 @@ final class Patches {
           "ControllerResult",
           Patches::keepReplicas);
       define("kafka.server.", "ConfigAdminManager", "Server", Patches::keepInput);
+      FlowPatches.apply();
       applied = true;
     }
   }
@@ -514,7 +529,6 @@ final class Patches {
     guardTimes(log);
     expireByAgreement(log);
     callWithSelf(method(log, "read"), "read", Guards.class, "read");
-    redirect(log, "/LocalLog", "append", GapWriter.class);
     callFirst(method(log, "append"), Opcodes.ALOAD, 2, call(Guards.class, "admit"));
     callFirst(
         method(log, "assignEpochStartOffset"), Opcodes.ILOAD, 1, call(LedgerHooks.class, "lead"));
