@@ -190,6 +190,18 @@ public interface Lane extends AutoCloseable {
   /** What a key group's state takes, in memory and on disk. */
   long stateBytes(int group);
 
+  /**
+   * Gives its copies of broadcast tables, when all stages have run a batch and none a later one.
+   * All lanes have the same then.
+   */
+  long[] copyTables(long batch);
+
+  /**
+   * Takes those, so that the lane can go on after that batch while the others send only changes.
+   * Called after {@link #assign}.
+   */
+  void resumeTables(long batch, long[] tables);
+
   /** The memory that its copies of broadcast tables take. */
   long tableBytes();
 

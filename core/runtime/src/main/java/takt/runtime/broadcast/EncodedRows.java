@@ -140,6 +140,26 @@ final class EncodedRows {
     return value;
   }
 
+  /** Writes their number, and each row after its length. */
+  void writeTo(Words out) {
+    out.add(size);
+    for (long[] row : rows) {
+      if (row != null) {
+        out.add(row.length);
+        out.add(row, 0, row.length);
+      }
+    }
+  }
+
+  /** Adds what {@link #writeTo} wrote. */
+  void addAll(Words in, Skipper keys) {
+    for (long left = in.next(); left > 0; left--) {
+      int length = (int) in.next();
+      int start = in.take(length);
+      add(new Words(in.array, start, keys.end(in.array, start)), start + length);
+    }
+  }
+
   /** In the order of the keys' words. */
   Stream<Object> sorted(Skipper keys) {
     return IntStream.range(0, hashes.length)

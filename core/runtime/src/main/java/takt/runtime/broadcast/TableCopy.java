@@ -43,10 +43,7 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
   public void run(Arrivals arrivals) {
     long beforeBytes = tableBytes();
     if (!stage.addresses().equals(served)) {
-      served = stage.addresses();
-      rows = new EncodedRows(table.row());
-      sorted = null;
-      wholeGroups = 0;
+      beginAnew();
     }
     while (arrivals.next()) {
       sorted = null;
@@ -54,6 +51,28 @@ public final class TableCopy implements Operator.Task, BroadcastTable.Rows<Objec
         take(arrivals.words(), arrivals.start(i));
       }
     }
+    stage.state().reserve(TIMES_HELD * (tableBytes() - beforeBytes));
+  }
+
+  private void beginAnew() {
+    served = stage.addresses();
+    rows = new EncodedRows(table.row());
+    sorted = null;
+    wholeGroups = 0;
+  }
+
+  @Override
+  public void copyTable(Words into) {
+    into.add(wholeGroups);
+    rows.writeTo(into);
+  }
+
+  @Override
+  public void resumeTable(Words from) {
+    long beforeBytes = tableBytes();
+    beginAnew();
+    wholeGroups = from.next();
+    rows.addAll(from, new Skipper(table.key().type));
     stage.state().reserve(TIMES_HELD * (tableBytes() - beforeBytes));
   }
 

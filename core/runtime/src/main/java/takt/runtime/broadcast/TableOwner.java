@@ -80,6 +80,11 @@ public final class TableOwner implements Operator.Task {
     }
   }
 
+  @Override
+  public void resumeTable(Words from) {
+    served = stage.addresses();
+  }
+
   private void take(long[] words, int start, int retries) {
     long header = words[start + 1];
     if (matches != null && Envelope.edge(header) == matches.layout.toFlag().id()) {

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -509,6 +510,25 @@ public final class JobLane implements Lane {
   @Override
   public long stateBytes(int group) {
     return state.bytes(group);
+  }
+
+  @Override
+  public long[] copyTables(long batch) {
+    Words tables = new Words();
+    of(batch).sourceTasks().forEach(task -> task.copyTable(tables));
+    return Arrays.copyOf(tables.array, tables.size);
+  }
+
+  @Override
+  public void resumeTables(long batch, long[] tables) {
+    Words rest = new Words(tables, 0, tables.length);
+    of(batch).sourceTasks().forEach(task -> task.resumeTable(rest));
+  }
+
+  private List<Operator.Task> sourceTasks() {
+    return phases.get(Feedback.SOURCE_PHASE).stream()
+        .flatMap(stage -> stage.tasks().stream())
+        .toList();
   }
 
   @Override

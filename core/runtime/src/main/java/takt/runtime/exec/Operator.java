@@ -1,5 +1,6 @@
 package takt.runtime.exec;
 
+import takt.runtime.codec.Words;
 import takt.runtime.shuffle.Arrivals;
 
 /** What starts a chain of steps in a stage, such as keyed state. All lanes share it. */
@@ -23,6 +24,12 @@ public interface Operator {
     default long nextBatch() {
       return Long.MAX_VALUE;
     }
+
+    /** Adds its part in {@link takt.runtime.Lane#copyTables}. */
+    default void copyTable(Words into) {}
+
+    /** Reads that, and goes on as if it had run the batches before. */
+    default void resumeTable(Words from) {}
 
     /** Its part in {@link takt.runtime.Lane#tableBytes}. */
     default long tableBytes() {

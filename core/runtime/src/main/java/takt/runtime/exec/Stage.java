@@ -495,6 +495,10 @@ public final class Stage {
     outputDigest = 0;
   }
 
+  List<Operator.Task> tasks() {
+    return tasks;
+  }
+
   long tableBytes() {
     return tasks.stream().mapToLong(Operator.Task::tableBytes).sum();
   }

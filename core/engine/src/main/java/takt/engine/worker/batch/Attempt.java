@@ -46,6 +46,7 @@ import takt.engine.worker.checkpoint.CheckpointTaker;
 import takt.engine.worker.host.LocalJobState;
 import takt.engine.worker.move.CopySender;
 import takt.engine.worker.move.JoinMessages;
+import takt.engine.worker.move.Joining;
 import takt.engine.worker.move.PartnerCopy;
 import takt.engine.worker.replay.Replay;
 import takt.engine.worker.replay.StatePreparation;
@@ -82,6 +83,7 @@ public final class Attempt implements Committer.Host {
   private long checkpointed = Long.MIN_VALUE;
   private @Nullable TrimMarks trimMarks;
   private @Nullable Replay replay;
+  private long @Nullable [] tables;
   private @Nullable CommitNews latestNews;
   private @Nullable CommitNews actedOn;
   private boolean wasInStep;
@@ -91,7 +93,7 @@ public final class Attempt implements Committer.Host {
   private boolean ready;
 
   /**
-   * @param mark that of its partner's snapshot, for a member that joins
+   * @param joined present for a member that has joined
    * @param onAstray hears, once the attempt has halted, that this member cannot go on from its own
    *     state, and must join anew
    */
@@ -102,10 +104,11 @@ public final class Attempt implements Committer.Host {
       PendingPuts puts,
       AttemptStart start,
       AttemptLayout layout,
-      Basis.@Nullable Mark mark,
+      Joining.@Nullable Joined joined,
       Consumer<Exception> onFailure,
       Consumer<Attempt> onAstray) {
     this.onAstray = onAstray;
+    tables = joined == null ? null : joined.tables();
     long base = start.committed().batch();
     this.onFailure = onFailure;
     Scope failing = scope.catching(onFailure::accept);
@@ -117,7 +120,7 @@ public final class Attempt implements Committer.Host {
             puts,
             start,
             layout,
-            mark == null ? Basis.Mark.before(base + 1) : mark,
+            joined == null ? Basis.Mark.before(base + 1) : joined.rest().mark(),
             this::suspect,
             this::doubt);
     verification = new Verification(layout.isPaired(), start.firstDone(), base, context.basis::at);
@@ -565,11 +568,23 @@ public final class Attempt implements Committer.Host {
   private void beginLive() {
     schedule.begin(
         () -> {
+          resumeTables();
           if (latestNews != null) {
             maybeTakeOrder(latestNews);
           }
         });
     checkpoints.proceed(done);
+  }
+
+  private void resumeTables() {
+    long[] copied = tables;
+    tables = null;
+    for (int index = 0; copied != null && index < context.groups.length; index++) {
+      if (!context.groups[index].isEmpty()) {
+        context.lanes.change(
+            index, lane -> lane.resumeTables(context.start.committed().batch(), copied));
+      }
+    }
   }
 
   /** A member may hear an order while it still replays, since its partner was quicker. */

@@ -270,6 +270,7 @@ final class BatchSchedule implements StationChain.Listener {
       then.accept(
           new Rest(
               new AttemptStart.Point(handedOn, carries.after(handedOn), cuts),
+              context.revisionAt(handedOn),
               context.basis.after(handedOn)));
     }
   }

@@ -34,7 +34,6 @@ import takt.engine.shuffle.LargeFrame;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.batch.Attempt;
-import takt.engine.worker.batch.Basis;
 import takt.engine.worker.batch.CutLostException;
 import takt.engine.worker.batch.Rest;
 import takt.engine.worker.move.JoinMessages;
@@ -338,18 +337,16 @@ public final class JobHost {
 
   /** Gets the partner's state into lanes that are empty. */
   private void join(Scope its, AttemptStart start) {
-    LocalJobState held = requireNonNull(localState);
     copying =
         new Joining(
             node,
             its.child(),
             start,
-            held.copies(),
+            requireNonNull(localState),
             () -> requireNonNull(members).partnerOf(node.coordinators().seat()),
-            (rest, whole) -> {
+            joined -> {
               copying = null;
-              held.joinAt(rest.point().batch(), whole);
-              joined(its, start, rest);
+              joined(its, start, joined);
             });
   }
 
@@ -368,12 +365,13 @@ public final class JobHost {
   }
 
   /** Runs the attempt from the batch whose state the lanes have. */
-  private void joined(Scope its, AttemptStart start, Rest rest) {
+  private void joined(Scope its, AttemptStart start, Joining.Joined joined) {
+    Rest rest = joined.rest();
     Consumer<AttemptStart.@Nullable Root> begin =
         root -> {
           LOG.info(
               "Job {} has its partner's state after batch {}", spec.name(), rest.point().batch());
-          begin(start.joinedAt(rest.point(), root, requireNonNull(members)), rest.mark());
+          begin(start.joinedAt(rest.point(), root, requireNonNull(members)), joined);
           node.coordinators().report();
         };
     int rank = requireNonNull(members).slotOf(node.coordinators().seat()) / Members.SIDES;
@@ -384,7 +382,7 @@ public final class JobHost {
     }
   }
 
-  private void begin(AttemptStart start, Basis.@Nullable Mark mark) {
+  private void begin(AttemptStart start, Joining.@Nullable Joined joined) {
     startedWith = Control.Stop.hashOf(start.job());
     Attempt started =
         new Attempt(
@@ -394,7 +392,7 @@ public final class JobHost {
             puts,
             start,
             requireNonNull(layout),
-            mark,
+            joined,
             this::fail,
             astray -> scope.execute(() -> joinAnew(astray, start)));
     attempt = started;

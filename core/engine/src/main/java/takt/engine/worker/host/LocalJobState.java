@@ -206,7 +206,7 @@ public final class LocalJobState {
   }
 
   /** Takes over copies that all stand at one committed batch, in lanes that have nothing else. */
-  void joinAt(long committed, List<CopyAhead.Copy> whole) {
+  public void joinAt(long committed, List<CopyAhead.Copy> whole) {
     BitSet taken = new BitSet();
     for (CopyAhead.Copy copy : whole) {
       taken.set(copy.group());

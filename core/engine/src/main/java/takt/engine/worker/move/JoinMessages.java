@@ -3,9 +3,8 @@ package takt.engine.worker.move;
 import java.util.List;
 import takt.base.Fence;
 import takt.base.Message;
-import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CopyAhead;
-import takt.engine.worker.batch.Basis;
+import takt.engine.worker.batch.Rest;
 
 /**
  * What a member that joins and its partner say beside the pieces of a {@link CopyAhead}. Any of it
@@ -25,15 +24,11 @@ public final class JoinMessages {
   /**
    * Ends the copy.
    *
-   * @param point after a batch that the partner has verified
+   * @param rest after a batch that the partner has verified
+   * @param tables see {@link takt.runtime.Lane#copyTables}
    * @param pieces bring each key group to exactly that batch
    */
   @Message(tag = 601)
   public record Snapshot(
-      long job,
-      Fence fence,
-      long number,
-      AttemptStart.Point point,
-      Basis.Mark mark,
-      List<CopyAhead.Piece> pieces) {}
+      long job, Fence fence, long number, Rest rest, long[] tables, List<CopyAhead.Piece> pieces) {}
 }

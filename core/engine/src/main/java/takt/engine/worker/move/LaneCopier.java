@@ -131,6 +131,10 @@ final class LaneCopier {
     heldBack.forEach(made -> ShuffleBuffers.release(made.piece().chunks()));
   }
 
+  int lane() {
+    return context.laneOfGroup(targets.get(0).group());
+  }
+
   void endWithThisRound() {
     isLastRound = true;
   }
@@ -142,7 +146,7 @@ final class LaneCopier {
   void copyAllAt(long batch, Consumer<List<CopyAhead.Piece>> done) {
     Map<Integer, Long> since = Map.copyOf(reachedByGroup);
     context.lanes.run(
-        context.laneOfGroup(targets.get(0).group()),
+        lane(),
         scope,
         List.of(),
         lane -> {

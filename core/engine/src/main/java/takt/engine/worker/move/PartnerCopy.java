@@ -30,6 +30,7 @@ public final class PartnerCopy {
   private JoinMessages.@Nullable Ask asked;
   private JoinMessages.@Nullable Snapshot snapshot;
   private Messenger.@Nullable Route way;
+  private long[] tables = {};
   private boolean awaitsRest;
   private long askedAtMs;
   private long sentAtMs;
@@ -65,7 +66,7 @@ public final class PartnerCopy {
     JoinMessages.Snapshot whole = snapshot;
     if (whole != null
         && way != null
-        && whole.point().batch() <= verified.getAsLong()
+        && whole.rest().point().batch() <= verified.getAsLong()
         && sentAtMs <= scope.millis() - BalanceTuning.SNAPSHOT_REPEAT_MS) {
       sentAtMs = scope.millis();
       context.node.messenger().send(way, whole);
@@ -78,6 +79,7 @@ public final class PartnerCopy {
     copiers.clear();
     lastPieces.forEach(piece -> ShuffleBuffers.release(piece.chunks()));
     lastPieces.clear();
+    tables = new long[0];
     asked = null;
     snapshot = null;
   }
@@ -131,8 +133,8 @@ public final class PartnerCopy {
                       context.job.id(),
                       context.job.fence(),
                       number,
-                      rest.point(),
-                      rest.mark(),
+                      rest,
+                      tables,
                       List.copyOf(lastPieces));
               proceed();
             });
@@ -144,6 +146,19 @@ public final class PartnerCopy {
             one.run();
           });
     }
-    scope.execute(one);
+    if (copiers.isEmpty()) {
+      scope.execute(one);
+    } else {
+      context.lanes.run(
+          copiers.get(0).lane(),
+          scope,
+          List.of(),
+          lane -> lane.copyTables(rest.point().batch()),
+          copied -> {
+            tables = copied;
+            one.run();
+          },
+          copied -> {});
+    }
   }
 }
