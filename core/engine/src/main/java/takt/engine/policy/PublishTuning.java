@@ -193,5 +193,20 @@ public final class PublishTuning {
   /** So many sets of logs can be ahead, each with a publisher's memory. Further ones wait. */
   public static final int MOST_BYPASSES = 3;
 
+  /** While a log may hold rows, its opening is repeated this often, for a new leader. */
+  public static final long OPEN_AGAIN_MS = 500;
+
+  /** How often the first publisher of an ended job asks whether rows are still held. */
+  public static final long DRAIN_LOOK_MS = 200;
+
+  /** By then the others have heard of the end, and their last held rows have arrived. */
+  public static final long DRAIN_SETTLING_MS = 1_000;
+
+  /** The others leave once they have not heard from it for this long. */
+  public static final long DRAIN_SILENCE_MS = 3_000;
+
+  /** It leaves rows held once the sink has stood still for this long. */
+  public static final long DRAIN_PATIENCE_MS = 10_000;
+
   private PublishTuning() {}
 }

@@ -10,9 +10,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.GatedLogs;
+import takt.api.connector.GatedLogs.Write;
 import takt.api.connector.LogException;
-import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
@@ -71,12 +73,17 @@ final class LogAppender {
   private final WrittenBound written;
   private final WriterNotice notice;
   private final ForgottenEntries forgotten;
+  private final Supplier<ReleaseRule> rule;
   private final Trouble trouble;
   private final Runnable moved;
   private final IntConsumer shrank;
   private final Map<Integer, Link> links = new TreeMap<>();
   private boolean scheduled;
   private int troubled;
+
+  /** How many writes of rows are under way. */
+  private int writing;
+
   private long losses;
 
   /** Every entry that is yet to be released is of a later batch. */
@@ -92,6 +99,7 @@ final class LogAppender {
       WrittenBound written,
       WriterNotice notice,
       ForgottenEntries forgotten,
+      Supplier<ReleaseRule> rule,
       Trouble trouble,
       Runnable moved,
       IntConsumer shrank) {
@@ -102,6 +110,7 @@ final class LogAppender {
     this.notice = notice;
     this.forgotten = forgotten;
     releasedThrough = from.mark().nextBatch() - 1;
+    this.rule = rule;
     this.trouble = trouble;
     this.moved = moved;
     this.shrank = shrank;
@@ -112,7 +121,36 @@ final class LogAppender {
       }
     }
     scope.every(PublishTuning.LOOK_EVERY_MS / 4, this::schedule);
+    if (openLogs.gated() != null) {
+      scope.every(PublishTuning.OPEN_AGAIN_MS, this::openAgain);
+    }
     schedule();
+  }
+
+  private void openAgain() {
+    links.values().forEach(link -> link.tail.doubtOpening());
+    sendOpenings();
+  }
+
+  private void sendOpenings() {
+    GatedLogs gated = openLogs.gated();
+    if (gated == null || gated.gate() != GatedLogs.Gate.PRESENT) {
+      return;
+    }
+    List<GatedLogs.Opening> openings = new ArrayList<>();
+    for (Link link : links.values()) {
+      GatedLogs.Opening next = isList(link) ? null : link.tail.takeOpening();
+      if (next != null) {
+        openings.add(next);
+      }
+    }
+    if (!openings.isEmpty()) {
+      gated.open(openings);
+    }
+  }
+
+  private boolean isList(Link link) {
+    return link.log == openLogs.logCount - 1;
   }
 
   /**
@@ -203,7 +241,11 @@ final class LogAppender {
   private void send() {
     scheduled = false;
     long nowMs = scope.millis();
-    List<Logs.Append> appends = new ArrayList<>();
+    sendOpenings();
+    ReleaseRule now = rule.get();
+    // Logs that are written ahead go together. Out of step, they would take turns on a connection.
+    boolean awaitsRound = now == ReleaseRule.GATE && writing > 0;
+    List<Write> writes = new ArrayList<>();
     for (Link link : links.values()) {
       if (link.busy) {
         continue;
@@ -211,7 +253,7 @@ final class LogAppender {
       // A log with entries to write is looked up only half as often, so that a look seldom delays a
       // write.
       long limitMs =
-          link.tail.hasToWrite() ? 2 * PublishTuning.LOOK_EVERY_MS : PublishTuning.LOOK_EVERY_MS;
+          link.tail.hasToWrite(now) ? 2 * PublishTuning.LOOK_EVERY_MS : PublishTuning.LOOK_EVERY_MS;
       if (link.tail.mayHaveOthers()) {
         link.busy = true;
         notice.refresh(() -> explain(link));
@@ -229,32 +271,41 @@ final class LogAppender {
             () -> openLogs.logs.find(link.log, known),
             tip -> {
               link.afterLosses = knownLosses;
-              confirmed(link, tip, nowMs, false);
+              confirmed(link, tip, nowMs, null);
             },
             cause -> lookFailed(link, cause));
-      } else if (link.tail.hasToWrite() && !notice.covers(link.log)) {
+      } else if (link.tail.hasToWrite(now) && !notice.covers(link.log)) {
         notice.give(this::explainedLogs, this::schedule);
-      } else if (link.tail.hasToWrite()) {
+      } else if (link.tail.hasToWrite(now) && (isList(link) || !awaitsRound)) {
         link.busy = true;
-        appends.add(link.tail.nextAppend());
+        writing += isList(link) ? 0 : 1;
+        writes.add(link.tail.nextWrite(now));
       }
     }
-    if (!appends.isEmpty()) {
+    if (!writes.isEmpty()) {
       openLogs.sender.run(
           scope,
-          () -> appendUnlessStale(appends, nowMs),
+          () -> writeUnlessStale(writes, nowMs),
           answers -> {
             for (int i = 0; i < answers.size(); i++) {
-              Link link = link(appends.get(i).log());
+              Write write = writes.get(i);
               openLogs.await(
                   scope,
                   answers.get(i),
-                  tip -> confirmed(link, tip, nowMs, true),
-                  cause -> failed(link, cause, true));
+                  tip -> confirmed(answered(write), tip, nowMs, write),
+                  cause -> failed(answered(write), cause, true));
             }
           },
-          cause -> appends.forEach(append -> failed(link(append.log()), cause, true)));
+          cause -> writes.forEach(write -> failed(answered(write), cause, true)));
     }
+  }
+
+  private Link answered(Write write) {
+    Link link = link(write.append().log());
+    if (!isList(link) && --writing == 0) {
+      schedule();
+    }
+    return link;
   }
 
   /** One notice serves them all. A log that is yet to be looked at must stay without. */
@@ -285,14 +336,18 @@ final class LogAppender {
    * Checks the time again on the sender's thread, since the process may have been frozen since the
    * loop asked.
    */
-  private List<CompletableFuture<Tip>> appendUnlessStale(List<Logs.Append> appends, long askedAtMs)
+  private List<CompletableFuture<Tip>> writeUnlessStale(List<Write> writes, long askedAtMs)
       throws IOException {
     if (scope.millis() - askedAtMs > PublishTuning.LOOK_EVERY_MS) {
       throw new IOException("a write has waited too long to be sent");
     }
+    long timeMs = clock.millisAt(askedAtMs);
     List<CompletableFuture<Tip>> answers =
-        List.copyOf(openLogs.logs.append(appends, clock.millisAt(askedAtMs)));
-    if (answers.size() != appends.size()) {
+        List.copyOf(
+            openLogs.logs instanceof GatedLogs gated
+                ? gated.write(writes, timeMs)
+                : openLogs.logs.append(writes.stream().map(Write::append).toList(), timeMs));
+    if (answers.size() != writes.size()) {
       throw new IOException("the sink has not answered each append");
     }
     return answers;
@@ -338,7 +393,7 @@ final class LogAppender {
   /** The entries before the mark were durable, even if the tip is older than that. */
   private void lookPast(Link link, Tip removed) {
     long entries = Math.max(removed.entries(), link.tail.first());
-    link.tail.endsAt(
+    link.tail.found(
         new Tip(entries, removed.offset(), removed.identity(), entries, 0, removed.era()));
     link.doubt = null;
     link.confirmed = false;
@@ -346,19 +401,23 @@ final class LogAppender {
     schedule();
   }
 
-  private void confirmed(Link link, Tip tip, long askedAtMs, boolean wrote) {
+  private void confirmed(Link link, Tip tip, long askedAtMs, @Nullable Write wrote) {
     link.doubt = null;
     if (tip.entries() < link.tail.first()) {
-      link.tail.endsAt(tip);
+      link.tail.found(tip);
       shrank.accept(link.log);
       return;
     }
     // A log that refuses writes still answers looks, so a look alone does not show that it has
     // recovered.
-    boolean sound = wrote || !link.refused || tip.entries() > link.tail.tip().entries();
-    link.tail.endsAt(tip);
+    boolean sound = wrote != null || !link.refused || tip.entries() > link.tail.tip().entries();
+    if (wrote == null) {
+      link.tail.found(tip);
+    } else {
+      link.tail.wrote(wrote, tip);
+    }
     link.confirmedAtMs = askedAtMs;
-    link.writeMs = wrote ? scope.millis() - askedAtMs : link.writeMs;
+    link.writeMs = wrote != null ? scope.millis() - askedAtMs : link.writeMs;
     link.confirmed = true;
     link.busy = false;
     link.tail.dropDurable(notice.of(link.log));

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.api.connector.GatedLogs;
 import takt.api.connector.Logs;
 import takt.api.connector.Logs.Chunk;
 import takt.api.connector.Logs.Tip;
@@ -40,6 +41,15 @@ final class LogTail {
 
   /** The log's {@link WriterNotice} when entries were last dropped. */
   private long notice;
+
+  /** The tips from which an opening may yet be counted, oldest first. */
+  private final List<Tip> anchors = new ArrayList<>();
+
+  /** False if the log is known to end in an open entry. */
+  private boolean mayHold;
+
+  /** The index before which the log was last told to open. */
+  private long told;
 
   LogTail(int log, long first, Tip tip) {
     this.log = log;
@@ -86,8 +96,36 @@ final class LogTail {
     open = Math.max(open, index);
   }
 
-  void endsAt(Tip found) {
-    tip = found;
+  /** Notes the answer to a look. The log may have another leader, which knows of no opening. */
+  void found(Tip now) {
+    anchors.clear();
+    if (now.identity() == tip.identity()
+        && now.era() == tip.era()
+        && tip.entries() < now.entries()) {
+      anchors.add(tip);
+    }
+    endsAt(now);
+    mayHold = true;
+    told = 0;
+  }
+
+  void wrote(GatedLogs.Write write, Tip now) {
+    endsAt(now);
+    mayHold = now.entries() > write.open();
+    told = Math.max(told, Math.min(write.open(), now.entries()));
+  }
+
+  private void endsAt(Tip now) {
+    tip = now;
+    anchors.add(now);
+    forgetAnchors();
+  }
+
+  /** Keeps the last that lies before all that is still to be opened. */
+  private void forgetAnchors() {
+    while (anchors.size() > 1 && anchors.get(1).entries() <= Math.min(open, first)) {
+      anchors.remove(0);
+    }
   }
 
   void dropDurable(long noticeNow) {
@@ -106,22 +144,50 @@ final class LogTail {
     return tip.entries() <= end && !mayHaveOthers();
   }
 
-  boolean hasToWrite() {
-    return !pending.isEmpty() && tip.entries() < open;
+  boolean hasToWrite(ReleaseRule rule) {
+    return !pending.isEmpty() && tip.entries() < writableBefore(rule);
+  }
+
+  private long writableBefore(ReleaseRule rule) {
+    return rule.writableBefore(open, pending.getLast().first());
   }
 
   /** Two passes may cut a batch into other chunks. A write ends where those overlap. */
-  Logs.Append nextAppend() {
+  GatedLogs.Write nextWrite(ReleaseRule rule) {
     long start = pending.getFirst().first();
     long next = start;
     List<Chunk> chunks = new ArrayList<>();
     for (Due due : pending) {
-      if (due.first() != next || next >= open) {
+      if (due.first() != next || next >= writableBefore(rule)) {
         break;
       }
       chunks.add(due.chunk().chunk());
       next = due.end();
     }
-    return new Logs.Append(log, tip, chunks, (int) (tip.entries() - start));
+    var append = new Logs.Append(log, tip, chunks, (int) (tip.entries() - start));
+    return new GatedLogs.Write(append, open);
+  }
+
+  /**
+   * Gives what the log has yet to be told, if anything. It opens only entries that are known to be
+   * the job's own, and a log without later ones holds none.
+   */
+  GatedLogs.@Nullable Opening takeOpening() {
+    long entries = Math.min(open, first);
+    forgetAnchors();
+    if (!mayHold
+        || pending.isEmpty()
+        || entries <= told
+        || anchors.isEmpty()
+        || anchors.get(0).entries() > entries) {
+      return null;
+    }
+    told = entries;
+    return new GatedLogs.Opening(log, anchors.get(0), entries);
+  }
+
+  /** Has the last opening given again, since it may have been lost or forgotten. */
+  void doubtOpening() {
+    told = 0;
   }
 }

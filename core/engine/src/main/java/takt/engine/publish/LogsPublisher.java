@@ -40,6 +40,9 @@ final class LogsPublisher {
 
     WrittenBound written();
 
+    /** False once the job has ended; see {@link Drain}. */
+    boolean mayHold();
+
     /** The first batch that the sink did not list at this publisher's start. */
     long listedBefore();
 
@@ -106,6 +109,9 @@ final class LogsPublisher {
   private Mark listed;
   private long finishedAtMs;
 
+  /** Whether others wait for a batch that has become whole. */
+  private boolean hasNews;
+
   /** Since when the first step has waited only for others; null if it does not. */
   private @Nullable Long awaitsSinceMs;
 
@@ -149,6 +155,7 @@ final class LogsPublisher {
             owner.written(),
             notice,
             new ForgottenEntries(openLogs.route, owner.written(), owner.listedBefore()),
+            this::rule,
             owner,
             this::advance,
             this::shrank);
@@ -246,6 +253,11 @@ final class LogsPublisher {
       openInTurn();
       tellDurable();
     } while (finishFirst());
+    // One word covers a whole backlog.
+    if (hasNews) {
+      hasNews = false;
+      peers.tellAll();
+    }
     Released first = firstReleased();
     if (awaitsSinceMs == null && first != null && isDurableHere(first)) {
       awaitsSinceMs = scope.millis();
@@ -270,9 +282,12 @@ final class LogsPublisher {
     }
   }
 
+  private ReleaseRule rule() {
+    return openLogs.rule(owner.mayHold());
+  }
+
   private void openInTurn() {
-    ReleaseRule rule = openLogs.ordersAcrossLogs ? ReleaseRule.IN_TURN : ReleaseRule.BY_LOG;
-    int inTurn = rule.openAmong(released.stream().map(Released::logs).toList());
+    int inTurn = rule().openAmong(released.stream().map(Released::logs).toList());
     for (; opened < inTurn; opened++) {
       appender.open(released.get(opened).ends());
       times.note(SinkMilestone.RELEASED, released.get(opened).step().output());
@@ -319,9 +334,7 @@ final class LogsPublisher {
         appender.open(Map.of(slot.listLog(), mark.listed()));
         unlisted.add(mark);
         peers.reached(mark.nextBatch());
-        if (!first.logs().isEmpty()) {
-          peers.tellAll();
-        }
+        hasNews |= !first.logs().isEmpty();
       }
       appender.releasedAllOf(step.output());
     }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.api.connector.GatedLogs;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
 import takt.api.connector.RestorableLogs;
@@ -96,6 +97,27 @@ final class OpenLogs {
           new SinkThread(
               world.strand("encode-" + job.spec().name() + "-" + i), this, publisherContext));
     }
+  }
+
+  /**
+   * Null unless rows may be held. A job has semantics V6 only once no node of 2b5a7ad3 publishes
+   * it, which would take held rows for lost.
+   */
+  @Nullable GatedLogs gated() {
+    return ordersAcrossLogs
+            && job.spec().code().semantics().atLeastV6()
+            && logs instanceof GatedLogs gated
+            && gated.gate() != GatedLogs.Gate.ABSENT
+        ? gated
+        : null;
+  }
+
+  ReleaseRule rule(boolean mayHold) {
+    GatedLogs gated = gated();
+    if (mayHold && gated != null && gated.gate() == GatedLogs.Gate.PRESENT) {
+      return ReleaseRule.GATE;
+    }
+    return ordersAcrossLogs ? ReleaseRule.IN_TURN : ReleaseRule.BY_LOG;
   }
 
   /** Runs a task of a sink's on a strand, and passes its result or failure to the loop. */

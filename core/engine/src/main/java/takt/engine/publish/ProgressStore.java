@@ -3,6 +3,7 @@ package takt.engine.publish;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.base.Metastore.Found;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
 import takt.engine.job.SinkRoute;
 import takt.engine.log.Archived;
 import takt.engine.log.Head;
@@ -93,6 +95,14 @@ final class ProgressStore {
     meta.latest(
         MetastorePaths.job(job.spec().name()),
         found -> answer.accept(isOurs(found, now -> !now.state().isActive())));
+  }
+
+  /** Says whether the job has ended without waiting for its sinks. */
+  void askIfCutShort(Consumer<Boolean> answer) {
+    Set<JobState> states = Set.of(JobState.CANCELLED, JobState.FAILED);
+    meta.latest(
+        MetastorePaths.job(job.spec().name()),
+        found -> answer.accept(isOurs(found, now -> states.contains(now.state()))));
   }
 
   /** Tries once to store an opening, unless there is one. */

@@ -86,6 +86,9 @@ public final class Publisher {
   private @Nullable RollCall rollCall;
   private @Nullable Stage stage;
 
+  /** Null until the job has left this worker. */
+  private @Nullable Drain drain;
+
   /** How many logs the sink has; 0 until that is known. */
   private int logCount;
 
@@ -277,6 +280,36 @@ public final class Publisher {
     if (rollCall != null) {
       rollCall.answeredBy(address);
     }
+  }
+
+  void heard(Drain.Word word) {
+    if (drain != null) {
+      drain.heard(word);
+    }
+  }
+
+  /** Calls back, on the loop, once no held rows need this publisher. */
+  void drain(Runnable done) {
+    OpenLogs open = session.logs();
+    Stage now = stage;
+    if (open == null || now == null || open.gated() == null) {
+      done.run();
+      return;
+    }
+    Scope draining = scope.child();
+    Drain next = new Drain(draining, done);
+    drain = next;
+    skipStep = next::end;
+    ProgressStore progress = new ProgressStore(draining, job, open);
+    progress.askIfCutShort(
+        isCutShort -> {
+          if (!isCutShort) {
+            next.end();
+          } else if (place.rank() == 0) {
+            var written = new WrittenBound(draining, progress, job, null, 0);
+            next.lead(host.messenger(), now.plan, open, written);
+          }
+        });
   }
 
   /** Calls back, on any thread, once the sink is no longer in use. */
@@ -617,6 +650,11 @@ public final class Publisher {
     @Override
     public WrittenBound written() {
       return new WrittenBound(run, store(), job, ownStart, stored.aloneFrom());
+    }
+
+    @Override
+    public boolean mayHold() {
+      return drain == null;
     }
 
     @Override

@@ -45,6 +45,7 @@ public final class Publishing {
         .on(WriterNotice.Given.class, (from, m) -> tell(m.sink(), each -> each.heard(m)));
     host.messenger()
         .on(LogAudit.Ask.class, (from, m) -> tell(m.sink(), each -> each.heard(from, m)));
+    host.messenger().on(Drain.Word.class, (from, m) -> tell(m.sink(), each -> each.heard(m)));
     host.messenger().on(SinkAccess.Question.class, this::asked);
     host.messenger().on(RollCall.Call.class, this::called);
     Strand once = world.strand("sorting-leftovers");
@@ -60,8 +61,11 @@ public final class Publishing {
 
   /** Calls back, on any thread, once the publisher no longer uses its sink. */
   public void end(Publisher publisher, Runnable done) {
-    publishers.remove(publisher);
-    publisher.close(done);
+    publisher.drain(
+        () -> {
+          publishers.remove(publisher);
+          publisher.close(done);
+        });
   }
 
   /** See {@link Heartbeat.Job#published}. */
@@ -101,7 +105,10 @@ public final class Publishing {
   }
 
   private void tell(long sink, Consumer<Publisher> message) {
-    publishers.stream().filter(each -> each.sinkId() == sink).forEach(each -> each.handle(message));
+    publishers.stream()
+        .filter(each -> each.sinkId() == sink)
+        .toList()
+        .forEach(each -> each.handle(message));
   }
 
   /** Deletes the files whose deletion a crash has prevented or undone. */

@@ -11,6 +11,13 @@ enum ReleaseRule {
   /** A row is written only once it is open, which is when all earlier batches are whole. */
   IN_TURN,
 
+  /**
+   * Rows open as {@link #IN_TURN}, but are written at once, and the sink holds them back. A log's
+   * last rows wait for their turn, and open all before them. So a sink that has every committed
+   * batch holds nothing, and no opening has to be stored.
+   */
+  GATE,
+
   /** A row is open at once, since each log keeps only its own order. */
   BY_LOG;
 
@@ -31,5 +38,15 @@ enum ReleaseRule {
       count++;
     }
     return count;
+  }
+
+  /**
+   * The index before which a log's entries may be written.
+   *
+   * @param open that before which they are open
+   * @param last where its last committed chunk begins
+   */
+  long writableBefore(long open, long last) {
+    return this == GATE ? Math.max(open, last) : open;
   }
 }

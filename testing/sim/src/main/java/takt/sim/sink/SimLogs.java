@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import takt.api.connector.AuditedLogs;
+import takt.api.connector.GatedLogs;
 import takt.api.connector.LogException;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
@@ -21,7 +22,7 @@ import takt.simworld.Simulation;
 import takt.simworld.Work;
 
 /** One worker's connection to a {@link SimSink}. */
-final class SimLogs implements LogSink, RestorableLogs, AuditedLogs {
+final class SimLogs implements LogSink, RestorableLogs, AuditedLogs, GatedLogs {
   private final SimSink sink;
   private final String address;
 
@@ -38,9 +39,9 @@ final class SimLogs implements LogSink, RestorableLogs, AuditedLogs {
   }
 
   @Override
-  public Opening begin() throws IOException {
+  public LogSink.Opening begin() throws IOException {
     require(sink.reaches(address));
-    return new Opening(
+    return new LogSink.Opening(
         "made by " + address,
         sink.opensAt(),
         Collections.nCopies(sink.logCount(), new Tip(0, 0, 0)),
@@ -133,11 +134,36 @@ final class SimLogs implements LogSink, RestorableLogs, AuditedLogs {
 
   @Override
   public List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs) {
+    return write(appends.stream().map(each -> new Write(each, Long.MAX_VALUE)).toList(), timeMs);
+  }
+
+  @Override
+  public List<CompletableFuture<Tip>> write(List<Write> writes, long timeMs) {
     // A request and its answer for each log, as if each had a broker of its own.
-    Simulation.charge(Work.PUBLISHING, costs -> 2 * costs.packetNanos() * appends.size());
-    return appends.stream()
-        .map(append -> unlessTakenOver(append.log(), sink.append(address, append)))
+    Simulation.charge(Work.PUBLISHING, costs -> 2 * costs.packetNanos() * writes.size());
+    return writes.stream()
+        .map(
+            write ->
+                unlessTakenOver(
+                    write.append().log(),
+                    sink.append(
+                        address, write.append(), sink.hasGate() ? write.open() : Long.MAX_VALUE)))
         .toList();
+  }
+
+  @Override
+  public Gate gate() {
+    return sink.hasGate() ? Gate.PRESENT : Gate.ABSENT;
+  }
+
+  @Override
+  public void open(List<GatedLogs.Opening> openings) {
+    openings.forEach(each -> sink.open(address, each.log(), each.entries()));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> holdsAny() {
+    return sink.askIfHeld(address);
   }
 
   @Override

@@ -14,6 +14,14 @@ final class SimPartition {
 
   private record Write(long first, int count) {}
 
+  /** A stored write, and the index before which it opens the log. */
+  private record Mark(int end, long open) {}
+
+  private final Deque<Mark> marks = new ArrayDeque<>();
+
+  /** Only the present leader knows it. */
+  private long opened;
+
   private final List<Entry> entries = new ArrayList<>();
   private final Deque<Write> recent = new ArrayDeque<>();
   private int highWatermark;
@@ -26,6 +34,11 @@ final class SimPartition {
    * Takes the next entries, or passes over an exact repeat of a recent write, whatever it holds.
    */
   boolean append(long first, List<Entry> more) {
+    return append(first, more, Long.MAX_VALUE);
+  }
+
+  /** Holds the entries from an index on. */
+  boolean append(long first, List<Entry> more, long open) {
     Write write = new Write(first, more.size());
     if (recent.contains(write)) {
       return true;
@@ -34,6 +47,7 @@ final class SimPartition {
       return false;
     }
     entries.addAll(more);
+    marks.add(new Mark(entries.size(), Math.min(open, entries.size())));
     recent.add(write);
     if (recent.size() > REMEMBERED_WRITES) {
       recent.remove();
@@ -47,6 +61,29 @@ final class SimPartition {
     skipped += count;
     entries.addAll(Collections.nCopies(count, filler));
     highWatermark += count;
+    marks.add(new Mark(entries.size(), entries.size()));
+  }
+
+  void open(long index) {
+    opened = Math.max(opened, index);
+  }
+
+  /** How many entries a consumer gets. */
+  int served() {
+    return (int) Math.min(highWatermark, Math.max(opened, openByMarks()));
+  }
+
+  /** Whether a new leader would hold some back. */
+  boolean holds() {
+    return openByMarks() < entries.size();
+  }
+
+  private long openByMarks() {
+    return marks.isEmpty() ? 0 : marks.getLast().open();
+  }
+
+  Entry entry(int index) {
+    return entries.get(index);
   }
 
   void purge(int moreForeign) {
@@ -100,6 +137,17 @@ final class SimPartition {
             .findFirst()
             .orElse(end);
     entries.subList(kept, entries.size()).clear();
+    if (!marks.isEmpty() && marks.getLast().end() > kept) {
+      long open = 0;
+      while (!marks.isEmpty() && marks.getLast().end() > kept) {
+        open = marks.removeLast().open();
+      }
+      // An old write that is cut in two keeps its mark.
+      if (kept > (marks.isEmpty() ? 0 : marks.getLast().end())) {
+        marks.add(new Mark(kept, Math.min(open, kept)));
+      }
+    }
+    opened = 0;
     recent.removeIf(write -> write.first() >= kept);
     highWatermark = Math.min(highWatermark, kept);
     leaderEpoch++;

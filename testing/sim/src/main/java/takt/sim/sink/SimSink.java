@@ -62,6 +62,9 @@ public final class SimSink {
   private final List<CommitJudge.Commit> fresh = new ArrayList<>();
   private final Set<Integer> stalled = new HashSet<>();
   private final SinkCheck check;
+  private final Map<Integer, Integer> served = new HashMap<>();
+  private boolean hasGate;
+  private int mostHeld;
   private int width;
   private long appendMs;
   private long troubleUntilMs;
@@ -114,6 +117,55 @@ public final class SimSink {
   /** Has it ask for order only within each log. */
   public void orderByLog() {
     check.ordersAcrossLogs = false;
+  }
+
+  /** Lets publishers write ahead, and holds those rows back until they are opened. */
+  public void addGate() {
+    hasGate = true;
+  }
+
+  boolean hasGate() {
+    return hasGate;
+  }
+
+  /** Whether some log would hold rows back under a new leader. */
+  public boolean holdsAny() {
+    return logs.stream().anyMatch(SimPartition::holds);
+  }
+
+  /** The most durable rows that a log has held back at once. */
+  public int mostHeld() {
+    return mostHeld;
+  }
+
+  /** How many of a log's entries a consumer gets now. */
+  public int served(int log) {
+    return logs.get(log).served();
+  }
+
+  void open(String from, int log, long entries) {
+    send(
+        from,
+        () -> {
+          logs.get(log).open(entries);
+          serve(log);
+        });
+  }
+
+  CompletableFuture<Boolean> askIfHeld(String from) {
+    return call(from, 0, new Tip(0, 0, 0), answer -> answer.accept(holdsAny() ? 1 : 0))
+        .thenApply(tip -> tip.entries() > 0);
+  }
+
+  private void serve(int log) {
+    SimPartition partition = logs.get(log);
+    mostHeld = Math.max(mostHeld, partition.highWatermark() - partition.served());
+    for (int next = served.getOrDefault(log, 0); next < partition.served(); next++) {
+      if (isJudged) {
+        check.served(partition.entry(next));
+      }
+    }
+    served.merge(log, partition.served(), Math::max);
   }
 
   boolean ordersAcrossLogs() {
@@ -254,10 +306,10 @@ public final class SimSink {
     return entries(logCount() - 1).stream().map(SimLogs::parse).toList();
   }
 
-  /** Whether every log holds all that a consumer has ever seen in it. */
+  /** Whether every log serves all that was ever durable in it. */
   public boolean lacksNothing() {
     return IntStream.range(0, logs.size())
-        .allMatch(log -> logs.get(log).highWatermark() == check.seen(log));
+        .allMatch(log -> logs.get(log).served() == check.seen(log));
   }
 
   /** How many entries a consumer has ever seen in a log. */
@@ -430,7 +482,7 @@ public final class SimSink {
         .thenApply(Tip::entries);
   }
 
-  CompletableFuture<Tip> append(String from, Append append) {
+  CompletableFuture<Tip> append(String from, Append append, long open) {
     lastWriters.put(append.log(), from);
     List<Entry> entries =
         append.chunks().stream()
@@ -456,10 +508,12 @@ public final class SimSink {
         append.at(),
         answer -> {
           int epoch = partition.leaderEpoch();
-          if (stalled.contains(append.log()) || !partition.append(append.at().entries(), entries)) {
+          if (stalled.contains(append.log())
+              || !partition.append(append.at().entries(), entries, open)) {
             answer.accept(-1);
             return;
           }
+          serve(append.log());
           travel(
               appendMs,
               () -> {
@@ -478,6 +532,7 @@ public final class SimSink {
         check.saw(log, offset++, entry);
       }
     }
+    serve(log);
   }
 
   /** The broker answers with a number of entries, or with -1 to refuse. */

@@ -18,8 +18,9 @@ import takt.sim.check.CommitJudge;
 import takt.sim.check.Violation;
 
 /**
- * Sees each entry of a sink at the instant it is durable, and holds it against the commits. A log
- * must have its part of a batch in the order in which the job's plain loop made the rows.
+ * Sees each entry of a sink at the instants it is durable and served, and holds it against the
+ * commits. A log must have its part of a batch in the order in which the job's plain loop made the
+ * rows.
  */
 final class SinkCheck {
   boolean ordersAcrossLogs = true;
@@ -93,10 +94,6 @@ final class SinkCheck {
     }
     Map<String, Integer> rows = owed.getOrDefault(entry.batch(), Map.of());
     check(rows.containsKey(text), text, "is there twice, or was never committed");
-    check(
-        !ordersAcrossLogs || owed.firstKey() == entry.batch(),
-        text,
-        "shows before the rows of batch " + owed.firstKey());
     Long made =
         turns
             .getOrDefault(entry.batch(), Map.of())
@@ -108,6 +105,14 @@ final class SinkCheck {
     if (rows.isEmpty()) {
       owed.remove(entry.batch());
       turns.remove(entry.batch());
+    }
+  }
+
+  /** The witness of order: once a consumer has a row, all rows of earlier batches are durable. */
+  void served(Entry entry) {
+    if (ordersAcrossLogs && !owed.headMap(entry.batch()).isEmpty()) {
+      String text = new String(entry.value(), UTF_8);
+      check(false, text, "shows before the rows of batch " + owed.firstKey());
     }
   }
 
