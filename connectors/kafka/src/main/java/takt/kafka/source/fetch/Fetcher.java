@@ -35,8 +35,11 @@ public final class Fetcher implements FetchThread.Work {
   /** How often a partition is fetched whose end is in doubt. */
   private static final long DOUBT_WAIT_MS = 10;
 
-  /** Enough to be worth unpacking before the batch closes, and less than a fetch's usual limit. */
-  private static final int GATHER_BYTES = 48 << 10;
+  /**
+   * A broker gathers a third of a partition's limit, or this. A fetch costs as much as a thousand
+   * records do, and what is left at the close is unpacked while the closing record is on its way.
+   */
+  private static final int LEAST_GATHER_BYTES = 48 << 10;
 
   /** A record of this age closes no batch that a partition could be in which is not yet counted. */
   private static final long COUNTED_AFTER_MS = 2 * CutRules.MAX_AHEAD_MS;
@@ -193,7 +196,9 @@ public final class Fetcher implements FetchThread.Work {
     boolean stamped = topic.timestamps.areBrokers();
     long untilCloseMs = partitions.earliest(together, PartitionSealer::nextNeedMs) - nowMs;
     if (untilCloseMs > 0 && (!stamped || partitions.isAnyBusy(together))) {
-      return new Fetches.Hold((int) Math.min(MAX_WAIT_MS, untilCloseMs), GATHER_BYTES);
+      int limitBytes = together.stream().mapToInt(Cursor::limitBytes).min().orElse(0);
+      return new Fetches.Hold(
+          (int) Math.min(MAX_WAIT_MS, untilCloseMs), Math.max(LEAST_GATHER_BYTES, limitBytes / 3));
     }
     long untilQuietMs = partitions.earliest(together, PartitionSealer::nextQuietMs) - nowMs;
     long mostMs = stamped ? MAX_WAIT_MS : Math.min(MAX_WAIT_MS, pauses.halfGraceMs());
