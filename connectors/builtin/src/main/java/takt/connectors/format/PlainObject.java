@@ -1,5 +1,7 @@
 package takt.connectors.format;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * recognized by comparing two words. For one thread.
  */
 final class PlainObject {
+  /** A short key and three words of digits. */
+  private static final int COUNT_BYTES = 5 * Long.BYTES;
+
   /** A field, and how its value is read. */
   private static final class Slot {
     final int index;
@@ -41,11 +46,15 @@ final class PlainObject {
     /** Null if the record class has no such field. */
     final @Nullable Slot slot;
 
+    /** The highest value for {@link #readCounts}, or -1 if that does not take this key. */
+    final long most;
+
     @Nullable Key next;
 
     Key(PlainJson in, int start, @Nullable Slot slot) {
       super(in, start);
       this.slot = slot;
+      most = slot != null && slot.whole != null && isShort() ? slot.whole.most() : -1;
     }
   }
 
@@ -61,6 +70,9 @@ final class PlainObject {
 
   private long objects;
 
+  /** How many fields the present object has had. */
+  private int given;
+
   PlainObject(RecordShape shape) {
     this.shape = shape;
     constructor = UnboxedConstructor.OF_CLASS.get(shape.javaClass());
@@ -73,8 +85,9 @@ final class PlainObject {
   /** Says whether the object is sound, and has some field and each required one. */
   boolean read(PlainJson in) {
     long object = ++objects;
-    int given = 0;
+    given = 0;
     for (Key key = opening; ; ) {
+      key = readCounts(in, key);
       Key likely = key.next;
       if (likely != null && likely.skipIn(in)) {
         key = likely;
@@ -97,6 +110,59 @@ final class PlainObject {
         return false;
       }
     }
+  }
+
+  /**
+   * Reads on while the keys are the expected ones, and their values whole and not negative. It
+   * keeps its place in a register, and reads whole words, also past the record's end.
+   *
+   * @return the last key that has been read
+   */
+  private Key readCounts(PlainJson in, Key before) {
+    byte[] bytes = in.bytes;
+    int at = in.at;
+    int count = 0;
+    Key last = before;
+    for (Key key;
+        (key = last.next) != null && key.most >= 0 && at <= bytes.length - COUNT_BYTES;
+        last = key) {
+      int start = key.endIfShortAt(bytes, at);
+      if (start < 0) {
+        break;
+      }
+      int end = start;
+      long value = 0;
+      long digits = PlainText.digitsIn(PlainText.fullWordAt(bytes, end));
+      // 1 after a leading zero. A value of 0 is too common for a branch of its own.
+      int mostDigits =
+          1 + ((PlainText.MAX_DIGITS - 1) & (-((int) digits & 0xFF) >> (Integer.SIZE - 1)));
+      if (PlainText.countOf(digits) == Long.BYTES) {
+        value = PlainText.withAll(digits, 0);
+        end += Long.BYTES;
+        digits = PlainText.digitsIn(PlainText.fullWordAt(bytes, end));
+        if (PlainText.countOf(digits) == Long.BYTES) {
+          value = PlainText.withAll(digits, value);
+          end += Long.BYTES;
+          digits = PlainText.digitsIn(PlainText.fullWordAt(bytes, end));
+        }
+      }
+      int rest = PlainText.countOf(digits);
+      value = PlainText.withFirst(rest, digits, value);
+      end += rest;
+      int size = end - start;
+      Slot slot = requireNonNull(key.slot);
+      if (((size - 1) | (mostDigits - size) | (in.end - end) | value | (key.most - value)) < 0
+          || slot.seenIn == objects) {
+        break;
+      }
+      primitives[slot.index] = value;
+      slot.seenIn = objects;
+      count++;
+      at = end;
+    }
+    in.at = at;
+    given += count;
+    return last;
   }
 
   /** Makes the record that was last {@link #read}, and throws what its constructor does. */

@@ -24,7 +24,7 @@ class PlainText {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long HIGH_BITS = EACH_BYTE << 7;
-  private static final int MAX_DIGITS = 19;
+  static final int MAX_DIGITS = 19;
 
   /** A double holds so many digits exactly, and a division of two such numbers rounds once. */
   private static final int EXACT_DIGITS = 15;
@@ -74,6 +74,33 @@ class PlainText {
       word = word << Byte.SIZE | (bytes[i] & 0xFF);
     }
     return word;
+  }
+
+  static long fullWordAt(byte[] bytes, int start) {
+    return (long) WORDS.get(bytes, start);
+  }
+
+  /** The values of eight bytes that are taken for digits. */
+  static long digitsIn(long word) {
+    return word ^ (EACH_BYTE * '0');
+  }
+
+  /** How many of {@link #digitsIn} are digits, from the first on. */
+  static int countOf(long digits) {
+    // A carry can only spoil the bytes after the first that is no digit.
+    long others = ((digits + EACH_BYTE * (0x80 - 10)) | digits) & HIGH_BITS;
+    return Long.numberOfTrailingZeros(others) >>> 3;
+  }
+
+  /** Appends fewer than eight of {@link #digitsIn} to a number. */
+  static long withFirst(int count, long digits, long before) {
+    // One shift by all 64 bits would leave the word as it is.
+    long last = digits << Byte.SIZE << (Long.SIZE - Byte.SIZE * (count + 1));
+    return before * TENS[count] + eightDigits(last);
+  }
+
+  static long withAll(long digits, long before) {
+    return before * 100_000_000 + eightDigits(digits);
   }
 
   /** The bits of a word's first bytes. */
@@ -257,17 +284,13 @@ class PlainText {
   final long digits(long before) {
     long value = before;
     for (int from = at; ; from += Long.BYTES) {
-      long word = wordAt(bytes, from, end) ^ (EACH_BYTE * '0');
-      // A carry can only spoil the bytes after the first that is no digit.
-      long others = ((word + EACH_BYTE * (0x80 - 10)) | word) & HIGH_BITS;
-      if (others != 0) {
-        int count = Long.numberOfTrailingZeros(others) >>> 3;
+      long digits = digitsIn(wordAt(bytes, from, end));
+      int count = countOf(digits);
+      if (count < Long.BYTES) {
         at = from + count;
-        // One shift by all 64 bits would leave the word as it is.
-        long last = word << Byte.SIZE << (Long.SIZE - Byte.SIZE * (count + 1));
-        return value * TENS[count] + eightDigits(last);
+        return withFirst(count, digits, value);
       }
-      value = value * 100_000_000 + eightDigits(word);
+      value = withAll(digits, value);
     }
   }
 

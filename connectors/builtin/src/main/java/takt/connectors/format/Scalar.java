@@ -52,6 +52,11 @@ record Scalar(
       return wholeBits > 0;
     }
 
+    /** For a whole number. */
+    long most() {
+      return Long.MAX_VALUE >>> (Long.SIZE - wholeBits);
+    }
+
     boolean holds(long whole) {
       int unusedBits = Long.SIZE - wholeBits;
       return isWhole() && whole << unusedBits >> unusedBits == whole;

@@ -43,6 +43,19 @@ final class Spellings<S extends Spellings.Spelling> {
       return false;
     }
 
+    /**
+     * Where these bytes end if they start here, or else -1. Only for 16 at most, with 16 to read.
+     */
+    final int endIfShortAt(byte[] text, int start) {
+      long differs = (PlainText.fullWordAt(text, start) ^ first) & firstMask;
+      differs |= (PlainText.fullWordAt(text, start + Long.BYTES) ^ second) & secondMask;
+      return differs == 0 ? start + length : -1;
+    }
+
+    final boolean isShort() {
+      return length <= 2 * Long.BYTES;
+    }
+
     final boolean isAt(PlainText in, int start) {
       long differs = (PlainText.wordAt(in.bytes, start, in.end) ^ first) & firstMask;
       differs |= (PlainText.wordAt(in.bytes, start + Long.BYTES, in.end) ^ second) & secondMask;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -130,6 +131,37 @@ class PlainJsonTest {
       }
       assertThat(rejects).isBetween(RECORDS / 8, RECORDS / 2);
     }
+  }
+
+  @Test
+  void soAreWholeNumbersInTheirUsualOrderWhateverFollowsTheRecord() {
+    record Counts(long a, int amountOfCents, short c, byte d) {}
+    var decoder =
+        new JsonDecoder<>(Counts.class, new RecordShape(Counts.class, Set.of(), Semantics.LATEST));
+    int sound = 0;
+    for (int i = 0; i < 20_000; i++) {
+      String text =
+          "{\"a\":%s,\"amount_of_cents\":%s,\"c\":%s,\"%s\":%s}"
+              .formatted(count(63), count(31), count(15), i % 50 < 2 ? "c" : "d", count(7));
+      byte[] bytes = (text + text + text).getBytes(UTF_8);
+      int length = i % 10 == 0 ? random.nextInt(text.length()) : text.length();
+
+      Object expected = outcome(decoder::parse, bytes, 0, length);
+      assertThat(outcome(decoder, bytes, 0, length)).as(text).isEqualTo(expected);
+      sound += expected instanceof Counts ? 1 : 0;
+    }
+    assertThat(sound).isBetween(5_000, 15_000);
+  }
+
+  /** Mostly a number of up to so many bits. */
+  private String count(int bits) {
+    BigInteger most = BigInteger.ONE.shiftLeft(bits).subtract(BigInteger.ONE);
+    return switch (random.nextInt(24)) {
+      case 0 -> most.add(BigInteger.valueOf(random.nextInt(2))).toString();
+      case 1 -> pick(List.of("", "00", "01", "-0", "-5", "1.0", "1e2", "1.5", " 7"));
+      case 2 -> new BigInteger(random.nextInt(90), random).toString();
+      default -> new BigInteger(random.nextInt(bits + 1), random).toString();
+    };
   }
 
   @Test
@@ -282,7 +314,7 @@ class PlainJsonTest {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private static Object outcome(Decoder<Order> decoder, byte[] bytes, int start, int length) {
+  private static Object outcome(Decoder<?> decoder, byte[] bytes, int start, int length) {
     try {
       return decoder.decode(bytes, start, length);
     } catch (IOException | RuntimeException e) {
