@@ -86,6 +86,27 @@ public final class Unpacker implements AutoCloseable {
     usedBytes = 0;
   }
 
+  /** A varint of up to three bytes, for {@link #valueOf} and {@link #sizeOf}; else negative. */
+  private static int smallAt(byte[] bytes, int at) {
+    int first = bytes[at];
+    if (first >= 0) {
+      return first << 2 | 1;
+    }
+    int second = bytes[at + 1];
+    if (second >= 0) {
+      return (first & 0x7F | second << 7) << 2 | 2;
+    }
+    return (first & 0x7F | (second & 0x7F) << 7 | bytes[at + 2] << 14) << 2 | 3;
+  }
+
+  private static int sizeOf(int small) {
+    return small & 3;
+  }
+
+  private static int valueOf(int small) {
+    return small >> 3 ^ -(small >> 2 & 1);
+  }
+
   /** One batch, as far as it has been read. */
   final class Batch implements AutoCloseable {
     private final RecordBatch batch;
@@ -159,6 +180,12 @@ public final class Unpacker implements AutoCloseable {
       count = 0;
       usedBytes = 0;
       for (; left > 0 && weightBytes < limit; left--) {
+        if (!keepsAll && nextOffset >= from) {
+          weightBytes += keepUsual(in, baseTimeMs, !brokersTime, leastBytes, limit - weightBytes);
+          if (left == 0 || weightBytes >= limit) {
+            break;
+          }
+        }
         int length = ByteUtils.readVarint(fill(in, HEAD_BYTES));
         long end = passedBytes + in.position() + length;
         in.get();
@@ -203,6 +230,64 @@ public final class Unpacker implements AutoCloseable {
       if (left == 0 && fill(in, 1).hasRemaining()) {
         throw new InvalidRecordException("it has more records than it says");
       }
+      return weightBytes;
+    }
+
+    /**
+     * Keeps the next records while they are sound, have a value, lie in the window and fit in the
+     * shared array. It does what {@link #parse} does, with its place in a register.
+     *
+     * @return their weight, which ends at the record that reaches the limit
+     */
+    private long keepUsual(
+        ByteBuffer in, long baseTimeMs, boolean addsTime, long leastBytes, long limit) {
+      byte[] bytes = in.array();
+      int at = in.arrayOffset() + in.position();
+      int stop = in.arrayOffset() + in.limit() - HEAD_BYTES;
+      long baseOffset = batch.baseOffset();
+      long lastOffset = batch.lastOffset();
+      long next = nextOffset;
+      int index = count;
+      int lastIndex = (int) Math.min(SHARED_RECORDS, (long) index + left);
+      int used = usedBytes;
+      long weightBytes = 0;
+      while (index < lastIndex && weightBytes < limit && at < stop) {
+        int length = smallAt(bytes, at);
+        int place = at + sizeOf(length);
+        int end = place + valueOf(length);
+        int laterMs = smallAt(bytes, place + 1);
+        place += 1 + sizeOf(laterMs);
+        int later = smallAt(bytes, place);
+        place += sizeOf(later);
+        int key = smallAt(bytes, place);
+        place += sizeOf(key) + Math.max(0, valueOf(key));
+        if ((length | laterMs | later | key) < 0 || end > stop || place >= end) {
+          break;
+        }
+        int value = smallAt(bytes, place);
+        place += sizeOf(value);
+        int valueBytes = valueOf(value);
+        long offset = baseOffset + valueOf(later);
+        if ((value | valueBytes) < 0
+            || valueBytes > Math.min(end - place, SHARED_BYTES - used)
+            || offset < next
+            || offset > lastOffset) {
+          break;
+        }
+        System.arraycopy(bytes, place, values, used, valueBytes);
+        used += valueBytes;
+        offsets[index] = offset;
+        timesMs[index] = addsTime ? baseTimeMs + valueOf(laterMs) : baseTimeMs;
+        ends[index++] = used;
+        weightBytes += Math.max(leastBytes, (long) valueBytes + CutRules.RECORD_OVERHEAD_BYTES);
+        next = offset + 1;
+        at = end;
+      }
+      left -= index - count;
+      count = index;
+      usedBytes = used;
+      nextOffset = next;
+      in.position(at - in.arrayOffset());
       return weightBytes;
     }
 
