@@ -154,7 +154,12 @@ public final class Fetcher implements FetchThread.Work {
       return false;
     }
     long fromMs = Math.max(nowMs - COUNTED_AFTER_MS, partitions.nextCloseMs(fetched.partition()));
-    return fetched.messages().stream().anyMatch(record -> record.timeMs() >= fromMs);
+    for (TopicRecord record : fetched.messages()) {
+      if (record.timeMs() >= fromMs) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void handOn() {

@@ -22,6 +22,9 @@ public final class EarlyDecoding {
 
   private static final int SLICE_RECORDS = 512;
 
+  /** One helper takes so many slices in turn, since waking another costs as much as a slice. */
+  private static final int TASK_SLICES = 8;
+
   /** A guess at what a value takes beyond the length of its text. */
   private static final int VALUE_BYTES = 128;
 
@@ -95,15 +98,21 @@ public final class EarlyDecoding {
         || fetched.size() < LEAST_RECORDS) {
       return;
     }
+    List<Slice> added = new ArrayList<>();
     for (int from = 0; from < fetched.size(); from += SLICE_RECORDS) {
       int to = Math.min(fetched.size(), from + SLICE_RECORDS);
       Slice slice = new Slice(new ArrayList<>(fetched.subList(from, to)), with, last);
       if (slice.sizeBytes > roomBytes.get()) {
-        return;
+        break;
       }
       roomBytes.addAndGet(-slice.sizeBytes);
       slices.add(slice);
-      with.helpers.execute(slice);
+      added.add(slice);
+    }
+    // The thread that fetches takes none, since a record's constructor is the job's, and may hang.
+    for (int from = 0; from < added.size(); from += TASK_SLICES) {
+      List<Slice> task = added.subList(from, Math.min(added.size(), from + TASK_SLICES));
+      with.helpers.execute(() -> task.forEach(Slice::run));
     }
   }
 

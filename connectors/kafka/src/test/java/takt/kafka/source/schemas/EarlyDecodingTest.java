@@ -52,7 +52,8 @@ class EarlyDecodingTest implements RecordSink, RecordSink.Intake {
 
   @Test
   void theLaneDoesNotWaitForAHelper() {
-    fetch(0, 1_000);
+    fetch(0, 512);
+    fetch(512, 1_000);
     tasks.get(1).run();
     read(0, 1_000);
     assertThat(leftToLane).isEqualTo(offsets(0, 512));
