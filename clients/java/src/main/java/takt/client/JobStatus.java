@@ -1,6 +1,7 @@
 package takt.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
@@ -35,6 +36,7 @@ import takt.runtime.Programs;
  *     behind the watermark from a source that feeds timers
  * @param counters the job's own; one with a label is called {@code NAME.LABEL}
  * @param archive null if the job has none
+ * @param pairs for each place of a job that runs in pairs, the ids of the workers that hold it
  * @param shadow null unless the job is one
  * @param promoted the last shadow whose code and state the job has taken; null if there is none
  */
@@ -69,7 +71,12 @@ public record JobStatus(
     List<Parameter> parameters,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Archive archive,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shadow shadow,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Promoted promoted) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Promoted promoted,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> pairs) {
+  public JobStatus {
+    pairs = requireNonNullElse(pairs, List.of());
+  }
+
   /**
    * What a shadow follows.
    *
@@ -109,6 +116,16 @@ public record JobStatus(
       String waitingFor,
       String silentSource,
       Optional<Archived> archived) {
+    return of(job, head, waitingFor, silentSource, archived, List.of());
+  }
+
+  public static JobStatus of(
+      JobRecord job,
+      Head head,
+      String waitingFor,
+      String silentSource,
+      Optional<Archived> archived,
+      List<List<String>> pairs) {
     long zero = head.shownZero(job.mode());
     return new JobStatus(
         job.spec().name(),
@@ -150,7 +167,8 @@ public record JobStatus(
         job.spec().promotions().stream()
             .reduce((earlier, later) -> later)
             .map(its -> new Promoted(its.shadowName(), its.afterBatch() + 1, its.revision()))
-            .orElse(null));
+            .orElse(null),
+        pairs);
   }
 
   /** It rises only once the archive has the code, since users take that for the upgrade's end. */

@@ -15,6 +15,7 @@ import takt.engine.log.Head;
 import takt.engine.meta.Leader;
 import takt.engine.meta.Scope;
 import takt.engine.meta.StandstillMessages;
+import takt.engine.meta.StandstillMessages.StandstillsAre;
 
 /** Asks the leading coordinator why jobs stand still. */
 final class Standstills {
@@ -26,7 +27,9 @@ final class Standstills {
    *
    * @param sentences by the job's name; empty if no leader has answered
    */
-  record Answer(Optional<Map<String, String>> sentences) {
+  record Answer(Optional<Map<String, String>> sentences, Map<String, List<List<String>>> pairs) {
+    static final Answer NONE = new Answer(Optional.empty(), Map.of());
+
     JobStatus statusOf(JobRecord job, Head head, String silentSource, Optional<Archived> archived) {
       return JobStatus.of(
           job,
@@ -35,7 +38,8 @@ final class Standstills {
               .map(all -> all.getOrDefault(job.spec().name(), ""))
               .orElseGet(() -> withoutLeader(job, head)),
           silentSource,
-          archived);
+          archived,
+          pairs.getOrDefault(job.spec().name(), List.of()));
     }
 
     /** See {@link TaktClient#waitingFor}. */
@@ -76,14 +80,13 @@ final class Standstills {
     this.messenger = messenger;
     this.breakdown = breakdown;
     messenger.on(
-        StandstillMessages.StandstillsAre.class,
-        (from, m) -> settle(m.question(), Optional.of(byName(m.jobs()))));
+        StandstillMessages.StandstillsAre.class, (from, m) -> settle(m.question(), answerOf(m)));
   }
 
   /** Answers within two seconds. May be called on any thread. */
   CompletableFuture<Answer> ask(Optional<Leader> leader) {
     if (leader.isEmpty()) {
-      return CompletableFuture.completedFuture(new Answer(Optional.empty()));
+      return CompletableFuture.completedFuture(Answer.NONE);
     }
     CompletableFuture<Answer> answer = breakdown.guard(new CompletableFuture<>());
     Scope scope = new Scope(world);
@@ -92,7 +95,7 @@ final class Standstills {
           long question = questions++;
           open.put(question, answer);
           send(scope, leader.get().coordinator().address(), question);
-          scope.after(SILENCE_MS, () -> settle(question, Optional.empty()));
+          scope.after(SILENCE_MS, () -> settle(question, Answer.NONE));
         });
     return answer;
   }
@@ -104,18 +107,19 @@ final class Standstills {
     }
   }
 
-  private void settle(long question, Optional<Map<String, String>> sentences) {
+  private void settle(long question, Answer heard) {
     CompletableFuture<Answer> answer = open.remove(question);
     if (answer != null) {
-      answer.complete(new Answer(sentences));
+      answer.complete(heard);
     }
   }
 
-  private static Map<String, String> byName(List<StandstillMessages.StandstillsAre.Job> jobs) {
-    return jobs.stream()
-        .collect(
-            Collectors.toMap(
-                StandstillMessages.StandstillsAre.Job::name,
-                StandstillMessages.StandstillsAre.Job::why));
+  private static Answer answerOf(StandstillsAre message) {
+    return new Answer(
+        Optional.of(
+            message.jobs().stream()
+                .collect(Collectors.toMap(StandstillsAre.Job::name, StandstillsAre.Job::why))),
+        message.paired().stream()
+            .collect(Collectors.toMap(StandstillsAre.Paired::name, StandstillsAre.Paired::pairs)));
   }
 }

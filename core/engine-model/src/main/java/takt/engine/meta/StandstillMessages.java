@@ -1,6 +1,7 @@
 package takt.engine.meta;
 
 import java.util.List;
+import takt.base.Added;
 import takt.base.Message;
 
 /** What a client and the leading coordinator say to each other about jobs that do not move. */
@@ -14,9 +15,12 @@ public final class StandstillMessages {
   @Message(tag = 110)
   public record StandstillsAsked(long question) {}
 
-  /** The jobs that stand still. */
+  /** The jobs that stand still, and those that have pairs. */
   @Message(tag = 111)
-  public record StandstillsAre(long question, List<Job> jobs) {
+  public record StandstillsAre(long question, List<Job> jobs, @Added(6) List<Paired> paired) {
+    /** A job with pairs, and for each of its places the ids of the workers that hold it. */
+    public record Paired(String name, List<List<String>> pairs) {}
+
     /** One of them, with a sentence for its user. */
     public record Job(String name, String why) {}
   }

@@ -146,7 +146,8 @@ public final class Coordinator {
                 now ->
                     messenger.send(
                         from,
-                        new StandstillMessages.StandstillsAre(m.question(), now.standstills()))));
+                        new StandstillMessages.StandstillsAre(
+                            m.question(), now.standstills(), now.pairedJobs()))));
     messenger.onBroken(
         (address, refused) -> {
           election.linkBroke(address, refused);

@@ -128,4 +128,15 @@ public final class LeaderTerm {
   public void write(List<Change> changes, String witness, byte @Nullable [] bytes, Runnable done) {
     reign.write(changes, witness, bytes, done);
   }
+
+  /** Likewise with a condition that others may break. The caller then finds out why it failed. */
+  public void write(
+      List<Change> changes, String witness, byte[] bytes, Runnable done, Runnable refused) {
+    reign.write(changes, witness, bytes, done, refused);
+  }
+
+  /** For a write that only a later leader can have made fail. */
+  public void resign() {
+    reign.resign().run();
+  }
 }

@@ -134,6 +134,17 @@ final class LeadingCoordinator {
     inputTroubles = Map.copyOf(sentences);
   }
 
+  List<StandstillMessages.StandstillsAre.Paired> pairedJobs() {
+    return jobs.all().stream()
+        .map(JobSupervisor::clusterView)
+        .filter(job -> !job.pairs().isEmpty())
+        .map(
+            job ->
+                new StandstillMessages.StandstillsAre.Paired(
+                    job.record().spec().name(), job.pairs()))
+        .toList();
+  }
+
   List<StandstillMessages.StandstillsAre.Job> standstills() {
     Map<String, String> sentences = term.storeWaits().sentences();
     for (JobSupervisor job : jobs.all()) {

@@ -23,6 +23,16 @@ public record Reign(CoordinatorContext context, long epoch, Scope scope, Runnabl
    * @param witness an entry that the write leaves with these bytes, or deletes if they are null
    */
   public void write(List<Change> changes, String witness, byte @Nullable [] bytes, Runnable done) {
+    write(changes, witness, bytes, done, resign);
+  }
+
+  /** Likewise for a write with a condition that others may break. */
+  public void write(
+      List<Change> changes,
+      String witness,
+      byte @Nullable [] bytes,
+      Runnable done,
+      Runnable refused) {
     List<Change> all = new ArrayList<>(changes);
     all.add(0, new Metastore.Check(MetastorePaths.LEADER, leaderVersion(epoch)));
     all.add(0, context.identity().stillThisCluster());
@@ -31,6 +41,6 @@ public record Reign(CoordinatorContext context, long epoch, Scope scope, Runnabl
             () -> all,
             witness,
             found -> Arrays.equals(found == null ? null : found.data(), bytes),
-            applied -> (applied ? done : resign).run());
+            applied -> (applied ? done : refused).run());
   }
 }

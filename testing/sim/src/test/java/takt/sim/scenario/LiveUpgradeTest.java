@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,17 +16,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
 import takt.engine.protocol.Hold;
+import takt.engine.protocol.Pairing;
 import takt.runtime.Step;
 import takt.sim.cluster.SimJob;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
 import takt.sim.workload.Timed;
 import takt.sim.workload.Workload;
 import takt.simworld.SimMachine;
+import takt.simworld.Simulation;
 import takt.testsupport.KnownBug;
 
 /** New code takes over the live state at a batch. Each revision has digests of its own. */
@@ -33,7 +38,7 @@ class LiveUpgradeTest {
   /** A hold's first bytes, which are its tag. */
   private static final byte[] HOLD = MessageCodec.encode(new Hold(0, 0, Fence.NONE, 0, 0));
 
-  private final Trial trial = Runs.cluster(1, 8);
+  private Trial trial = Runs.cluster(1, 8);
 
   @ParameterizedTest
   @EnumSource(names = {"ON", "OFF"})
@@ -111,8 +116,71 @@ class LiveUpgradeTest {
     assertThat(after.fence()).isEqualTo(before);
   }
 
+  @Test
+  void withPairsOneMemberOfEachPlaceIsEnough() {
+    Run run = submitPaired();
+    Fence before = run.ledger().record().fence();
+    long sinceMs = run.sim().unixMs();
+    List<SimMachine> firsts = side(0).subList(0, 2);
+    onFirstHold(
+        () -> {
+          firsts.forEach(SimMachine::freeze);
+          trial.sim().after(2_000, () -> firsts.forEach(SimMachine::thaw));
+        });
+    long lastOld = upgrade(run, 1);
+    assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+    assertThat(run.ledger().head().writtenBy()).isEqualTo(before);
+    assertThat(run.manifests()).allMatch(m -> m.revision() == (m.batch() <= lastOld ? 0 : 1));
+  }
+
+  /** The others are a whole grid, which has committed past the holds when the leader writes. */
+  @Test
+  void andNoBatchOfTheOldCodeIsRecordedAsOneOfTheNew() {
+    Run run = submitPaired();
+    List<SimMachine> seconds = side(1);
+    SimMachine leader = trial.cluster().leader().machine();
+    onFirstHold(
+        () -> {
+          var cut = trial.sim().network().cutOneWay(List.of(leader), seconds);
+          trial.sim().after(250, () -> trial.sim().metastore().setReachable(leader, false));
+          trial.sim().after(1_700, () -> trial.sim().metastore().heal());
+          trial.sim().after(1_900, cut::heal);
+        });
+    run.owner().upgrade();
+    List<Manifest> unlike = new ArrayList<>();
+    while (run.ledger().head().committed() < 200) {
+      run.sim().runFor(100);
+      JobSpec spec = run.ledger().record().spec();
+      run.manifests().stream()
+          .filter(m -> !spec.predecessors().isEmpty() && m.revision() != spec.revisionAt(m.batch()))
+          .forEach(unlike::add);
+    }
+    assertThat(unlike).isEmpty();
+    assertThat(run.finish().ledger().record().spec().code().revision()).isEqualTo(1);
+  }
+
+  private Run submitPaired() {
+    trial = new Trial(new Simulation(1), Shape.of(8).withPairs(Pairing.Sending.HEDGED));
+    return submit(Settings.Twin.ON, 250).until(60);
+  }
+
+  private List<SimMachine> side(int index) {
+    List<String> ids =
+        Runs.clusterView(trial).jobs().get(0).pairs().stream().map(its -> its.get(index)).toList();
+    return trial.cluster().workers().stream()
+        .filter(worker -> ids.contains(worker.id()))
+        .map(SimNode::machine)
+        .toList();
+  }
+
   private void loseLeaderInAnUpgrade(Run run) {
     run.owner().upgrade();
+    BooleanSupplier asked = onFirstHold(() -> trial.cluster().leader().machine().freeze());
+    trial.await(asked, 10_000, () -> "no worker was asked to hold");
+  }
+
+  /** Returns whether it has come to that. */
+  private BooleanSupplier onFirstHold(Runnable action) {
     boolean[] asked = {false};
     trial
         .sim()
@@ -121,10 +189,10 @@ class LiveUpgradeTest {
             (from, to, bytes) -> {
               if (!asked[0] && isHold(bytes)) {
                 asked[0] = true;
-                trial.sim().after(0, trial.cluster().leader().machine()::freeze);
+                trial.sim().after(0, action);
               }
             });
-    trial.await(() -> asked[0], 10_000, () -> "no worker was asked to hold");
+    return () -> asked[0];
   }
 
   /** The old code cannot know when the new one has work. A short pause makes a run to skip. */

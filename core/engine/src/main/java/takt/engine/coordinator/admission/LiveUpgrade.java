@@ -1,6 +1,9 @@
 package takt.engine.coordinator.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -26,6 +29,10 @@ import takt.engine.protocol.Hold;
  * picks a batch shortly ahead, and has every worker of every attempt promise to stop after it. Only
  * then does it change the record, after which the workers go on with the new code. So no batch runs
  * both revisions, and a batch's code follows from the record alone.
+ *
+ * <p>With pairs, one member of each place is enough. Others may run on with the old code, whose
+ * frames the rest refuse. They may even be a whole grid, so the record changes only on the
+ * condition that the log has not passed that batch.
  */
 public final class LiveUpgrade {
   /**
@@ -45,7 +52,10 @@ public final class LiveUpgrade {
       Runnable done,
       Runnable otherwise) {}
 
-  private record Proposal(Request request, long lastBatch, Scope waiting) {}
+  /**
+   * @param impatientAtMs from when a member of each place is enough
+   */
+  private record Proposal(Request request, long lastBatch, long impatientAtMs, Scope waiting) {}
 
   private final LeaderTerm term;
   private final Scope scope;
@@ -83,17 +93,10 @@ public final class LiveUpgrade {
             + WarmUpTuning.UPGRADE_STEP_MS_A_WORKER * readyWorkers.sessions().size();
     long atMs = term.context().clock().millis() + 2 * stepMs;
     long lastBatch = Math.floorDiv(atMs - job.originMs(), job.spec().settings().intervalMs()) - 1;
-    Proposal made = new Proposal(request, lastBatch, scope.child());
+    Proposal made = new Proposal(request, lastBatch, scope.millis() + stepMs / 2, scope.child());
     proposal = made;
     made.waiting().every(WarmUpTuning.UPGRADE_RESEND_MS, () -> askForHolds(made));
-    made.waiting()
-        .after(
-            stepMs,
-            () -> {
-              made.waiting().close();
-              proposal = null;
-              request.otherwise().run();
-            });
+    made.waiting().after(stepMs, this::giveUp);
     askForHolds(made);
   }
 
@@ -124,6 +127,24 @@ public final class LiveUpgrade {
     }
     now.waiting().close();
     return now.request().change().apply(job).succeededBy(now.request().to(), now.lastBatch());
+  }
+
+  /** The batch that the log must not have passed when what {@link #amended} gave is stored. */
+  public OptionalLong lastBatchToCheck() {
+    Proposal now = proposal;
+    return now != null
+            && !now.waiting().isOpen()
+            && attempts.get().stream().anyMatch(AttemptSupervisor::isPaired)
+        ? OptionalLong.of(now.lastBatch())
+        : OptionalLong.empty();
+  }
+
+  /** Has the job stop for the upgrade. */
+  public void giveUp() {
+    Proposal now = requireNonNull(proposal);
+    now.waiting().close();
+    proposal = null;
+    now.request().otherwise().run();
   }
 
   /** Hears that what {@link #amended} gave is stored. */
@@ -162,7 +183,9 @@ public final class LiveUpgrade {
                 attempt ->
                     job.names(attempt.fence())
                         && !attempt.seats().isEmpty()
-                        && loose(now, attempt).findAny().isEmpty());
+                        && (loose(now, attempt).findAny().isEmpty()
+                            || (scope.millis() >= now.impatientAtMs()
+                                && attempt.canDoWithout(loose(now, attempt)))));
   }
 
   private IntStream loose(Proposal now, AttemptSupervisor attempt) {

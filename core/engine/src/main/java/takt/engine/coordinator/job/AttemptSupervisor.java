@@ -347,6 +347,15 @@ public final class AttemptSupervisor {
     return phase instanceof UnderWay now ? now.started().crew().seats() : new BitSet();
   }
 
+  public boolean isPaired() {
+    return keeper != null;
+  }
+
+  /** Whether each place has a member in step beside these workers. */
+  public boolean canDoWithout(IntStream workers) {
+    return phase instanceof UnderWay now && now.started().crew().canDoWithout(workers);
+  }
+
   /** Whether a worker has a partner, so that its delays hold up no batch. */
   public boolean hasLivePartner(int seat) {
     return phase instanceof UnderWay now && now.started().crew().hasLivePartner(seat);

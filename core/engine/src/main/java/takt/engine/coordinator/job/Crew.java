@@ -49,6 +49,13 @@ final class Crew {
     return has(seat) && members().isLive(members().partnerOf(seat));
   }
 
+  boolean canDoWithout(IntStream workers) {
+    BitSet gone = new BitSet();
+    workers.forEach(gone::set);
+    return gone.stream()
+        .allMatch(seat -> hasLivePartner(seat) && !gone.get(members().partnerOf(seat)));
+  }
+
   /** The members of the root, which run the committers. */
   int[] roots() {
     return members().seatsOf(now.layout().committer());

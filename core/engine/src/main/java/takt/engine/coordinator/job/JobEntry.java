@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,12 +86,43 @@ final class JobEntry {
 
   /** Makes other changes in the same write. */
   void store(JobRecord next, List<Metastore.Change> also, Runnable done) {
-    store(next, also, MetastorePaths.job(next.spec().name()), JobRecord.FORMAT.encode(next), done);
+    store(
+        next,
+        also,
+        MetastorePaths.job(next.spec().name()),
+        JobRecord.FORMAT.encode(next),
+        done,
+        null);
+  }
+
+  /** Stores the record unless the log has passed a batch, and says whether it has stored it. */
+  void storeWithin(JobRecord next, long lastBatch, Consumer<Boolean> done) {
+    storeWithin(next, lastBatch, Metastore.NO_VERSION, done);
+  }
+
+  private void storeWithin(JobRecord next, long lastBatch, int refusedAt, Consumer<Boolean> done) {
+    readHead(
+        record,
+        (head, headVersion) -> {
+          if (headVersion == refusedAt) {
+            term.resign();
+          } else if (head.committed() > lastBatch) {
+            done.accept(false);
+          } else {
+            store(
+                next,
+                List.of(new Metastore.Check(MetastorePaths.head(next.id()), headVersion)),
+                MetastorePaths.job(next.spec().name()),
+                JobRecord.FORMAT.encode(next),
+                () -> done.accept(true),
+                () -> storeWithin(next, lastBatch, headVersion, done));
+          }
+        });
   }
 
   /** Changes the log of a job that does not run, on the condition that the record is the same. */
   void storeLog(List<Metastore.Change> changes, Head head, Runnable done) {
-    store(record, changes, MetastorePaths.head(record.id()), Head.FORMAT.encode(head), done);
+    store(record, changes, MetastorePaths.head(record.id()), Head.FORMAT.encode(head), done, null);
   }
 
   /**
@@ -113,8 +145,16 @@ final class JobEntry {
             });
   }
 
+  /**
+   * @param refused null if only a later leader can make the write fail
+   */
   private void store(
-      JobRecord next, List<Metastore.Change> also, String witness, byte[] shown, Runnable done) {
+      JobRecord next,
+      List<Metastore.Change> also,
+      String witness,
+      byte[] shown,
+      Runnable done,
+      @Nullable Runnable refused) {
     storedFromMs = scope.millis();
     List<Metastore.Change> changes = new ArrayList<>(also);
     changes.add(MetastorePaths.stillExists(next.id()));
@@ -133,11 +173,16 @@ final class JobEntry {
           }
           record = next;
           version = Metastore.versionAfter(version);
-          afterWrite = null;
-          waiting.forEach(Runnable::run);
-          scope.run(done);
-        });
+          endWrite(waiting, done);
+        },
+        refused == null ? term::resign : () -> endWrite(waiting, refused));
     afterWrite = waiting;
+  }
+
+  private void endWrite(List<Runnable> waiting, Runnable then) {
+    afterWrite = null;
+    waiting.forEach(Runnable::run);
+    scope.run(then);
   }
 
   private void announceState(JobRecord job) {

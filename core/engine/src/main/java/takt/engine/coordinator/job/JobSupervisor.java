@@ -2,6 +2,7 @@ package takt.engine.coordinator.job;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -721,11 +722,28 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     if (amended.equals(record())) {
       return false;
     }
-    storeInPlace(
-        amended,
+    Runnable stored =
         () -> {
           upgrades.stored(record());
           fitToState();
+        };
+    OptionalLong lastBatch = upgrades.lastBatchToCheck();
+    if (lastBatch.isEmpty()) {
+      storeInPlace(amended, stored);
+      return true;
+    }
+    writing = true;
+    entry.storeWithin(
+        amended,
+        lastBatch.getAsLong(),
+        isStored -> {
+          writing = false;
+          if (isStored) {
+            stored.run();
+          } else {
+            upgrades.giveUp();
+          }
+          proceed();
         });
     return true;
   }
