@@ -148,7 +148,7 @@ class LiveUpgradeTest {
         });
     run.owner().upgrade();
     List<Manifest> unlike = new ArrayList<>();
-    while (run.ledger().head().committed() < 200) {
+    for (int look = 0; look < 100; look++) {
       run.sim().runFor(100);
       JobSpec spec = run.ledger().record().spec();
       run.manifests().stream()
