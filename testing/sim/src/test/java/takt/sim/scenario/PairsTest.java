@@ -1,0 +1,222 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.base.Fence;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.job.Settings;
+import takt.engine.protocol.Pairing;
+import takt.sim.cluster.SimNode;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.simworld.Simulation;
+
+/** A job whose places each have two members. */
+class PairsTest {
+  private Trial trial;
+  private Run run;
+  private long sinceMs;
+  private Fence attempt;
+
+  @ParameterizedTest
+  @EnumSource
+  void aNewJobHasTwoMembersOnTwoHostsInEachPlace(Pairing.Sending sending) {
+    start(Shape.of(9).onHostsOf(3).withPairs(sending), 150);
+    assertThat(job().pairs())
+        .hasSize(4)
+        .allSatisfy(
+            pair -> assertThat(node(pair.get(0)).host()).isNotEqualTo(node(pair.get(1)).host()));
+    assertThat(job().workers()).isEqualTo(4);
+    assertThat(job().twinWorkers()).isEqualTo(4);
+    assertThat(run.ledger().record().twin()).isNull();
+    finishesOnTimeInOneAttempt();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "FROZEN", "CUT_OFF", "CUT_FROM_METASTORE", "CUT_FROM_LOG"})
+  void noBatchIsLateWhenOneCommitterFailsAndThenTheOther(Scar scar) {
+    start(hedged(8), 1150);
+    for (int turn = 0; turn < 2; turn++) {
+      Runnable mend = scar.inflict(trial, node(job().committer()));
+      run.sim().runFor(12_000);
+      mend.run();
+      run.sim().runFor(1000);
+      awaitPairs();
+    }
+    finishesOnTimeInOneAttempt();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HEDGED, 0", "HEDGED, 1", "EAGER, 0"})
+  void norWhenOneMemberOfEveryPlaceStalls(Pairing.Sending sending, int seed) {
+    start(Shape.of(12).withPairs(sending), 300);
+    Random random = new Random(seed);
+    for (int turn = 0; turn < 10; turn++) {
+      List<List<String>> places = new ArrayList<>(job().pairs());
+      Collections.shuffle(places, random);
+      List<SimNode> stalled =
+          places.stream().limit(3).map(pair -> node(pair.get(random.nextInt(2)))).toList();
+      stalled.forEach(worker -> worker.machine().freeze());
+      run.sim().runFor(550);
+      stalled.forEach(worker -> worker.machine().thaw());
+      run.sim().runFor(1480);
+    }
+    finishesOnTimeInOneAttempt();
+  }
+
+  @Test
+  void aSpareTakesALostMembersPlace() {
+    start(hedged(9), 300);
+    List<String> before = members();
+    node(before.get(2)).machine().kill();
+    run.sim().runFor(1000);
+    awaitPairs();
+    assertThat(members()).hasSize(8).doesNotContain(before.get(2));
+    node(before.get(3)).machine().kill();
+    finishesOnTimeInOneAttempt();
+  }
+
+  @Test
+  void aRollingRestartNeedsNoNewAttempt() {
+    start(hedged(8), 500);
+    for (SimNode worker : trial.cluster().workers()) {
+      trial.cluster().terminate(worker, worker::start);
+      run.sim().runFor(1500);
+      awaitPairs();
+    }
+    finishesOnTimeInOneAttempt();
+  }
+
+  @Test
+  void aNewLeaderTakesThePairsOverAsTheyRun() {
+    start(hedged(9), 300);
+    String lost = members().get(1);
+    trial.cluster().leader().machine().kill();
+    node(lost).machine().kill();
+    run.sim().runFor(5000);
+    awaitPairs();
+    assertThat(members()).doesNotContain(lost);
+    finishesOnTimeInOneAttempt();
+  }
+
+  @Test
+  void checkpointsCountWhileTheirWritersKeepDying() {
+    start(hedged(9), 900);
+    for (int turn = 0; turn < 10; turn++) {
+      SimNode first = node(job().pairs().get(turn % 4).get(0));
+      first.machine().kill();
+      run.sim().runFor(4000);
+      first.start();
+      run.sim().runFor(3000);
+      assertThat(run.ledger().head().committed() - run.ledger().head().checkpoint().batch())
+          .isLessThan(350);
+    }
+    finishesOnTimeInOneAttempt();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void theLossOfAZoneTakesNoWholePair(int zones) {
+    start(hedged(36).onHostsOf(36 / zones), 200);
+    String zone = trial.cluster().workers().get(0).host();
+    trial.cluster().workers().stream()
+        .filter(worker -> worker.host().equals(zone))
+        .forEach(worker -> worker.machine().losePower());
+    run.until(150);
+    assertThat(run.ledger().record().fence()).isEqualTo(attempt);
+    assertThat(run.finish().catchUpMs(sinceMs)).isLessThan(zones == 2 ? 5000 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 60})
+  void aWholePairCostsOneRecovery(int workers) {
+    start(hedged(workers), 300);
+    run.until(120);
+    job().pairs().get(1).forEach(id -> node(id).machine().freeze());
+    long lostAtMs = run.sim().unixMs();
+    run.until(200);
+    assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt.attempt() + 1);
+    assertThat(job().twinWorkers()).isGreaterThanOrEqualTo(workers / 2 - 2);
+    assertThat(run.finish().catchUpMs(lostAtMs)).isBetween(1L, 3000L);
+  }
+
+  @Test
+  void aJobGetsPairsOnceThereIsRoomAndMorePlacesWithMoreWorkers() {
+    trial = new Trial(simulation(), hedged(6));
+    run = submit(1000, Settings.Twin.AUTO).until(20);
+    assertThat(job().pairs()).isEmpty();
+    for (int places : new int[] {4, 6}) {
+      while (trial.cluster().workers().size() < 2 * places) {
+        trial.addWorker();
+      }
+      trial.await(
+          () -> job().pairs().size() == places && job().twinInStep(),
+          40_000,
+          () -> "it has " + job());
+    }
+    run.finish();
+    trial.audit();
+  }
+
+  private static Shape hedged(int workers) {
+    return Shape.of(workers).withPairs(Pairing.Sending.HEDGED);
+  }
+
+  private static Simulation simulation() {
+    Simulation sim = new Simulation(1);
+    if (Boolean.getBoolean("sim.log")) {
+      sim.logTo(System.out::println);
+    }
+    return sim;
+  }
+
+  private Run submit(int batches, Settings.Twin twin) {
+    return Runs.paced(
+        trial, new Fraud(500), Traffic.steady(8, batches, 4), Settings.DEFAULT.withTwin(twin));
+  }
+
+  private void start(Shape shape, int batches) {
+    trial = new Trial(simulation(), shape);
+    run = submit(batches, Settings.Twin.ON).until(20);
+    awaitPairs();
+    sinceMs = run.sim().unixMs();
+    attempt = run.ledger().record().fence();
+  }
+
+  private void awaitPairs() {
+    trial.await(
+        () -> job().twinInStep(), 60_000, () -> "not all places are paired: " + job().pairs());
+  }
+
+  private void finishesOnTimeInOneAttempt() {
+    assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+    assertThat(run.ledger().head().writtenBy()).isEqualTo(attempt);
+    trial.audit();
+  }
+
+  private ClusterView.Job job() {
+    return Runs.clusterView(trial).jobs().get(0);
+  }
+
+  private List<String> members() {
+    return job().pairs().stream().flatMap(Collection::stream).toList();
+  }
+
+  private SimNode node(String id) {
+    return trial.cluster().workers().stream()
+        .filter(worker -> worker.id().equals(id))
+        .findFirst()
+        .orElseThrow();
+  }
+}
