@@ -57,11 +57,15 @@ public record DropCounts(List<String> paths) {
 
   /** Undoes {@link #writtenCarry}. A watermark that has been dropped since gives an empty carry. */
   public Step read(Step step) {
-    if (!paths.contains(WATERMARK) || !step.knowsCarry()) {
-      return step;
-    }
-    byte[] plain = Arrays.copyOf(step.carry(), EventTime.BYTES);
-    return step.withCarry(Arrays.equals(writtenCarry(plain), step.carry()) ? plain : new byte[0]);
+    return paths.contains(WATERMARK) && step.knowsCarry()
+        ? step.withCarry(readCarry(step.carry()))
+        : step;
+  }
+
+  /** The same for a carry alone. */
+  public byte[] readCarry(byte[] stored) {
+    byte[] plain = Arrays.copyOf(stored, EventTime.BYTES);
+    return Arrays.equals(writtenCarry(plain), stored) ? plain : new byte[0];
   }
 
   /** The shape as a chunk's header gives it. */

@@ -110,6 +110,24 @@ class PromotedWatermarksTest {
   void theLiveJobGoesOnWithTheShadowsWatermarkAndTimers(int liveLagMs) {
     start(liveLagMs, 500);
 
+    requirePromotedLikeTheWitness();
+  }
+
+  /** Its carries then say that the watermark is a later one, and the shadow's do not. */
+  @Test
+  void alsoIfAnUpgradeHasGivenTheLiveJobItsWatermark() {
+    start(NO_WATERMARK, 500);
+    assertThat(
+            Runs.refusalOf(
+                trial,
+                admin -> admin.upgrade("pay", "pay", new byte[0], new Lagging(500).options())))
+        .isNull();
+    until("pay", cluster.head("pay").committed() + 50);
+
+    requirePromotedLikeTheWitness();
+  }
+
+  private void requirePromotedLikeTheWitness() {
     assertThat(promote()).isNull();
 
     long first = cluster.job("pay").spec().promotions().get(0).afterBatch() + 1;

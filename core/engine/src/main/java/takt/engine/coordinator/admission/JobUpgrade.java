@@ -188,7 +188,8 @@ public final class JobUpgrade {
                     onInput.check(loaded);
                   });
           return fitOutputs(
-              tried.with(tried.spec().code().replacing(olderShape, stateOf.dropped(), inputFields)),
+              tried.with(
+                  tried.spec().code().replacing(stateOf.shape(), stateOf.dropped(), inputFields)),
               jar);
         },
         onInput::activity,

@@ -184,7 +184,7 @@ final class Cutover {
     logs.seam(
         lastBatch(),
         seam -> {
-          seam.check(lastBatch());
+          seam.check(lastBatch(), live.record().spec().code(), shadow.record().spec().code());
           carryOver(
               seam,
               log ->

@@ -147,7 +147,7 @@ final class Promoter {
     logs.seam(
         head.committed(),
         seam -> {
-          seam.check(head.committed());
+          seam.check(head.committed(), live.record().spec().code(), shadow.record().spec().code());
           hastenedAt = head.committed();
           checkpointDueMs = scope.millis() + ShadowTuning.CHECKPOINT_MS;
           shadow.hastenCheckpoint();

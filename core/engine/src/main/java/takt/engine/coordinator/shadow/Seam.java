@@ -1,11 +1,13 @@
 package takt.engine.coordinator.shadow;
 
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import takt.api.connector.Position;
+import takt.engine.job.Code;
 import takt.engine.log.Manifest;
 import takt.runtime.time.EventTime;
 
@@ -15,7 +17,7 @@ import takt.runtime.time.EventTime;
  */
 record Seam(Manifest live, Manifest shadow) {
   /** Throws {@link IllegalArgumentException} unless the two fit. */
-  void check(long batch) {
+  void check(long batch, Code ofLive, Code ofShadow) {
     Map<Integer, Long> own = offsetsOf(live);
     Map<Integer, Long> its = offsetsOf(shadow);
     for (int partition : Stream.concat(own.keySet().stream(), its.keySet().stream()).toList()) {
@@ -28,8 +30,8 @@ record Seam(Manifest live, Manifest shadow) {
                 .formatted(batch, partition, liveOffset, shadowOffset));
       }
     }
-    EventTime liveTime = EventTime.of(live.carry());
-    EventTime shadowTime = EventTime.of(shadow.carry());
+    EventTime liveTime = EventTime.of(ofLive.dropCounts().readCarry(live.carry()));
+    EventTime shadowTime = EventTime.of(ofShadow.dropCounts().readCarry(shadow.carry()));
     if (liveTime.hasBegun() && shadow.carry().length > 0 && !liveTime.equals(shadowTime)) {
       throw new IllegalArgumentException(
           ("after batch %d the live job's watermark is %s, and the shadow's %s, so windows and timers between them would fire twice or never."
@@ -38,10 +40,12 @@ record Seam(Manifest live, Manifest shadow) {
     }
   }
 
-  /** Whether the shadow's code has a watermark that the live job's last batch does not hand on. */
+  /**
+   * Whether the shadow's code has a watermark that the live job's last batch does not hand on, or
+   * not in the form that this code reads.
+   */
   boolean needsShadowsCarry() {
-    return shadow.carry().length > 0
-        && !EventTime.of(live.carry()).equals(EventTime.of(shadow.carry()));
+    return shadow.carry().length > 0 && !Arrays.equals(live.carry(), shadow.carry());
   }
 
   private static Map<Integer, Long> offsetsOf(Manifest manifest) {
