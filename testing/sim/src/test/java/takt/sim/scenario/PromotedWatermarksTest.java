@@ -127,6 +127,19 @@ class PromotedWatermarksTest {
     requirePromotedLikeTheWitness();
   }
 
+  @Test
+  void suchAJobTakesAnOrdinaryUpgradeToo() {
+    start(NO_WATERMARK, 500);
+    for (int lagMs : new int[] {500, 600}) {
+      assertThat(
+              Runs.refusalOf(
+                  trial,
+                  admin -> admin.upgrade("pay", "pay", new byte[0], new Lagging(lagMs).options())))
+          .isNull();
+      until("pay", cluster.head("pay").committed() + 20);
+    }
+  }
+
   private void requirePromotedLikeTheWitness() {
     assertThat(promote()).isNull();
 

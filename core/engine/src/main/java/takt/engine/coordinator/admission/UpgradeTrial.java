@@ -192,13 +192,21 @@ final class UpgradeTrial {
                   .limit(Math.min(WarmUpTuning.TRIAL_STEP_RECORDS, at + 8))
                   .takeWhile(sample -> sample.batch() == batch)
                   .toList();
-          byte[] carry = input.carryInto(batch).orElse(firstCarry);
+          byte[] carry = input.carryInto(batch).map(this::plain).orElse(firstCarry);
           run(lane, step(batch, carry, valuesAt(batch), job.originMs()), some);
           at += some.size();
           last = batch;
         }
       }
     } while (at < samples.size() && hasTime(startedNanos));
+  }
+
+  /**
+   * Code that is being tried has no counts of drops yet, and so expects none in a watermark's
+   * carry.
+   */
+  private byte[] plain(byte[] carry) {
+    return job.mode().iterates() ? carry : job.spec().code().dropCounts().readCarry(carry);
   }
 
   private boolean hasTime(long startedNanos) {
