@@ -137,6 +137,11 @@ public record JobSpec(
     return promotions.stream().filter(one -> one.shadowId() == shadowId).findAny();
   }
 
+  /** The promotion that brought the job's code, unless an upgrade has followed. */
+  public Optional<Promotion> promotionOfCode() {
+    return promotions.stream().filter(one -> one.revision() == code.revision()).findAny();
+  }
+
   /** The earliest batch whose state can lead to this one's. */
   public long earliestBaseOf(long batch) {
     return promotions.stream()

@@ -23,6 +23,12 @@ public final class ShadowTuning {
   /** The live job stands still for at most this long, and then goes on with its own code. */
   public static final long LONGEST_PAUSE_MS = 8000;
 
+  /**
+   * Workers keep a shadow that stops for its promotion this long, for the live job to take its
+   * lanes.
+   */
+  public static final long KEPT_LOADED_MS = LONGEST_PAUSE_MS + 2000;
+
   /** Each step of the pause is looked for this often, since the live job waits. */
   public static final long PAUSE_LOOK_MS = 10;
 

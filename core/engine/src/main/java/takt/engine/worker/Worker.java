@@ -276,7 +276,9 @@ public final class Worker {
         || (old.spec().code().revision() < spec.code().revision() && !old.switchTo(spec))) {
       NextCode.Ready ready = old == null ? null : old.takeNext(spec);
       unload(spec.id());
-      jobs.put(spec.id(), new JobHost(node, message, ready, defect -> broke(spec.id(), defect)));
+      JobHost shadow = spec.promotionOfCode().map(its -> jobs.get(its.shadowId())).orElse(null);
+      jobs.put(
+          spec.id(), new JobHost(node, message, ready, shadow, defect -> broke(spec.id(), defect)));
     }
   }
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
 import takt.engine.job.Settings;
@@ -57,6 +58,18 @@ class ShadowsTest {
     assertThat(cluster.job(SHADOW).parameters())
         .hasSize(3)
         .isEqualTo(cluster.job(LIVE).parameters());
+  }
+
+  @Test
+  void theLiveJobTakesTheShadowsLanesAndLoadsNothing() {
+    Shadowed jobs = shadowed(SETTINGS);
+
+    jobs.until(LIVE, jobs.promote() + 10);
+
+    assertThat(Runs.clusterView(trial).events().stream().map(ClusterView.Event::text))
+        .filteredOn(text -> text.contains("takes the code and the state"))
+        .singleElement()
+        .matches(text -> !text.contains("rebuilding"));
   }
 
   @Test

@@ -430,7 +430,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     codeTrimmer.heard(seat, heartbeat);
     archiver().ifPresent(its -> its.heard(heartbeat));
     if (!record().state().isActive()) {
-      cleaner.heard(seat, heartbeat);
+      if (!shadowLimits.staysLoaded()) {
+        cleaner.heard(seat, heartbeat);
+      }
       return;
     }
     fallback.heard(heartbeat);

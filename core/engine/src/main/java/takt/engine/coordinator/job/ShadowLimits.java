@@ -18,6 +18,8 @@ public final class ShadowLimits {
   /** Whether the job that it was promoted to has let go of that checkpoint. */
   private boolean isReleased;
 
+  private long loadedUntilMs = Long.MIN_VALUE;
+
   ShadowLimits(LeaderTerm term, Supplier<JobRecord> job) {
     this.term = term;
     this.job = job;
@@ -34,6 +36,15 @@ public final class ShadowLimits {
 
   public void setPledged(boolean pledged) {
     isPledged = pledged;
+  }
+
+  /** Leaves its state with the workers for so long, also once it has stopped. */
+  public void keepLoadedFor(long ms) {
+    loadedUntilMs = term.scope().millis() + ms;
+  }
+
+  boolean staysLoaded() {
+    return term.scope().millis() < loadedUntilMs;
   }
 
   public void release() {

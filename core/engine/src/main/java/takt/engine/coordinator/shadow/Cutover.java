@@ -159,6 +159,7 @@ final class Cutover {
 
   private void stopShadow() {
     awaited = "the shadow's checkpoint";
+    shadow.shadowLimits().keepLoadedFor(ShadowTuning.KEPT_LOADED_MS);
     shadow.change(
         now ->
             now.state() == JobState.RUNNING && scope.isOpen()

@@ -17,6 +17,7 @@ import takt.engine.commit.PartnerNews;
 import takt.engine.commit.PendingPuts;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
+import takt.engine.job.Promotion;
 import takt.engine.log.KeyRead;
 import takt.engine.meta.Scope;
 import takt.engine.policy.Intervals;
@@ -60,6 +61,10 @@ public final class JobHost {
   private final EarlyFrames early;
 
   private @Nullable LocalJobState localState;
+
+  /** Until the code is loaded. */
+  private @Nullable JobHost shadow;
+
   private @Nullable LaneWatch watch;
   private @Nullable WarmUp warmUp;
   private @Nullable NextCode next;
@@ -94,13 +99,16 @@ public final class JobHost {
 
   /**
    * @param ready the job's code, if it was loaded ahead
+   * @param shadow the one that the job's code was promoted from, if that is loaded here
    * @param onDefect gets an exception that nothing foresaw, and must unload or fail the job
    */
   public JobHost(
       WorkerContext node,
       Control.Load load,
       NextCode.@Nullable Ready ready,
+      @Nullable JobHost shadow,
       Consumer<Throwable> onDefect) {
+    this.shadow = shadow;
     this.onDefect = onDefect;
     this.node = node;
     this.load = load;
@@ -686,7 +694,33 @@ public final class JobHost {
     SourceAccess its = new SourceAccess(node, scope, spec.id(), held.code().source());
     access = its;
     scope.every(Intervals.SLOW_LOOK_MS, () -> reviewReads(its));
-    node.clock().whenSet(scope.guard(() -> getReady(held)));
+    maybeInherit(held, () -> node.clock().whenSet(scope.guard(() -> getReady(held))));
+  }
+
+  /**
+   * The shadow's lanes have the state that the job goes on from, if they have stopped where it did.
+   */
+  private void maybeInherit(LocalJobState held, Runnable then) {
+    JobHost from = shadow;
+    shadow = null;
+    Promotion promotion = spec.promotionOfCode().orElse(null);
+    LocalJobState theirs = from == null || !from.scope.isOpen() ? null : from.localState;
+    if (from == null
+        || theirs == null
+        || promotion == null
+        || from.trouble != null
+        || from.spec.code().revision() != promotion.shadowRevision()
+        || theirs.batch() != promotion.afterBatch()
+        || !held.code()
+            .program()
+            .sharesStateWith(from.spec.code().shape(), from.spec.code().stages())) {
+      then.run();
+      return;
+    }
+    from.endAttempt();
+    held.inherit(theirs, spec, promotion.afterBatch(), then);
+    from.close();
+    from.localState = null;
   }
 
   private void reviewReads(SourceAccess its) {

@@ -104,6 +104,68 @@ public final class Lanes {
     }
   }
 
+  /**
+   * Moves a lane's state here from the same lane of a stopped shadow, which must be closed next. It
+   * stays there if it still reads borrowed chunks, since only the shadow knows their blocks.
+   *
+   * @param done hears on the loop whether it has moved, unless the scope has ended
+   */
+  void inherit(
+      int index,
+      Lanes shadows,
+      JobSpec spec,
+      LoadedJob code,
+      long batch,
+      Scope scope,
+      Consumer<Boolean> done) {
+    Consumer<Lane> take =
+        theirs -> {
+          if (!scope.isOpen()) {
+            closeAside(theirs);
+            return;
+          }
+          change(
+              index,
+              empty -> {
+                Lane lane = code.program().newLaneAfter(theirs, batch, code.source());
+                lanes[index] = lane;
+                empty.close();
+                // No batch is left for the shadow's own code.
+                lane.checkpointCounted(batch, -1);
+                if (spec.sink().equals(Endpoint.DISCARD)) {
+                  lane.discardRows();
+                }
+                scope.execute(() -> done.accept(true));
+              });
+        };
+    shadows.strands[index].execute(
+        () -> {
+          Lane theirs = shadows.lanes[index];
+          if (theirs != null && shadows.isSound() && theirs.borrowedChunks().isEmpty()) {
+            shadows.lanes[index] = null;
+            loop.execute(() -> take.accept(theirs));
+          } else {
+            scope.execute(() -> done.accept(false));
+          }
+        });
+  }
+
+  private boolean isSound() {
+    return outOfMemory == null && lossOfState == null;
+  }
+
+  private void closeAside(Lane lane) {
+    Strand strand = world.strand("lane");
+    strand.execute(() -> closeQuietly(lane));
+    strand.close();
+  }
+
+  private static void closeQuietly(@Nullable Lane lane) {
+    JobCode.run(
+        () -> Optional.ofNullable(lane).ifPresent(Lane::close),
+        thrown -> LOG.warn("A lane did not close cleanly", thrown));
+  }
+
   public int count() {
     return lanes.length;
   }
@@ -218,11 +280,7 @@ public final class Lanes {
   void close(Runnable done) {
     for (int i = 0; i < lanes.length; i++) {
       int index = i;
-      strands[i].execute(
-          () ->
-              JobCode.run(
-                  () -> Optional.ofNullable(lanes[index]).ifPresent(Lane::close),
-                  thrown -> LOG.warn("A lane did not close cleanly", thrown)));
+      strands[i].execute(() -> closeQuietly(lanes[index]));
     }
     afterAll(done);
     Arrays.stream(strands).forEach(Strand::close);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
+import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
@@ -203,6 +204,38 @@ public final class LocalJobState {
       present[lane] = (BitSet) groups[lane].clone();
     }
     doubtful.or(arriving);
+  }
+
+  /**
+   * Takes the lanes of a shadow that has stopped after a batch, so that their key groups need not
+   * be loaded. These lanes must be unused, and the shadow's must be closed in this turn of the
+   * loop.
+   */
+  void inherit(LocalJobState shadows, JobSpec spec, long committed, Runnable done) {
+    shadows.copies.dropAllBut(new BitSet());
+    shadows.abandonCheckpoint();
+    batch = committed;
+    Runnable one = Countdown.of(lanes.count(), done);
+    for (int i = 0; i < lanes.count(); i++) {
+      int lane = i;
+      BitSet doubted = (BitSet) shadows.present[lane].clone();
+      doubted.and(shadows.doubtful);
+      shadows.drop(lane, doubted);
+      BitSet groups = (BitSet) shadows.present[lane].clone();
+      lanes.inherit(
+          lane,
+          shadows.lanes,
+          spec,
+          revisions.latest().job(),
+          committed,
+          scope,
+          hasMoved -> {
+            if (hasMoved) {
+              present[lane] = groups;
+            }
+            one.run();
+          });
+    }
   }
 
   /** Takes over copies that all stand at one committed batch, in lanes that have nothing else. */
