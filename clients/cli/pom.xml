@@ -26,7 +26,7 @@
     </plugins>
   </build>
   <profiles>
-    <!-- A process for each 15 cores, each with a cluster of its own. -->
+    <!-- A process for each 8 cores, each with a cluster of its own. -->
     <profile>
       <id>side-by-side</id>
       <build>
@@ -34,7 +34,7 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
-              <forkCount>0.067C</forkCount>
+              <forkCount>0.125C</forkCount>
               <systemPropertyVariables><takt.test.fork>-${surefire.forkNumber}</takt.test.fork></systemPropertyVariables>
             </configuration>
           </plugin>

@@ -14,10 +14,8 @@ public interface TendedSinks extends SinkProvider {
    *
    * @param reached null until the sink is opened
    * @param nextBatch the first that is not committed
-   * @param isUpgraded whether no node of c9991584 has to read the pinned sink
    */
-  record Standing(
-      LogSink.@Nullable Opening reached, long nextBatch, long submittedAtMs, boolean isUpgraded) {}
+  record Standing(LogSink.@Nullable Opening reached, long nextBatch, long submittedAtMs) {}
 
   /** Gives a pinned sink in which a change applies from a batch on. It must not block. */
   interface Dating {
@@ -32,13 +30,13 @@ public interface TendedSinks extends SinkProvider {
    */
   record Amendment(String why, boolean movesRows, Dating dating) {}
 
-  /** Adds to a sink that has just been pinned what nodes of c9991584 cannot read. */
+  /** Adds to a sink that has just been pinned what only Takt's own connectors keep. */
   String completed(String pinned, String address) throws IOException;
 
   /** Takes the place of {@link #repin(String, String, SinkContext)}. */
   String repin(String pinned, String address, SinkContext context, Standing job) throws IOException;
 
-  /** Is asked now and then while the job runs, once all nodes can read the result. Blocks. */
+  /** Is asked now and then while the job runs. Blocks. */
   Optional<Amendment> review(String pinned, SinkContext context, LogSink.Opening reached)
       throws IOException;
 }

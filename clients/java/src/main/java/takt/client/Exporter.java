@@ -131,7 +131,6 @@ public final class Exporter {
         long replayed = lastToReplay(history);
         if (replayed >= 0) {
           return withOutputs(
-              client,
               history,
               new PackWriter(
                       history, store, notices, connectors.stateAfter(history, replayed, notices))
@@ -152,7 +151,7 @@ public final class Exporter {
         }
         if (goesOnWithOneCode(history)) {
           return withOutputs(
-              client, history, new PackWriter(history, store, notices, null).write(connectors));
+              history, new PackWriter(history, store, notices, null).write(connectors));
         }
         requireActive(history.job());
       } catch (OvertakenException e) {
@@ -170,10 +169,8 @@ public final class Exporter {
     }
   }
 
-  private static Export withOutputs(TaktClient client, JobHistory history, Export export) {
-    return client.catalog().roster().hasLevel(5)
-        ? export.withOutputs(history.job().traits().outputs())
-        : export;
+  private static Export withOutputs(JobHistory history, Export export) {
+    return export.withOutputs(history.job().traits().outputs());
   }
 
   /**

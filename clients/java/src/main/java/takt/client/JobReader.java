@@ -43,7 +43,6 @@ public final class JobReader implements AutoCloseable {
   private final World world;
   private final ReadBounds bounds;
   private final Room.Part roomOfRows;
-  private final Room.Part roomOfWhole;
   private final Blocks blocks;
   private final boolean follows;
   private final Scope scope;
@@ -80,7 +79,6 @@ public final class JobReader implements AutoCloseable {
   JobReader(World world, Blocks blocks, JobRecord job, Reading reading, ReadBounds bounds) {
     this.bounds = bounds;
     roomOfRows = bounds.room().part();
-    roomOfWhole = bounds.room().part();
     this.world = world;
     this.blocks = blocks;
     this.job = job;
@@ -181,10 +179,8 @@ public final class JobReader implements AutoCloseable {
     }
     BlockRef block = ((ReadItem.Large) piece).block();
     lastBlock = null;
-    roomOfWhole.resize(bounds.hasSlices() ? 0 : 2L * block.sizeBytes());
     LargeBlock opened =
-        new LargeBlock(
-            world.loop(), blocks, block, bounds.hasSlices(), Duration.ofNanos(patienceNanos));
+        new LargeBlock(world.loop(), blocks, block, Duration.ofNanos(patienceNanos));
     if (onlyOutput != null) {
       opened.keepOnly(onlyOutput);
     }

@@ -43,7 +43,6 @@ final class LargeBlock {
   private final Executor loop;
   private final Blocks blocks;
   private final BlockRef block;
-  private final boolean hasSlices;
   private final Duration patience;
 
   /** The checksum of each slice. */
@@ -59,21 +58,14 @@ final class LargeBlock {
   /**
    * Returns once the block is checked.
    *
-   * @param hasSlices if not, it holds the whole block after all
    * @param patience for each slice
    */
-  LargeBlock(Executor loop, Blocks blocks, BlockRef block, boolean hasSlices, Duration patience) {
+  LargeBlock(Executor loop, Blocks blocks, BlockRef block, Duration patience) {
     this.loop = loop;
     this.blocks = blocks;
     this.block = block;
-    this.hasSlices = hasSlices;
     this.patience = patience;
-    if (hasSlices) {
-      leftBytes = fromSoundCopy(this::check).sizeBytes();
-    } else {
-      slice = fetch(0).bytes;
-      leftBytes = slice.remaining();
-    }
+    leftBytes = fromSoundCopy(this::check).sizeBytes();
   }
 
   boolean hasMore() {
@@ -172,11 +164,7 @@ final class LargeBlock {
         };
     CompletableFuture<Blocks.Request> request =
         CompletableFuture.supplyAsync(
-            () ->
-                hasSlices
-                    ? blocks.getSlice(block, index * SLICE_BYTES, SLICE_BYTES, found)
-                    : blocks.get(block, bytes -> found.accept(block, bytes)),
-            loop);
+            () -> blocks.getSlice(block, index * SLICE_BYTES, SLICE_BYTES, found), loop);
     try {
       return Waits.atMost(patience, answer)
           .orElseThrow(() -> JobReader.outOfReach("block " + block.id(), patience));

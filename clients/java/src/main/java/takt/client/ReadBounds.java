@@ -5,12 +5,11 @@ package takt.client;
  *
  * @param windowBytes what it fetches ahead
  * @param wholeBytes a larger block is a {@link LargeBlock}
- * @param hasSlices whether all workers can serve a slice of a block
  */
-record ReadBounds(Room room, long windowBytes, int wholeBytes, boolean hasSlices) {
+record ReadBounds(Room room, long windowBytes, int wholeBytes) {
   /** For a reader that has its heap to itself. */
   static final ReadBounds ALONE =
-      new ReadBounds(Room.UNBOUNDED, BlockPrefetcher.MAX_BYTES, Integer.MAX_VALUE, false);
+      new ReadBounds(Room.UNBOUNDED, BlockPrefetcher.MAX_BYTES, Integer.MAX_VALUE);
 
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int WINDOW_BYTES_WITHOUT_ROWS = 256 << 10;
@@ -19,10 +18,10 @@ record ReadBounds(Room room, long windowBytes, int wholeBytes, boolean hasSlices
   private static final int LOG_BYTES = 1 << 20;
 
   /** Reserves what a reader holds whatever it reads. */
-  static ReadBounds within(Room room, Reading reading, boolean hasSlices) {
+  static ReadBounds within(Room room, Reading reading) {
     int windowBytes = reading.rows() ? WINDOW_BYTES : WINDOW_BYTES_WITHOUT_ROWS;
     // A block is in a socket's buffer too.
     room.reserve(LOG_BYTES + 2L * windowBytes);
-    return new ReadBounds(room, windowBytes, windowBytes, hasSlices);
+    return new ReadBounds(room, windowBytes, windowBytes);
   }
 }

@@ -190,8 +190,7 @@ public final class TaktClient implements AutoCloseable {
    * are read, the large ones more slowly. After any exception the reader can only be closed.
    */
   public JobReader read(JobRecord job, Reading reading, Room room) {
-    boolean hasSlices = reading.rows() && (roster.hasLevel(5) || catalog.roster().hasLevel(5));
-    return read(job, reading, ReadBounds.within(room, reading, hasSlices));
+    return read(job, reading, ReadBounds.within(room, reading));
   }
 
   private JobReader read(JobRecord job, Reading reading, ReadBounds bounds) {

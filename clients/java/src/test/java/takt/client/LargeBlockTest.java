@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import takt.runtime.rows.RowFormat;
 import takt.store.BlockRef;
@@ -45,7 +44,7 @@ class LargeBlockTest {
   }
 
   @SuppressWarnings("unchecked")
-  private LargeBlock open(BlockRef asked, boolean hasSlices) {
+  private LargeBlock open(BlockRef asked) {
     Blocks blocks =
         (Blocks)
             Proxy.newProxyInstance(
@@ -58,10 +57,7 @@ class LargeBlockTest {
                       onDoubt.run();
                       ((Runnable) with[1]).run();
                     }
-                    case "get" ->
-                        ((Consumer<ByteBuf>) with[1]).accept(Unpooled.wrappedBuffer(stored));
                     default -> {
-                      assertThat(hasSlices).isTrue();
                       int from = (int) with[1];
                       int length = Math.min((int) with[2], stored.length - from);
                       ((BiConsumer<BlockRef, ByteBuf>) with[3])
@@ -70,7 +66,7 @@ class LargeBlockTest {
                   }
                   return Blocks.Request.NONE;
                 });
-    return new LargeBlock(Runnable::run, blocks, asked, hasSlices, Duration.ofSeconds(1));
+    return new LargeBlock(Runnable::run, blocks, asked, Duration.ofSeconds(1));
   }
 
   private void givesAllPieces(LargeBlock block) {
@@ -82,16 +78,15 @@ class LargeBlockTest {
   }
 
   @Test
-  void itGivesEachBlockOfRowsAlsoOfASubstituteOrFromOlderWorkers() {
-    givesAllPieces(open(ref, true));
-    givesAllPieces(open(FakeLog.ref(0, 0, 3 * stored.length, 7), true));
-    givesAllPieces(open(ref, false));
+  void itGivesEachBlockOfRowsAlsoOfASubstitute() {
+    givesAllPieces(open(ref));
+    givesAllPieces(open(FakeLog.ref(0, 0, 3 * stored.length, 7)));
   }
 
   @Test
   void damageAtItsEndIsFoundBeforeAnyRowIsGiven() {
     stored[stored.length - 1]++;
-    assertThatThrownBy(() -> open(ref, true)).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> open(ref)).isInstanceOf(UnavailableException.class);
     assertThat(checks).isOne();
   }
 
@@ -99,7 +94,7 @@ class LargeBlockTest {
   void aSoundCopyTakesOverFromADamagedOneInEitherPass() {
     onDoubt = () -> stored[stored.length - 1]--;
     stored[stored.length - 1]++;
-    LargeBlock block = open(ref, true);
+    LargeBlock block = open(ref);
     stored[stored.length - 1]++;
     givesAllPieces(block);
     assertThat(checks).isEqualTo(2);
@@ -107,7 +102,7 @@ class LargeBlockTest {
 
   @Test
   void aSliceThatDiffersTheSecondTimeIsNotGiven() {
-    LargeBlock block = open(ref, true);
+    LargeBlock block = open(ref);
     stored[stored.length - 1]++;
     assertThat(block.next(bytes -> {})).isEqualTo(pieces.get(0));
     assertThatThrownBy(() -> block.next(bytes -> {})).isInstanceOf(UnavailableException.class);

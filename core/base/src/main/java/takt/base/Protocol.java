@@ -14,12 +14,8 @@ public record Protocol(int oldest, int newest) {
   /** Rises with the first change to the protocol after a release. */
   public static final int VERSION = 6;
 
-  /**
-   * Nodes can be upgraded one by one from a release whose {@link #VERSION} is at least this.
-   * Version 3 is refused: its nodes look for blocks on other holders, and would publish a batch's
-   * rows in another order.
-   */
-  public static final int OLDEST = 4;
+  /** Nodes can be upgraded one by one from a release whose {@link #VERSION} is at least this. */
+  public static final int OLDEST = 5;
 
   public static final Protocol OF_THIS_BUILD = new Protocol(OLDEST, VERSION);
 

@@ -15,6 +15,9 @@ import java.util.zip.CRC32C;
  */
 public record StoredFormat<M extends Record>(
     String name, int version, int newestRead, Class<M> type) {
+  /** No constant of a stored enum is marked as added in this protocol or before. */
+  private static final int BEFORE_ADDED_CONSTANTS = 4;
+
   public StoredFormat {
     Wire.of(type);
   }
@@ -74,7 +77,7 @@ public record StoredFormat<M extends Record>(
 
   /** Each step back from the newest version holds the constants of one protocol fewer. */
   private Wire<M> wire(int ofVersion) {
-    int protocol = Math.max(Protocol.OLDEST, Protocol.VERSION - (newestRead - ofVersion));
+    int protocol = Math.max(BEFORE_ADDED_CONSTANTS, Protocol.VERSION - (newestRead - ofVersion));
     return Wire.of(type).in(Wire.Form.stored(ofVersion, protocol));
   }
 

@@ -32,10 +32,9 @@ import takt.base.Protocol;
  * The dialer claims the acceptor that it meant. The acceptor repeats that if it answers to it, and
  * else gives its own name; see {@link LinkNames}.
  *
- * <p>The versions of the {@link Protocol} stand in the nonces, where the proofs cover them. The
- * first release's nonces are random throughout. The claims end before the acceptor if either side
- * is older than version 5, and are empty if either is older than 3. A stranger gets the versions
- * and a random number, and can make the node hold about 600 bytes.
+ * <p>The versions of the {@link Protocol} stand in the nonces, where the proofs cover them. A peer
+ * that is older than version 5 has other claims, so it is refused at its nonce. A stranger gets the
+ * versions and a random number, and can make the node hold about 600 bytes.
  */
 final class Handshake extends ByteToMessageDecoder {
   /** Hears on the loop how far a handshake has come. */
@@ -43,11 +42,14 @@ final class Handshake extends ByteToMessageDecoder {
     /** The dialer is about to name itself, after which the acceptor may use the connection. */
     void proving();
 
+    /** The peer's nonce names only versions from before this handshake. Nothing is proved. */
+    void outdated(Protocol peer);
+
     /** The peer knows the secret. */
     void proven(Ends ends, Protocol peer, ClusterId cluster);
   }
 
-  /** Who dialed, whom it meant and who answered. Before version 5 the last two are empty. */
+  /** Who dialed, whom it meant and who answered. */
   record Ends(String dialer, String meant, String acceptor) {
     boolean areCrossed() {
       return !meant.equals(acceptor);
@@ -58,8 +60,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   private static final byte[] GREETING = {'T', 'A', 'K', 'T', 1};
   private static final int VERSIONS_FOLLOW = 0x76657273;
-  private static final int CLUSTER_SINCE_VERSION = 3;
-  private static final int ACCEPTOR_SINCE_VERSION = 5;
+  private static final int FIRST_VERSION = 5;
   private static final int ACCEPTOR_OFFSET = Long.BYTES + 1;
   private static final int NONCE_BYTES = 16;
   private static final int PROOF_BYTES = 32;
@@ -126,6 +127,9 @@ final class Handshake extends ByteToMessageDecoder {
       throw new IOException("the peer is not a node of Takt");
     }
     challenge = take(in, NONCE_BYTES);
+    if (refusesOutdated()) {
+      return;
+    }
     byte[] name = names.dialerOf(address).getBytes(UTF_8);
     byte[] claims = claims(names.meantBy(address));
     listener.proving();
@@ -139,6 +143,10 @@ final class Handshake extends ByteToMessageDecoder {
       return;
     }
     challenge = ByteBufUtil.getBytes(in, in.readerIndex(), NONCE_BYTES);
+    if (refusesOutdated()) {
+      in.skipBytes(in.readableBytes());
+      return;
+    }
     int claimsAt = fixed + in.getUnsignedByte(in.readerIndex() + fixed - 1);
     if (!in.isReadable(claimsAt + claimsBytes(in, claimsAt))) {
       return;
@@ -167,13 +175,16 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   private void finish(ChannelHandlerContext context, Ends ends, byte[] peerClaims) {
-    listener.proven(
-        ends,
-        peerProtocol(),
-        peerClaims.length == 0
-            ? ClusterId.NONE
-            : new ClusterId(ByteBuffer.wrap(peerClaims).getLong()));
+    listener.proven(ends, peerProtocol(), new ClusterId(ByteBuffer.wrap(peerClaims).getLong()));
     context.pipeline().remove(this);
+  }
+
+  private boolean refusesOutdated() {
+    Protocol peer = peerProtocol();
+    if (peer.newest() < FIRST_VERSION) {
+      listener.outdated(peer);
+    }
+    return peer.newest() < FIRST_VERSION;
   }
 
   private Protocol peerProtocol() {
@@ -183,37 +194,22 @@ final class Handshake extends ByteToMessageDecoder {
         : new Protocol(1, 1);
   }
 
-  private boolean bothHave(int version) {
-    return Math.min(own.newest(), peerProtocol().newest()) >= version;
-  }
-
-  /** As much of this side's claims as the peer reads. */
   private byte[] claims(String acceptor) {
-    ByteBuf claims = Unpooled.buffer();
-    if (bothHave(CLUSTER_SINCE_VERSION)) {
-      claims.writeLong(cluster.bits());
-    }
-    if (bothHave(ACCEPTOR_SINCE_VERSION)) {
-      byte[] name = acceptor.getBytes(UTF_8);
-      int length = Math.min(name.length, MAX_NAME_BYTES);
-      claims.writeByte(length).writeBytes(name, 0, length);
-    }
-    return ByteBufUtil.getBytes(claims);
+    byte[] name = acceptor.getBytes(UTF_8);
+    int length = Math.min(name.length, MAX_NAME_BYTES);
+    return ByteBufUtil.getBytes(
+        Unpooled.buffer().writeLong(cluster.bits()).writeByte(length).writeBytes(name, 0, length));
   }
 
   /** The size of the peer's claims, which begin at this offset, as far as it can be told yet. */
-  private int claimsBytes(ByteBuf in, int offset) {
-    if (!bothHave(ACCEPTOR_SINCE_VERSION)) {
-      return bothHave(CLUSTER_SINCE_VERSION) ? Long.BYTES : 0;
-    }
+  private static int claimsBytes(ByteBuf in, int offset) {
     return in.isReadable(offset + ACCEPTOR_OFFSET)
         ? ACCEPTOR_OFFSET + in.getUnsignedByte(in.readerIndex() + offset + Long.BYTES)
         : ACCEPTOR_OFFSET;
   }
 
   private static String acceptorIn(byte[] claims) {
-    int start = Math.min(ACCEPTOR_OFFSET, claims.length);
-    return new String(claims, start, claims.length - start, UTF_8);
+    return new String(claims, ACCEPTOR_OFFSET, claims.length - ACCEPTOR_OFFSET, UTF_8);
   }
 
   private static void require(byte[] expected, byte[] proof) throws IOException {

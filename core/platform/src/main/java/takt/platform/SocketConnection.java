@@ -90,6 +90,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
   }
 
   @Override
+  public void outdated(Protocol peer) {
+    refuse(link == null ? String.valueOf(channel.remoteAddress()) : link.address(), peer);
+  }
+
+  @Override
   public void proven(Handshake.Ends ends, Protocol peer, ClusterId cluster) {
     deadline.cancel();
     String name = link == null ? ends.dialer() + " at " + channel.remoteAddress() : link.address();

@@ -36,7 +36,7 @@ final class MiddleClock {
     this.isWitness = isWitness;
   }
 
-  /** Until it answers, which one of c9991584 never does, this broker may have any time. */
+  /** Until it answers, this broker may have any time. */
   synchronized void expect(int broker) {
     if (broker < WITNESSES) {
       shifts.put(broker, ANY);

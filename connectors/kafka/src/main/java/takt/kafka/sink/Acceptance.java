@@ -26,8 +26,7 @@ record Acceptance(KafkaAddress address, SinkContext context, Standing job, Topic
     }
     PinnedSink pinned =
         before.with(before.connection(), accepted.equals(Accepted.NOTHING) ? null : accepted);
-    boolean notesRisks =
-        pinned.risks() != null || (job.isUpgraded() && !address.accepted().isEmpty());
+    boolean notesRisks = pinned.risks() != null || !address.accepted().isEmpty();
     return notesRisks ? pinned.accepting(address.accepted()) : pinned;
   }
 
@@ -70,10 +69,6 @@ record Acceptance(KafkaAddress address, SinkContext context, Standing job, Topic
             "the job waits for " + elsewhere.getMessage() + ". " + elsewhere.remedy());
       }
       return pinned.acceptedOrNothing();
-    }
-    if (!job.isUpgraded()) {
-      throw new IllegalArgumentException(
-          "nodes of the earlier release do not know " + Accepted.CLUSTER + "; upgrade them first");
     }
     return new ClusterMove(new KafkaSink(pinned, context), topics, plan, reached).accepted();
   }

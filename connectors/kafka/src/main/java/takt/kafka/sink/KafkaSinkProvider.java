@@ -279,7 +279,7 @@ public final class KafkaSinkProvider implements RestorableLogs.Provider, TendedS
 
   @Override
   public String repin(String old, String text, SinkContext job) throws IOException {
-    return repin(old, text, job, new Standing(null, Long.MAX_VALUE, 0, false));
+    return repin(old, text, job, new Standing(null, Long.MAX_VALUE, 0));
   }
 
   @Override

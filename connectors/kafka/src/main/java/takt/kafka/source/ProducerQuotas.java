@@ -23,7 +23,10 @@ import takt.kafka.Topics;
  * Those take the quota of the user {@code takt-topic-NAME} for that topic's. Thread-safe.
  */
 public final class ProducerQuotas {
-  /** In place of a topic: the one quota for all topics, which is all that c9991584 knows. */
+  /**
+   * In place of a topic: one quota for all topics, which 0.4.0 may have left. It is only ever
+   * lifted.
+   */
   public static final String EVERY_TOPIC = "";
 
   /** The quota of Takt's own producers. It tells Takt's quotas from an operator's. */

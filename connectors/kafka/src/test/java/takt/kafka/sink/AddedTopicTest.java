@@ -85,7 +85,7 @@ class AddedTopicTest {
       SinkPlan plan = SinkPlan.read(first.opening().plan()).in("former");
       var opening = new LogSink.Opening(plan.write(), 0, first.opening().tips());
       String address = first.address() + "?accept_cluster=" + SharedBroker.TOPICS.clusterId();
-      var standing = new TendedSinks.Standing(opening, 1, 0, true);
+      var standing = new TendedSinks.Standing(opening, 1, 0);
       String moved = provider.repin(first.pinned(), address, OpenSink.JOB, standing);
       try (OpenSink upgraded = upgrade(moved, opening)) {
         append(upgraded, "a");

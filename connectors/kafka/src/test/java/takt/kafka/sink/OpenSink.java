@@ -46,7 +46,7 @@ record OpenSink(String address, String pinned, LogSink.Opening opening, Logs log
 
   /** Closes this, and opens the same job's sink after a {@code takt reconnect}. */
   OpenSink reconnect(String options) throws IOException {
-    var standing = new TendedSinks.Standing(opening, NEXT_BATCH, SUBMITTED_MS, true);
+    var standing = new TendedSinks.Standing(opening, NEXT_BATCH, SUBMITTED_MS);
     return with(new KafkaSinkProvider().repin(pinned, address + "?" + options, JOB, standing));
   }
 

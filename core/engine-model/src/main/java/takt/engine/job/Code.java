@@ -81,9 +81,6 @@ public record Code(
   /** With the latest semantics that every node of the cluster has. */
   public Code forLevelOf(Roster roster) {
     boolean signed = semantics.hasSignedZeroKeys();
-    if (semantics.atLeastV5() && !roster.hasLevel(5)) {
-      return with(signed ? Semantics.V4_SIGNED_ZERO : Semantics.V4);
-    }
     return semantics.atLeastV6() && !roster.hasLevel(6)
         ? with(signed ? Semantics.V5_SIGNED_ZERO : Semantics.V5)
         : this;

@@ -74,9 +74,6 @@ public final class Committer {
 
     long rosterVersion();
 
-    /** Whether all nodes have this version of the protocol. */
-    boolean hasLevel(int level);
-
     /** Whether only one of several hosts has workers up, or lately had. */
     boolean mayBeOnOneHost();
 
@@ -515,7 +512,7 @@ public final class Committer {
     if (isPaired) {
       earliest = Math.max(earliest, Math.max(partnersLimit, orderedThrough + 1));
     }
-    long batch = owners.checkpointBatch(earliest, log.role(), host.hasLevel(5));
+    long batch = owners.checkpointBatch(earliest, log.role());
     boolean isDue =
         order != null
             ? order.batch() - batch > 8 * (batch - done)

@@ -51,14 +51,9 @@ final class OwnerNotes {
     unalignedThrough = Math.max(last, furthest) + CommitTuning.MAX_WINDOW;
   }
 
-  /**
-   * The batch for a checkpoint: the earliest possible, or with twins the next aligned one.
-   *
-   * @param twinFits false if the second twin may have protocol 4, which aligns all jobs alike
-   */
-  long checkpointBatch(long earliest, TwinRole role, boolean twinFits) {
-    long agreed = twinFits ? alignment : CheckpointTuning.TWIN_ALIGNMENT;
-    return role == TwinRole.ALONE ? earliest : earliest | (agreed - 1);
+  /** The batch for a checkpoint: the earliest possible, or with twins the next aligned one. */
+  long checkpointBatch(long earliest, TwinRole role) {
+    return role == TwinRole.ALONE ? earliest : earliest | (alignment - 1);
   }
 
   void checkpointOrdered(long batch) {

@@ -1,6 +1,5 @@
 package takt.server.ingest;
 
-import static takt.kafka.source.ProducerQuotas.EVERY_TOPIC;
 import static takt.kafka.source.TopicIngest.NO_QUOTA;
 
 import java.io.IOException;
@@ -71,9 +70,6 @@ final class Backpressure implements AutoCloseable {
   private final Set<String> failing = ConcurrentHashMap.newKeySet();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Daemons.named("backpressure"));
-
-  /** False while a coordinator of c9991584 may lead, which would lift no topic's quota. */
-  private volatile boolean slowsByTopic;
 
   Backpressure(Admin admin, TaktClient client, Function<Duration, OptionalLong> latestEpoch) {
     this.latestEpoch = latestEpoch;
@@ -169,7 +165,6 @@ final class Backpressure implements AutoCloseable {
   }
 
   private List<JobRecord> refresh(ClusterView view) throws IOException {
-    slowsByTopic = view.roster().hasLevel(5);
     List<ClusterView.Job> views = view.jobs();
     List<JobRecord> jobs = views.stream().map(ClusterView.Job::record).toList();
     watchJobs(views);
@@ -279,7 +274,7 @@ final class Backpressure implements AutoCloseable {
     for (SourceBacklog job : jobs) {
       double quota = job.quota();
       if (quota < NO_QUOTA) {
-        byTopic.merge(slowsByTopic ? job.topicIngest.topicName() : EVERY_TOPIC, quota, Math::min);
+        byTopic.merge(job.topicIngest.topicName(), quota, Math::min);
       }
     }
     return byTopic;

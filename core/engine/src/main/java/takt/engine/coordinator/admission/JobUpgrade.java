@@ -341,7 +341,7 @@ public final class JobUpgrade {
     boolean settled =
         shadow != null || now.state() == JobState.STOPPED || now.originMs() == JobRecord.NO_ORIGIN;
     next = settled ? next.withCode(code, null) : next.withCode(now.spec().code(), code);
-    if (!settled && term.roster().hasLevel(5) && hasRoom(next.displacing(now.upgrade()))) {
+    if (!settled && hasRoom(next.displacing(now.upgrade()))) {
       next = next.displacing(now.upgrade());
     }
     requireRoom(next);
@@ -353,7 +353,7 @@ public final class JobUpgrade {
     }
     // An archive takes new code only with that checkpoint, so it cannot wait for a resume.
     boolean archiveNeedsIt = now.spec().archiving() != null && !hasEnded;
-    return archiveNeedsIt && term.roster().hasLevel(5) ? next.stoppingAfterUpgrade() : next;
+    return archiveNeedsIt ? next.stoppingAfterUpgrade() : next;
   }
 
   private boolean isAsChecked(JobRecord now) {

@@ -35,8 +35,7 @@ final class SinkStandings {
                             new Standing(
                                 reached.get(route.index()),
                                 head.shownCommitted(job.mode()) + 1,
-                                job.traits().submittedAtMs(),
-                                term.roster().hasLevel(5)));
+                                job.traits().submittedAtMs()));
                       }
                       answer.accept(all);
                     }));

@@ -63,7 +63,7 @@ public record SinkUpkeep(LeaderTerm term, JobSupervisor job) {
 
   /** Asks each sink once. Whatever fails is tried again at the next review. */
   private void review(Runnable done) {
-    List<SinkRoute> sinks = term.roster().hasLevel(5) ? tended() : List.of();
+    List<SinkRoute> sinks = tended();
     Runnable one = Countdown.of(sinks.size(), done);
     JobRecord seen = job.record();
     if (!sinks.isEmpty()) {
@@ -79,10 +79,7 @@ public record SinkUpkeep(LeaderTerm term, JobSupervisor job) {
         .after(
             delayMs,
             () -> {
-              if (!term.roster().hasLevel(5)) {
-                begin();
-              } else if (job.record().state() == JobState.RUNNING
-                  && job.record().upgrade() == null) {
+              if (job.record().state() == JobState.RUNNING && job.record().upgrade() == null) {
                 review(() -> reviewAfter(pauseMs()));
               } else {
                 reviewAfter(pauseMs());

@@ -50,7 +50,7 @@ record UpgradedOutputs(List<OutputSchema> outputs, Endpoint sink) {
     Endpoint store = Endpoint.STORE;
     List<String> published = added.stream().filter(name -> !stored.contains(name)).toList();
     for (SinkRoute route : SinkRoute.of(old)) {
-      // Publishers of c9991584 cannot extend a sink.
+      // Under earlier semantics the publishers do not extend a sink.
       boolean takesMore = next.code().semantics().atLeastV5() && loader.isTended(route);
       if (route.sink().name().isEmpty() && !takesMore && !published.isEmpty()) {
         throw refusal(route, published);

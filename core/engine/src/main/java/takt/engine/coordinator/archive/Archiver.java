@@ -439,7 +439,7 @@ public final class Archiver {
     Export described = found.description();
     uploads.forget(Sweep.deadBy(draft.description()));
     Export next =
-        described != null && term.roster().hasLevel(5)
+        described != null
             ? EarlierCheckpoints.carriedOver(described, draft.description())
             : draft.description();
     boolean mayBeWithdrawn =
@@ -619,8 +619,8 @@ public final class Archiver {
             ? "it lacks the job's upgrade, and all changes since, until the job is resumed"
             : trouble(),
         before.fencedAt(),
-        term.roster().hasLevel(5) ? growth.revision() + 1 : 0,
-        term.roster().hasLevel(5) ? now.job().spec().loginHash() : 0);
+        growth.revision() + 1,
+        now.job().spec().loginHash());
   }
 
   private String trouble() {

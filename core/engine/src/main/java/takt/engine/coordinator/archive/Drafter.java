@@ -421,7 +421,7 @@ final class Drafter {
         String reference = referenceOf(pieces);
         isWhole &= reference != null;
         if (reference != null) {
-          json = term.roster().hasLevel(5) ? reference : Export.shortReference(reference);
+          json = reference;
         }
         files.put(json, Pack.of(json, pieces));
       }
@@ -462,7 +462,7 @@ final class Drafter {
     if (probation.lasts()) {
       return probation.fingerprint();
     }
-    return options.isEmpty() || !term.roster().hasLevel(5)
+    return options.isEmpty()
         ? ""
         : fingerprints.get(
             options,

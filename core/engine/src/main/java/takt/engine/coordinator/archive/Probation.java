@@ -69,10 +69,6 @@ final class Probation {
 
   /** For a restored job that has taken the archive over, and has yet to describe itself. */
   void begin(JobRecord restoredJob, Runnable done, Consumer<String> failed) {
-    if (!term.roster().hasLevel(5)) {
-      done.run();
-      return;
-    }
     Consumer<Precedents> store =
         found -> {
           isKnown = false;

@@ -334,7 +334,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     change(
         token,
         now ->
-            (term.roster().hasLevel(5) ? now.expiringOnRequest() : now)
+            now.expiringOnRequest()
                 .withSpec(now.spec().with(now.spec().settings().withRetain(retainMs))),
         done);
   }

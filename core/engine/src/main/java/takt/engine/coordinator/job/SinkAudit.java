@@ -33,10 +33,10 @@ final class SinkAudit {
     this.seats = seats;
   }
 
-  /** Calls back once every log has passed. Workers of c9991584 cannot be asked. */
+  /** Calls back once every log has passed. */
   void begin(Runnable passed) {
     done = passed;
-    List<SinkRoute> routes = term.roster().hasLevel(5) ? SinkRoute.of(job) : List.of();
+    List<SinkRoute> routes = SinkRoute.of(job);
     Runnable one =
         Countdown.of(
             routes.size(),

@@ -210,11 +210,6 @@ public final class CheckpointFallback {
     }
   }
 
-  /** A worker before protocol 5 drops such a request for a job that runs. */
-  boolean canRecomputeCommitted() {
-    return term.roster().hasLevel(5);
-  }
-
   /** Hears that no attempt can replay even from the head's checkpoint. */
   void lineageIsTooLong() {
     Choice now = choice;

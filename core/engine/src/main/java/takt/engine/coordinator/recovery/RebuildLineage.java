@@ -110,7 +110,7 @@ final class RebuildLineage {
     weightBytes += Manifest.lineageBytes(manifest.cuts().size(), manifest.carry().length, workers);
     points += READING_POINTS + workers;
     if (base.batch() == head.checkpoint().batch()) {
-      if (weightBytes > RecoveryTuning.MAX_LINEAGE_BYTES && fallback.canRecomputeCommitted()) {
+      if (weightBytes > RecoveryTuning.MAX_LINEAGE_BYTES) {
         isRefused = true;
         parts.clear();
         fallback.lineageIsTooLong();

@@ -194,7 +194,7 @@ final class StartWriter {
                 expected,
                 fenced.fallback().isDamaged(fenced.head().checkpoint()))
             : null,
-        roster.hasLevel(5),
+        true,
         fenced.singlyBefore(),
         layout.isPaired() ? placement.members() : null,
         false,

@@ -396,11 +396,6 @@ public final class Attempt implements Committer.Host {
   }
 
   @Override
-  public boolean hasLevel(int level) {
-    return context.node.coordinators().roster().hasLevel(level);
-  }
-
-  @Override
   public long tailBytes() {
     return tailBytes;
   }
