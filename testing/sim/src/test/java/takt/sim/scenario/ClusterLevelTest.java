@@ -90,9 +90,9 @@ class ClusterLevelTest {
     Run run =
         Runs.paced(trial, new Fraud(500), Traffic.steady(8, 400, 2), Runs.ONE_ATTEMPT).until(30);
     String path = MetastorePaths.job(run.owner().job().name());
-    assertThat(stored(path).data()[0]).as("its version").isEqualTo((byte) 4);
+    assertThat(stored(path).data()[0]).as("its version").isEqualTo((byte) 5);
     assertThat(JobRecord.FORMAT.decode(stored(path).data()).latestCode().semantics())
-        .isEqualTo(Semantics.V4);
+        .isEqualTo(Semantics.V5);
 
     protocol.set(Protocol.VERSION);
     assertThat(run.finish().ledger().record().spec().code().semantics()).isEqualTo(Semantics.V6);
@@ -107,7 +107,11 @@ class ClusterLevelTest {
     trial.sim().runFor(10_000);
     var log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(8, 900, 2), 100, 7);
     Run run = Runs.submit(trial, new Fraud(500), log, Runs.ONE_ATTEMPT, 1000).until(30);
-    cluster.leader().machine().kill();
+    cluster.coordinators().forEach(node -> node.machine().kill());
+    trial.sim().runFor(100);
+    String path = MetastorePaths.job(run.owner().job().name());
+    JobRecord job = JobRecord.FORMAT.decode(stored(path).data());
+    plant(path, JobRecord.FORMAT, job.withCode(job.spec().code().with(Semantics.V4), null));
     cluster.coordinators().forEach(SimNode::start);
     run.until(200);
     assertThat(events()).contains(TolerantJobs.NOTICE);
