@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.takt</groupId>
     <artifactId>takt</artifactId>
-    <version>0.1.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>takt-dist</artifactId>
   <packaging>pom</packaging>
@@ -28,6 +28,18 @@
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <executions>
+          <execution>
+            <id>rocksdb</id>
+            <phase>prepare-package</phase>
+            <goals><goal>single</goal></goals>
+            <configuration>
+              <descriptors><descriptor>src/main/assembly/rocksdb.xml</descriptor></descriptors>
+              <formats><format>jar</format></formats>
+              <finalName>rocksdbjni-linux</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+            </configuration>
+          </execution>
           <execution>
             <phase>package</phase>
             <goals><goal>single</goal></goals>

@@ -13,6 +13,11 @@
       <fileMode>0644</fileMode>
     </file>
     <file>
+      <source>target/rocksdbjni-linux.jar</source>
+      <outputDirectory>lib</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
       <source>src/main/systemd/takt@.service</source>
       <outputDirectory>systemd</outputDirectory>
       <fileMode>0644</fileMode>
@@ -78,6 +83,7 @@
         <exclude>org.apache.kafka:*</exclude>
         <exclude>org.scala-lang:*</exclude>
         <exclude>com.typesafe.*:*</exclude>
+        <exclude>org.rocksdb:rocksdbjni</exclude>
       </excludes>
     </dependencySet>
     <dependencySet>
