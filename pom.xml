@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.takt</groupId>
   <artifactId>takt</artifactId>
-  <version>0.1.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Takt</name>
   <description>A cluster engine that runs streaming and iterative jobs as small, deterministic batches.</description>

@@ -6,7 +6,7 @@
   <version>1.0</version>
 
   <properties>
-    <takt.version>0.1.0</takt.version>
+    <takt.version>0.6.0</takt.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>

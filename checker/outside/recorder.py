@@ -94,7 +94,7 @@ class Recorder:
     def change_build(self, cluster: Cluster) -> None:
         """The readers start again, since they may not understand another build's nodes.
 
-        An earlier release did not keep `accept=requests_without_key`, so the job is told again, as the changelog says.
+        An earlier release did not keep `accept=requests_without_key`, so the job is told again, as the manual says.
         """
         for tap in self.readers:
             tap.end(0)

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.takt</groupId>
     <artifactId>takt-suites</artifactId>
-    <version>0.1.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>takt-broker-suite</artifactId>
   <packaging>pom</packaging>

@@ -17,7 +17,7 @@ public interface RestorableLogs extends Logs {
   interface Origin extends LogSink {
     /**
      * Adds to a new opening's plan which system has the logs, so that no other at its address gets
-     * entries. Nodes of c9991584 cannot read the result. Blocks.
+     * entries. Nodes of 0.4.0 cannot read the result. Blocks.
      */
     Opening tiedToItsSystem(Opening opening) throws IOException;
 

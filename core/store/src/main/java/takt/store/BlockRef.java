@@ -26,8 +26,8 @@ public record BlockRef(BlockId id, int sizeBytes, int checksum) {
   }
 
   /**
-   * For asking for this block of output or any substitute for it. That includes one of ef2796fd,
-   * which may be of another block that had this name before a restore of the metastore.
+   * For asking for this block of output or any substitute for it. That includes one of 0.2.0, which
+   * may be of another block that had this name before a restore of the metastore.
    */
   public BlockRef orSubstitute() {
     return new BlockRef(id.withIndex(~id.index()), sizeBytes, checksum);

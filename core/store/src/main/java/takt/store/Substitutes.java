@@ -3,7 +3,7 @@ package takt.store;
 /**
  * How a substitute's index names its original. It has the top bits 10, and then a hash of the
  * original's index, size and checksum, since a name alone may be used again after a restore of the
- * metastore. Release ef2796fd only inverted the index, which gives the top bits 11.
+ * metastore. Release 0.2.0 only inverted the index, which gives the top bits 11.
  */
 public final class Substitutes {
   private static final int HASH_BITS = 30;

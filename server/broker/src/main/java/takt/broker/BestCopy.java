@@ -90,7 +90,7 @@ record BestCopy(Copy best, int rank, Optional<String> loss) {
   }
 
   /**
-   * A folder that release 0dc1a56 wrote has no ledger, so there the metadata must say which copy is
+   * A folder that release 0.1.0 wrote has no ledger, so there the metadata must say which copy is
    * current.
    */
   private static Branch branch(Claim claim, List<Copy> copies, int epoch) {

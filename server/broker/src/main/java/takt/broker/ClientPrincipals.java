@@ -47,8 +47,8 @@ public final class ClientPrincipals extends DefaultKafkaPrincipalBuilder {
   }
 
   /**
-   * A broker passes changes, such as a topic's deletion, to the controller unchecked. One of
-   * 2b5a7ad3 has no authorizer and would obey, so a client is named in a form that it refuses.
+   * A broker passes changes, such as a topic's deletion, to the controller unchecked. One of 0.5.0
+   * has no authorizer and would obey, so a client is named in a form that it refuses.
    */
   @Override
   public byte[] serialize(KafkaPrincipal principal) {

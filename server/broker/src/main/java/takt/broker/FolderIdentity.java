@@ -69,7 +69,7 @@ final class FolderIdentity {
     read();
     Path file = Files.createDirectories(folder.root()).resolve(FILE);
     String found = SmallFiles.text(file);
-    // A folder of 0dc1a56 lacks the first line, and has never had a ledger to lose.
+    // A folder of 0.1.0 lacks the first line, and has never had a ledger to lose.
     if (found.startsWith("version=1\n")
         && Files.notExists(folder.root().resolveSibling(LogEndsFile.FILE))) {
       folder.ledger().reset(Map.of());

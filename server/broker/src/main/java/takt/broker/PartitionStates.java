@@ -30,7 +30,7 @@ final class PartitionStates {
   record Partition(String topicName, Uuid topicId, PartitionRegistration state) {
     /** Whether Kafka takes a broker to hold every acknowledged record. */
     boolean hasInSync(int broker) {
-      // With neither, as after a crash of 0dc1a56, Kafka falls back on the last leader.
+      // With neither, as after a crash of 0.1.0, Kafka falls back on the last leader.
       int[] eligible = state.isr.length + state.elr.length == 0 ? state.lastKnownElr : state.elr;
       return IntStream.concat(IntStream.of(state.isr), IntStream.of(eligible))
           .anyMatch(each -> each == broker);

@@ -219,7 +219,7 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
         : Objects.requireNonNull(found.get());
   }
 
-  /** Whether the markers are an exported job's alone, which a pin of ef2796fd does not say. */
+  /** Whether the markers are an exported job's alone, which a pin of 0.2.0 does not say. */
   private boolean endsBefore(long firstBatch) throws IOException {
     long next = firstBatch == 0 ? 0 : filled().nextBatch();
     return next > 0 && next <= firstBatch;

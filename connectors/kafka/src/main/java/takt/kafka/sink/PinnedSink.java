@@ -275,9 +275,7 @@ record PinnedSink(
     return accepted == null ? Accepted.NOTHING : accepted;
   }
 
-  /**
-   * Whether every opening of the job has made a claim. 721f7938 did so for a job from an export.
-   */
+  /** Whether every opening of the job has made a claim. 0.3.0 did so for a job from an export. */
   boolean claimsBeforeRows() {
     return claimed != null || inherits != null;
   }

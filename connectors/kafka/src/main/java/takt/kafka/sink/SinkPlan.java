@@ -13,7 +13,7 @@ import takt.connectors.Pins;
  * @param producerId the job's for life, with epoch 0, since a new epoch would start at sequence 0
  * @param topics one for each output, and then the one that lists whole batches
  * @param oldShards the first batch that each shard of version 1 had not published
- * @param cluster see {@link SinkHome}; null if nodes of c9991584 had to read the plan
+ * @param cluster see {@link SinkHome}; null if nodes of 0.4.0 had to read the plan
  */
 record SinkPlan(
     long producerId,

@@ -65,7 +65,7 @@ final class Relogin {
     }
     if (address.accepted().contains(OffsetGaps.RISK) && old.isVersion1()) {
       throw new IllegalArgumentException(
-          "a job that 0dc1a56 submitted cannot take accept=%s; export it, and give that to 'submit --from'"
+          "a job that 0.1.0 submitted cannot take accept=%s; export it, and give that to 'submit --from'"
               .formatted(OffsetGaps.RISK));
     }
     if (OffsetGaps.areAcceptedBy(address) && !old.isVersion1()) {

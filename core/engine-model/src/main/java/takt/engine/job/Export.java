@@ -80,8 +80,8 @@ public record Export(
    * @param options the names of those that were given
    * @param dropped see {@link Code#dropped}
    * @param inputFields see {@link Code#inputFields}
-   * @param outputs as in {@link Growth#outputs}; none in an archive. Up to 2b5a7ad3 also none if
-   *     they are the shape's, and up to c9991584 always
+   * @param outputs as in {@link Growth#outputs}; none in an archive. Up to 0.5.0 also none if they
+   *     are the shape's, and up to 0.4.0 always
    * @param fingerprint of the options' values; empty if unknown, and outside of an archive
    * @param hasStrictJar whether it has a jar, which ran by strict semantics
    */

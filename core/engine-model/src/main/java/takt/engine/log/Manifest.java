@@ -53,14 +53,14 @@ public record Manifest(
 
   /**
    * At most how many bytes a committed batch gives a worker that runs this share of it again.
-   * Releases before 721f7938 did not count them, so their batches may be of any size.
+   * Releases before 0.3.0 did not count them, so their batches may be of any size.
    */
   public double bytesOfAWorker(double share) {
     return committedBy > 0 ? totals.bytesOfAWorker(share) : Double.POSITIVE_INFINITY;
   }
 
   /**
-   * What a reader asks the block store for. A substitute of ef2796fd names no checksum of its
+   * What a reader asks the block store for. A substitute of 0.2.0 names no checksum of its
    * original, so it is taken only for batches that are as old as it may be.
    */
   public List<BlockRef> blocksToRead() {

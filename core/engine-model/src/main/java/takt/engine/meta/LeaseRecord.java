@@ -21,7 +21,7 @@ public record LeaseRecord(
   /** Past this many, the oldest is forgotten. */
   public static final int EARLIER_KEPT = 1024;
 
-  /** Releases up to c9991584 kept this many, so a list as long may lack leaders of their time. */
+  /** Releases up to 0.4.0 kept this many, so a list as long may lack leaders of their time. */
   private static final int ONCE_KEPT = 16;
 
   /** One write of the lease: the entry's version, and the token of the leader that made it. */

@@ -76,8 +76,8 @@ public final class MetastorePaths {
   }
 
   /**
-   * Where 721f7938 noted the claims of a line of exports. It is only ever deleted, with a job of
-   * that line.
+   * Where 0.3.0 noted the claims of a line of exports. It is only ever deleted, with a job of that
+   * line.
    */
   public static String sinkUsers(long firstJob) {
     return PUBLISHED + "/line-" + firstJob;

@@ -16,7 +16,7 @@ public final class RecomputeTuning {
   /**
    * The search for the owners before a checkpoint ends after this many batches that were run. Where
    * a note is missing, the last is no more than a window and a twin's alignment back. A log of
-   * 0dc1a56 has none, and may be very long.
+   * 0.1.0 has none, and may be very long.
    */
   public static final int MOST_BATCHES_AFTER_OWNERS = 16 * CommitTuning.MAX_WINDOW;
 
@@ -53,7 +53,7 @@ public final class RecomputeTuning {
   /** A put of output is given up after this. It never ends if retention has passed its batch. */
   public static final long PUT_MS = 10_000;
 
-  /** The wait for the blocks beside a lost one of 0dc1a56, which their holders have just read. */
+  /** The wait for the blocks beside a lost one of 0.1.0, which their holders have just read. */
   public static final long OTHER_BLOCKS_MS = 30_000;
 
   /** A reader that has not asked for this long has gone, or has found its block. */

@@ -100,8 +100,8 @@ final class OpenLogs {
   }
 
   /**
-   * Null unless rows may be held. A job has semantics V6 only once no node of 2b5a7ad3 publishes
-   * it, which would take held rows for lost.
+   * Null unless rows may be held. A job has semantics V6 only once no node of 0.5.0 publishes it,
+   * which would take held rows for lost.
    */
   @Nullable GatedLogs gated() {
     return ordersAcrossLogs

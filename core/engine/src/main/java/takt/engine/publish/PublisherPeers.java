@@ -26,7 +26,7 @@ final class PublisherPeers {
    * @param asks whether the sender wants news in return
    * @param losses the most {@link AppendProgress#losses} that the sender has read
    * @param listedBefore the first batch that the sender does not know to be listed
-   * @param logs how many the sink has for the sender; 0 from c9991584, whose sinks get no more
+   * @param logs how many the sink has for the sender; 0 from 0.4.0, whose sinks get no more
    */
   @Message(tag = 200)
   record News(

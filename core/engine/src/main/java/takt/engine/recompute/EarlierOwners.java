@@ -11,9 +11,9 @@ import takt.engine.policy.RecomputeTuning;
 
 /**
  * Gives the first batch that one try of a recomputation runs its {@link takt.engine.log.Owners},
- * where ef2796fd left out the note after a checkpoint. The last note before it still holds, since
- * an attempt always makes one after another's commit. It reads the lineage backwards, in batch
- * ranges that double.
+ * where 0.2.0 left out the note after a checkpoint. The last note before it still holds, since an
+ * attempt always makes one after another's commit. It reads the lineage backwards, in batch ranges
+ * that double.
  */
 final class EarlierOwners {
   private static final byte[] NONE = {};

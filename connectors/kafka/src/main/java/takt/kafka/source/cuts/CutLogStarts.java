@@ -49,7 +49,7 @@ public final class CutLogStarts {
     TopicDescription cuts =
         topics.createIfMissing(pin.topic(), CutTopic.usualLogs(topics, partitions), pin.settings());
     if (!haveBegun(topics, cuts)) {
-      // A job of release 0dc1a56 may never have had the topic.
+      // A job of release 0.1.0 may never have had the topic.
       boolean hasHad = pin.topicId() != null || !input.pinned.isVersion1();
       Map<Integer, Long> lost =
           hasHad

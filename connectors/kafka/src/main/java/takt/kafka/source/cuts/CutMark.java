@@ -13,7 +13,7 @@ import takt.kafka.source.retention.Groups;
  * another prefix, so that a deletion by pattern leaves it. Calls block.
  */
 final class CutMark {
-  /** Release 2b5a7ad3 writes to it twice a second. Those records count as running jobs' notes. */
+  /** Release 0.5.0 writes to it twice a second. Those records count as running jobs' notes. */
   private static final String KEPT_BYTES = String.valueOf(16 << 20);
 
   private CutMark() {}

@@ -90,7 +90,7 @@ public record MirrorSearch(InputTopic mirror, boolean acceptsInexact, Consumer<S
     } else if (before > 0
         && offset != at.offset()
         && endsWithin(partition, offset, landmark.timeMs(), scan)) {
-      // c9991584 counted only 64 offsets back, so the true place may be yet to come.
+      // 0.4.0 counted only 64 offsets back, so the true place may be yet to come.
       return inexact(at, "ends in the very millisecond of " + record, offset);
     }
     return unrepeated(partition, offset, scan);

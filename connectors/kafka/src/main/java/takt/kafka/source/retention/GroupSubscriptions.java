@@ -44,7 +44,7 @@ final class GroupSubscriptions implements Closeable {
   enum Interest {
     SOME,
     NONE,
-    /** The brokers do not say just now, as those of c9991584 while a classic group rebalances. */
+    /** The brokers do not say just now, as those of 0.4.0 while a classic group rebalances. */
     UNKNOWN;
 
     static Interest of(boolean subscribed) {

@@ -154,7 +154,7 @@ public final class JobProgress {
     return own.isEmpty() ? shown() : own;
   }
 
-  /** The job's offsets in the group that its address names, which is all that 0dc1a56 wrote. */
+  /** The job's offsets in the group that its address names, which is all that 0.1.0 wrote. */
   private Map<TopicPartition, OffsetAndMetadata> shown() throws IOException {
     Map<TopicPartition, OffsetAndMetadata> ours = new HashMap<>();
     for (var each : Groups.offsets(once(), pinned.group()).entrySet()) {

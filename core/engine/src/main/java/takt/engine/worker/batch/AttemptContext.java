@@ -153,7 +153,7 @@ public final class AttemptContext {
 
   /**
    * Whether a batch's first stages may run before an earlier one's last. Two revisions may not,
-   * since ef2796fd let a live upgrade move a store to another stage.
+   * since 0.2.0 let a live upgrade move a store to another stage.
    */
   public boolean mayOverlap(long earlier, long later) {
     return later <= localState.revisions().lastBatchAt(earlier);

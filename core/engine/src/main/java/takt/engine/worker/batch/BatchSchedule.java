@@ -229,7 +229,7 @@ final class BatchSchedule implements StationChain.Listener {
 
   /**
    * Another revision or phase begins only when the one before has left the lanes. An iteration
-   * reads what the load has written, and ef2796fd let an upgrade move a store to another stage.
+   * reads what the load has written, and 0.2.0 let an upgrade move a store to another stage.
    */
   private void beginPipeline() {
     int[] lanes = requireNonNull(liveBatches).lanes();
