@@ -1,5 +1,6 @@
 package takt.cli;
 
+import takt.cli.rights.ReleaseCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.FileDescriptor;
@@ -90,6 +91,7 @@ public final class Main implements Subcommand.Root {
           RetireCommand.class,
           TokenCommand.class,
           KafkaClientCommand.class,
+          ReleaseCommand.class,
           LogCommand.class,
           LoadCommand.class,
           CallsCommand.class,

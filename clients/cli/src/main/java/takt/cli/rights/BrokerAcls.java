@@ -31,18 +31,22 @@ final class BrokerAcls implements AutoCloseable {
   private final Admin admin;
 
   BrokerAcls(String bootstrap, Tls tls) throws IOException {
-    connection =
-        new KafkaConnection(
-            bootstrap,
-            Map.of(
-                "security.protocol", "SSL",
-                "ssl.keystore.type", "PEM",
-                "ssl.keystore.location", tls.identity().toString(),
-                "ssl.truststore.type", "PEM",
-                "ssl.truststore.location", tls.authority().toString(),
-                "ssl.endpoint.identification.algorithm", "",
-                "default.api.timeout.ms", "30000"));
+    connection = connectionTo(bootstrap, tls);
     admin = connection.admin();
+  }
+
+  /** With the cluster's own keys, which have every right. */
+  static KafkaConnection connectionTo(String bootstrap, Tls tls) {
+    return new KafkaConnection(
+        bootstrap,
+        Map.of(
+            "security.protocol", "SSL",
+            "ssl.keystore.type", "PEM",
+            "ssl.keystore.location", tls.identity().toString(),
+            "ssl.truststore.type", "PEM",
+            "ssl.truststore.location", tls.authority().toString(),
+            "ssl.endpoint.identification.algorithm", "",
+            "default.api.timeout.ms", "30000"));
   }
 
   static String principalOf(String subject) {

@@ -30,24 +30,7 @@ import takt.platform.Tls;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class KafkaClientCommand {
-  /** Needs the cluster's keys and its brokers, but no other node. */
-  abstract static class OnBrokers extends Subcommand {
-    @Option(
-        names = "--cluster",
-        required = true,
-        paramLabel = "C",
-        defaultValue = "${env:TAKT_CLUSTER}",
-        description =
-            "The cluster's folder, or its metastore's host:port,... list. Default: $TAKT_CLUSTER.")
-    String cluster;
-
-    @Option(
-        names = "--brokers",
-        required = true,
-        paramLabel = "HOST[:PORT],...",
-        description = "The brokers, as they were given to 'takt node kafka'.")
-    String brokers;
-
+  abstract static class OnBrokers extends BrokersCommand {
     abstract void run(BrokerAcls acls, Tls tls) throws IOException;
 
     @Override
@@ -63,12 +46,6 @@ public final class KafkaClientCommand {
         run(acls, tls);
       }
       return 0;
-    }
-
-    final String bootstrap() {
-      return HostPatterns.expand(List.of(brokers.split(",", -1))).stream()
-          .map(broker -> broker.matches(".*:[0-9]+") ? broker : broker + ":9092")
-          .collect(joining(","));
     }
   }
 

@@ -1,5 +1,8 @@
 package takt.kafka.sink;
 
+import takt.api.connector.GatedLogs;
+import java.util.Set;
+import java.util.stream.Collectors;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
@@ -24,7 +27,10 @@ import takt.connectors.format.Format;
 import takt.kafka.KafkaConnection;
 
 /** The partitions of all of a job's topics, as its {@link SinkPlan} numbers them. */
-final class KafkaLogs implements RestorableLogs, AuditedLogs {
+final class KafkaLogs implements RestorableLogs, AuditedLogs, GatedLogs {
+  /** What a round carries, for all logs together. A log always gets one record batch. */
+  private static final long ROUND_BYTES = 12 << 20;
+
   private final PinnedSink pinned;
   private final long writer;
   private final String jobName;
@@ -207,7 +213,30 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
       SinkPartition list = topicOfLog.get(log).partition(log);
       tip = tip.thenCompose(found -> risks.awaitVerdict(list).thenApply(checked -> found));
     }
-    return unlessTakenOver(log, tip.thenCompose(this::unlessGap));
+    return unlessTakenOver(
+        log, tip.thenCompose(this::unlessGap).thenCompose(found -> afterEarlierEras(log, found)));
+  }
+
+  /**
+   * The rows that would have opened an earlier era's are lost. Those are of batches that were whole
+   * long ago, and would hide all later ones.
+   */
+  private CompletableFuture<Tip> afterEarlierEras(int log, Tip tip) {
+    SinkTopic topic = topicOfLog.get(log);
+    if (tip.era() == 0 || tip.lastEnd() > 0) {
+      return CompletableFuture.completedFuture(tip);
+    }
+    int partition = log - topic.firstLog;
+    List<Long> earlier = producerIds.subList(0, tip.era());
+    return topic
+        .gate
+        .holders(partition, partition + 1)
+        .thenCompose(
+            holders ->
+                earlier.contains(holders.getOrDefault(partition, -1L))
+                    ? onOwnThread(() -> HeldRows.release(pinned.connection(), topic.plan.name(), (its, holder) -> its == partition && earlier.contains(holder)))
+                    : CompletableFuture.completedFuture(null))
+        .thenApply(released -> tip);
   }
 
   private CompletableFuture<Tip> unlessGap(Tip tip) {
@@ -250,7 +279,44 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
   }
 
   @Override
+  public Gate gate() {
+    Set<Gate> states = topics.stream().map(topic -> topic.gate.state()).collect(Collectors.toSet());
+    if (pinned.isShared() || states.contains(Gate.ABSENT)) {
+      return Gate.ABSENT;
+    }
+    return states.contains(Gate.UNKNOWN) ? Gate.UNKNOWN : Gate.PRESENT;
+  }
+
+  /** Other producers' records after the tip can only make it open too little. */
+  @Override
+  public void open(List<Opening> openings) {
+    for (Opening each : openings) {
+      SinkTopic topic = topicOfLog.get(each.log());
+      Tip from = each.from();
+      long offset = from.offset() + each.entries() - from.entries();
+      topic.gate.open(
+          each.log() - topic.firstLog, from.identity(), producerIds.get(from.era()), offset);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> holdsAny() {
+    return topics.subList(0, topics.size() - 1).stream()
+        .map(topic -> topic.gate.holders(0, topic.plan.partitions()))
+        .map(found -> found.thenApply(all -> !Collections.disjoint(all.values(), producerIds)))
+        .reduce(
+            CompletableFuture.completedFuture(false),
+            (one, other) -> one.thenCombine(other, Boolean::logicalOr));
+  }
+
+  @Override
   public List<CompletableFuture<Tip>> append(List<Append> appends, long timeMs) {
+    return write(appends.stream().map(each -> new Write(each, Long.MAX_VALUE)).toList(), timeMs);
+  }
+
+  @Override
+  public List<CompletableFuture<Tip>> write(List<Write> writes, long timeMs) {
+    List<Append> appends = writes.stream().map(Write::append).toList();
     SinkPartition reached = topicOfLog.get(appends.get(0).log()).partition(appends.get(0).log());
     if (appends.stream().anyMatch(append -> append.log() == topicOfLog.size() - 1)) {
       risks.watch();
@@ -262,11 +328,11 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs {
     }
     Map<TopicLink, List<TopicLink.Call>> calls = new LinkedHashMap<>();
     List<CompletableFuture<Tip>> tips = new ArrayList<>();
-    for (Append append : appends) {
-      SinkTopic topic = topicOfLog.get(append.log());
-      SinkTopic.Write write = topic.prepare(append, timeMs);
-      calls.computeIfAbsent(topic.link, link -> new ArrayList<>()).add(write.call());
-      tips.add(unlessTakenOver(append.log(), write.tip()));
+    for (Write write : writes) {
+      SinkTopic topic = topicOfLog.get(write.append().log());
+      SinkTopic.Prepared made = topic.prepare(write, ROUND_BYTES / writes.size(), timeMs);
+      calls.computeIfAbsent(topic.link, link -> new ArrayList<>()).add(made.call());
+      tips.add(unlessTakenOver(write.append().log(), made.tip()));
     }
     long startNanos = System.nanoTime();
     var unusedNote = tips.get(0).thenRun(() -> turn.wasActiveAt(startNanos));

@@ -1,5 +1,10 @@
 package takt.kafka.sink;
 
+import org.jspecify.annotations.Nullable;
+import takt.kafka.GateWire;
+import org.apache.kafka.common.Uuid;
+import java.util.Map;
+import java.util.TreeMap;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.CONSUMER_REPLICA_ID;
 
 import java.util.ArrayList;
@@ -30,14 +35,21 @@ final class SharedRequest {
 
   private static final short OFFSETS_VERSION = 5;
   private static final short ALL_COPIES = -1;
-  private static final int REQUEST_BYTES = 4 << 20;
+  private static final short THE_LEADER = 1;
+  private static final int REQUEST_BYTES = 16 << 20;
+
+  /** One that a request can ask of several partitions. */
+  sealed interface Question {}
+
+  /** Opens a producer's rows before an offset, and asks who holds rows. */
+  record GateQuestion(Uuid topicId, long producerId, long offset) implements Question {}
 
   /**
    * A question for a partition's offset.
    *
    * @param replicaId that for debugging gets the leader's own end, and a consumer's the durable one
    */
-  record OffsetQuestion(long timestamp, int replicaId) {}
+  record OffsetQuestion(long timestamp, int replicaId) implements Question {}
 
   final List<Call> calls = new ArrayList<>();
   private final int mostWrites;
@@ -68,7 +80,28 @@ final class SharedRequest {
     if (first.request != null) {
       return first.request;
     }
-    return first.question != null ? offsets(topic, first.question) : produce(topic, timeoutMs);
+    if (first.question instanceof GateQuestion question) {
+      return openings(topic, question);
+    }
+    return first.question instanceof OffsetQuestion question
+        ? offsets(topic, question)
+        : produce(topic, timeoutMs);
+  }
+
+  private static boolean areAlike(Question question, @Nullable Question other) {
+    return question instanceof GateQuestion one && other instanceof GateQuestion two
+        ? one.topicId().equals(two.topicId()) && one.producerId() == two.producerId()
+        : question.equals(other);
+  }
+
+  private AbstractRequest.Builder<?> openings(String topic, GateQuestion first) {
+    Map<Integer, Long> offsets = new TreeMap<>();
+    for (Call call : calls) {
+      if (call.question instanceof GateQuestion question) {
+        offsets.put(call.partition, question.offset());
+      }
+    }
+    return GateWire.opening(topic, first.topicId(), first.producerId(), offsets);
   }
 
   private boolean mayJoin(Call first, Call call) {
@@ -78,8 +111,8 @@ final class SharedRequest {
     }
     return !partitions.contains(call.partition)
         && (call.question != null
-            ? call.question.equals(first.question)
-            : first.isWrite() && !isFull() && writtenBytes < REQUEST_BYTES);
+            ? areAlike(call.question, first.question)
+            : first.isWrite() && first.awaitsCopies == call.awaitsCopies && !isFull() && writtenBytes < REQUEST_BYTES);
   }
 
   private ListOffsetsRequest.Builder offsets(String topic, OffsetQuestion question) {
@@ -98,13 +131,14 @@ final class SharedRequest {
    * The broker is given a shorter timeout than the client's, so that its answer still arrives if
    * its followers are slow.
    */
-  private ProduceRequest.Builder produce(String topic, int timeoutMs) {
+  private AbstractRequest.Builder<?> produce(String topic, int timeoutMs) {
     var writes =
         new TopicProduceData()
             .setName(topic)
             .setPartitionData(calls.stream().map(call -> call.write).toList());
-    var data = new ProduceRequestData().setAcks(ALL_COPIES).setTimeoutMs(timeoutMs - timeoutMs / 4);
+    short acks = calls.get(0).awaitsCopies ? ALL_COPIES : THE_LEADER;
+    var data = new ProduceRequestData().setAcks(acks).setTimeoutMs(timeoutMs - timeoutMs / 4);
     data.topicData().add(writes);
-    return new ProduceRequest.Builder(OLDEST_PRODUCE, NEWEST_PRODUCE, data);
+    return GateWire.produce(data, OLDEST_PRODUCE, NEWEST_PRODUCE);
   }
 }

@@ -74,6 +74,11 @@ public final class SinkHistory {
     }
   }
 
+  /**
+   * @param job empty if no claim names it
+   */
+  public record Holder(String topic, String job) {}
+
   /** The end of a list of batches, or a claim. */
   private record Listed(long id, String job, long timeMs, long end) {}
 
@@ -190,22 +195,90 @@ public final class SinkHistory {
         && (!topics.exists(base + "._claims") || topics.lacking(base + "._claims", read).isEmpty());
   }
 
-  /** Whether a job was just active in the filler's sink, and soon lists a batch. */
-  public boolean isAtWork(Filler filler) throws IOException {
-    long endNanos = System.nanoTime() + QUIET.minusMillis(ageMs(filler)).toNanos();
+  /**
+   * Whether a job was just active in the filler's sink, and still lists batches after a while.
+   *
+   * @param ending how long a job that has ended may go on
+   */
+  public boolean isAtWork(Filler filler, Duration ending) throws IOException {
     if (ageMs(filler) >= QUIET.toMillis()) {
       return false;
     }
+    long startNanos = System.nanoTime();
+    long quietAtNanos = startNanos + QUIET.minusMillis(ageMs(filler)).toNanos();
     long end = endOf(filler.base() + "._batches");
-    while (lastListed(filler.base())
-        .filter(last -> last.id() == filler.id() && last.end() > end)
-        .isEmpty()) {
-      if (System.nanoTime() - endNanos >= 0) {
-        return false;
+    for (; System.nanoTime() - quietAtNanos < 0; LockSupport.parkNanos(LOOK_EVERY.toNanos())) {
+      Listed last = lastListed(filler.base()).orElse(null);
+      if (last != null && last.id() == filler.id() && last.end() > end) {
+        if (System.nanoTime() - startNanos >= ending.toNanos()) {
+          return true;
+        }
+        end = last.end();
+        quietAtNanos = System.nanoTime() + QUIET.toNanos();
       }
-      LockSupport.parkNanos(LOOK_EVERY.toNanos());
     }
-    return true;
+    return false;
+  }
+
+  /**
+   * Names a topic in which a job holds rows back, and that job, unless this soon ends. Jobs whose
+   * producer has a claim under this id and name do not count.
+   */
+  public Optional<Holder> holder(long id, @Nullable String job, Duration patience) throws IOException {
+    long startNanos = System.nanoTime();
+    try (Topics topics = new Topics(pinned.connection())) {
+      for (String topic : topics()) {
+        for (Holder holder = holderIn(topics, topic, id, job);
+            holder != null;
+            holder = holderIn(topics, topic, id, job)) {
+          if (System.nanoTime() - startNanos >= patience.toNanos()) {
+            return Optional.of(holder);
+          }
+          LockSupport.parkNanos(LOOK_EVERY.toNanos());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private @Nullable Holder holderIn(Topics topics, String topic, long id, @Nullable String job)
+      throws IOException {
+    List<Turns.Turn> turns = new Turns(seen).all();
+    for (long producer : HeldRows.holders(topics, topic).values()) {
+      if (job == null || isAnothers(turns, producer, id, job)) {
+        Stream<Turns.Turn> its = turns.stream().filter(turn -> turn.producerId() == producer);
+        return new Holder(topic, its.map(Turns.Turn::job).reduce("", (first, last) -> last));
+      }
+    }
+    return null;
+  }
+
+  /** The ids that a job takes after an accepted loss are in no claim. */
+  private static boolean isAnothers(List<Turns.Turn> turns, long producer, long id, String job) {
+    List<Turns.Turn> its = turns.stream().filter(turn -> turn.producerId() == producer).toList();
+    return !its.isEmpty() && its.stream().noneMatch(turn -> turn.id() == id && turn.job().equals(job));
+  }
+
+  /**
+   * Opens the rows that a job has left held. Those of a restored job that has taken its place stay,
+   * as that one opens them in their turn.
+   */
+  public void release(long id, String job, int generation) throws IOException {
+    List<SinkClaims.Written> claims = SinkClaims.readAll(pinned.connection(), pinned.claims());
+    List<Turns.Turn> turns = new Turns(claims).all();
+    Set<Long> own = new HashSet<>(pinned.acceptedOrNothing().producerIds());
+    for (Turns.Turn turn : turns) {
+      if (turn.id() == id && turn.job().equals(job)) {
+        String successor = SuccessorWatch.keyOf(turn.producerId(), generation + 1);
+        if (claims.stream().anyMatch(claim -> claim.key().equals(successor))) {
+          return;
+        }
+        own.add(turn.producerId());
+      }
+    }
+    for (String topic : topics()) {
+      HeldRows.release(pinned.connection(), topic, (partition, producer) -> own.contains(producer));
+    }
   }
 
   /** How long a job with long batches may yet be silent though it runs. Does not block. */

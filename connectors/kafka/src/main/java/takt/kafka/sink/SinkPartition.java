@@ -1,5 +1,6 @@
 package takt.kafka.sink;
 
+import takt.kafka.GateWire;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.CONSUMER_REPLICA_ID;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.DEBUGGING_REPLICA_ID;
 
@@ -195,10 +196,10 @@ record SinkPartition(TopicLink link, String topic, int index) {
       Extent extent, long from, int mostBytes, Consumer<RecordBatch> reader) {
     var wanted =
         new FetchRequest.PartitionData(Uuid.ZERO_UUID, from, -1, mostBytes, Optional.empty());
-    return ask(
-            FetchRequest.Builder.forConsumer(
-                FETCH_VERSION, 0, 0, Map.of(new TopicPartition(topic, index), wanted)),
-            FetchResponse.class)
+    var fetch =
+        FetchRequest.Builder.forConsumer(
+            FETCH_VERSION, 0, 0, Map.of(new TopicPartition(topic, index), wanted));
+    return ask(extent.keepsGaps() ? GateWire.passing(fetch) : fetch, FetchResponse.class)
         .thenApply(answer -> show(extent, from, answer, reader));
   }
 
@@ -246,7 +247,7 @@ record SinkPartition(TopicLink link, String topic, int index) {
     return "partition " + index + " of the sink's topic '" + topic + "'";
   }
 
-  private CompletableFuture<MetadataResponse> describe() {
+  CompletableFuture<MetadataResponse> describe() {
     return ask(new MetadataRequest.Builder(List.of(topic), false), MetadataResponse.class)
         .thenApply(
             answer -> {
@@ -262,6 +263,15 @@ record SinkPartition(TopicLink link, String topic, int index) {
 
   private static long identity(MetadataResponse answer) {
     return identity(answer.data().topics().iterator().next().topicId());
+  }
+
+  /** The ids of the brokers that are assigned a copy, whether they are up or not. */
+  static List<Integer> copiesIn(MetadataResponse answer, int index) {
+    return answer.data().topics().iterator().next().partitions().stream()
+        .filter(each -> each.partitionIndex() == index)
+        .findFirst()
+        .orElseThrow()
+        .replicaNodes();
   }
 
   private int leaderEpoch(MetadataResponse answer) {

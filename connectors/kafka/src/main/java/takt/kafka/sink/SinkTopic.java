@@ -1,5 +1,14 @@
 package takt.kafka.sink;
 
+import java.util.Collections;
+import takt.api.connector.GatedLogs;
+import takt.kafka.GateWire;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Comparator;
+import java.time.Duration;
+import java.util.concurrent.ConcurrentHashMap;
+import takt.kafka.sink.RecordBatchPacker.Packed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -24,20 +33,25 @@ import takt.kafka.KafkaConnection;
  * idempotent producer's sequences makes each write a conditional append.
  */
 final class SinkTopic implements AutoCloseable {
-  private static final int MOST_ENTRIES = 1 << 17;
+  /** Brokers remember a producer for far longer than this, as a submit checks. */
+  private static final Duration LATELY = Duration.ofMinutes(1);
 
   /** A call that is yet to be sent, and the tip after it. */
-  record Write(TopicLink.Call call, CompletableFuture<Tip> tip) {}
+  record Prepared(TopicLink.Call call, CompletableFuture<Tip> tip) {}
 
   final SinkPlan.Topic plan;
   final int firstLog;
   final TopicLink link;
   final RecordBatchPacker packer;
   final GapWatch gaps;
+  final TopicGate gate;
   private final Writers writers;
 
   private final UntouchedPartitions untouched;
   private final BrokerTime time = new BrokerTime();
+
+  /** When each partition last had a write on all its copies. */
+  private final Map<Integer, Long> wroteNanos = new ConcurrentHashMap<>();
 
   SinkTopic(
       KafkaConnection connection,
@@ -51,11 +65,16 @@ final class SinkTopic implements AutoCloseable {
     this.firstLog = firstLog;
     this.writers = writers;
     link = new TopicLink(connection, home, plan.name(), plan.partitions());
+    gate = new TopicGate(connection, home, plan.name(), plan.partitions());
     untouched = new UntouchedPartitions(connection, plan);
     packer = new RecordBatchPacker(plan, writers.marker());
   }
 
   CompletableFuture<Tip> find(int log, Tip known) {
+    wroteNanos.remove(log - firstLog);
+    if (!writers.listsBatches()) {
+      gate.learn(partition(log));
+    }
     return TipSearch.find(partition(log), writers, gaps, time, known);
   }
 
@@ -63,43 +82,101 @@ final class SinkTopic implements AutoCloseable {
     return ListingReading.after(partition(firstLog), writers, known);
   }
 
-  /** A write is one record batch. */
-  Write prepare(Append append, long timeMs) {
-    Tip at = append.at();
-    RecordBatchPacker.Packed packed =
-        append.skip() == 0
-                && append.chunks().get(0) instanceof RecordBatchPacker.Packed whole
-                && packer.fits(whole)
-            ? whole
-            : packer.packFirst(entriesOf(append));
-    long producerId = writers.producerIds().get(at.era());
-    MemoryRecords records =
-        packer.stamp(
-            packed,
-            producerId,
-            Sequences.of(at.entries()),
-            time.next(append.log() - firstLog, timeMs));
-    SinkPartition partition = partition(append.log());
-    var call =
-        new TopicLink.Call(
-            new PartitionProduceData().setIndex(partition.index()).setRecords(records),
-            at.offset());
+  /**
+   * One round of replication carries about so many bytes. Takt's brokers take them in one request.
+   * Others take one record batch at a time, so all but the last go without a wait for the copies.
+   * That needs a leader that still knows the producer if it drops those, and so refuses the next.
+   */
+  Prepared prepare(GatedLogs.Write write, long enoughBytes, long timeMs) {
+    Tip at = write.append().at();
+    SinkPartition partition = partition(write.append().log());
+    Long lastNanos = wroteNanos.get(partition.index());
+    boolean isAtOnce = gate.isAt(partition.index());
+    boolean isKnown = lastNanos != null && System.nanoTime() - lastNanos < LATELY.toNanos();
+    List<Packed> batches = WriteBatches.of(packer, write, isAtOnce || isKnown ? enoughBytes : 0);
+    long stampMs = time.next(partition.index(), timeMs);
+    List<MemoryRecords> records = new ArrayList<>();
+    long next = at.entries();
+    for (Packed packed : batches) {
+      MemoryRecords one =
+          packer.stamp(packed, writers.producerIds().get(at.era()), Sequences.of(next), stampMs);
+      next += packed.count();
+      if (next > write.open()) {
+        if (!isAtOnce) {
+          throw new IllegalStateException(partition + " cannot hold rows back");
+        }
+        GateWire.mark(one, next - write.open());
+      }
+      records.add(one);
+    }
+    var first = callOf(partition, at, isAtOnce ? List.of(joined(records)) : records);
+    CompletableFuture<Tip> tip =
+        isAtOnce
+            ? tipAfter(first, at, batches, timeMs)
+            : inTurn(first, at, batches, records, timeMs);
+    return new Prepared(
+        first,
+        tip.thenApply(
+            durable -> {
+              wroteNanos.put(partition.index(), System.nanoTime());
+              return durable;
+            }));
+  }
+
+  private static MemoryRecords joined(List<MemoryRecords> records) {
+    if (records.size() == 1) {
+      return records.get(0);
+    }
+    var all = ByteBuffer.allocate(records.stream().mapToInt(MemoryRecords::sizeInBytes).sum());
+    records.forEach(one -> all.put(one.buffer()));
+    return MemoryRecords.readableRecords(all.flip());
+  }
+
+  /** For the first of these. */
+  private static TopicLink.Call callOf(SinkPartition partition, Tip at, List<MemoryRecords> records) {
+    var data = new PartitionProduceData().setIndex(partition.index()).setRecords(records.get(0));
+    var call = new TopicLink.Call(data, at.offset());
+    call.awaitsCopies = records.size() == 1;
+    return call;
+  }
+
+  private CompletableFuture<Tip> inTurn(
+      TopicLink.Call first, Tip at, List<Packed> batches, List<MemoryRecords> records, long timeMs) {
+    CompletableFuture<Tip> tip = tipAfter(first, at, batches.subList(0, 1), timeMs);
+    for (int i = 1; i < batches.size(); i++) {
+      List<Packed> batch = batches.subList(i, i + 1);
+      List<MemoryRecords> rest = records.subList(i, records.size());
+      tip =
+          tip.thenCompose(
+              stored -> {
+                var call = callOf(partition(firstLog + first.partition), stored, rest);
+                link.send(List.of(call));
+                return tipAfter(call, stored, batch, timeMs);
+              });
+    }
+    return tip;
+  }
+
+  private CompletableFuture<Tip> tipAfter(
+      TopicLink.Call call, Tip at, List<Packed> batches, long timeMs) {
+    SinkPartition partition = partition(firstLog + call.partition);
+    int count = batches.stream().mapToInt(Packed::count).sum();
+    Packed largest =
+        Collections.max(batches, Comparator.comparingInt(one -> one.records().sizeInBytes()));
     long startNanos = System.nanoTime();
-    return new Write(
-        call,
-        call.answer
-            .thenApply(partition::partOf)
-            .thenCompose(
-                stored -> {
-                  long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-                  learnFrom(stored, partition, packed, timeMs + waitedMs);
-                  if (at.offset() == 0 && at.entries() > 0 && refusesSequence(stored)) {
-                    return afterTouch(partition);
-                  }
-                  partition.check(stored.errorCode(), stored.errorMessage());
-                  link.confirm(call, stored.baseOffset() + packed.count());
-                  return tipAfter(partition, at, packed.count(), stored);
-                }));
+    return call.answer
+        .thenApply(partition::partOf)
+        .thenCompose(
+            stored -> {
+              long waitedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+              learnFrom(stored, partition, largest, timeMs + waitedMs);
+              if (at.offset() == 0 && at.entries() > 0 && refusesSequence(stored)) {
+                return afterTouch(partition);
+              }
+              partition.check(stored.errorCode(), stored.errorMessage());
+              link.confirm(call, stored.baseOffset() + count);
+              return tipOf(partition, at, count, stored);
+            });
   }
 
   private static boolean refusesSequence(PartitionProduceResponse answer) {
@@ -116,26 +193,10 @@ final class SinkTopic implements AutoCloseable {
             });
   }
 
-  /** What is left of the first chunk, and the loose entries that follow it. */
-  private static List<Entry> entriesOf(Append append) {
-    Chunk first = append.chunks().get(0);
-    List<Entry> all =
-        first instanceof Loose loose
-            ? loose.entries()
-            : ((RecordBatchPacker.Packed) first).entries();
-    List<Entry> entries = new ArrayList<>(all.subList(append.skip(), all.size()));
-    for (Chunk next : append.chunks().subList(1, append.chunks().size())) {
-      if (!(next instanceof Loose loose) || entries.size() > MOST_ENTRIES) {
-        break;
-      }
-      entries.addAll(loose.entries());
-    }
-    return entries;
-  }
-
   @Override
   public void close() {
     gaps.close();
+    gate.close();
     link.close();
   }
 
@@ -143,7 +204,7 @@ final class SinkTopic implements AutoCloseable {
   private void learnFrom(
       PartitionProduceResponse answer,
       SinkPartition partition,
-      RecordBatchPacker.Packed packed,
+      Packed packed,
       long nowMs) {
     Errors error = Errors.forCode(answer.errorCode());
     if (error == Errors.INVALID_TIMESTAMP && !answer.recordErrors().isEmpty()) {
@@ -159,7 +220,7 @@ final class SinkTopic implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Tip> tipAfter(
+  private CompletableFuture<Tip> tipOf(
       SinkPartition partition, Tip at, int count, PartitionProduceResponse stored) {
     long base = stored.baseOffset();
     long entries = at.entries() + count;

@@ -1,5 +1,6 @@
 package takt.kafka.sink;
 
+import java.util.Comparator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -63,7 +64,7 @@ final class TopicLink implements AutoCloseable {
     final CompletableFuture<AbstractResponse> answer = new CompletableFuture<>();
     final int partition;
     final AbstractRequest.@Nullable Builder<?> request;
-    final SharedRequest.@Nullable OffsetQuestion question;
+    final SharedRequest.@Nullable Question question;
     final PartitionProduceData write;
     private final long offset;
     private final long madeNanos = System.nanoTime();
@@ -72,6 +73,9 @@ final class TopicLink implements AutoCloseable {
     /** The id of the broker with a copy that is asked; negative for the partition's leader. */
     private int copy = -1;
 
+    /** False for a write that is answered once the leader has it. */
+    boolean awaitsCopies = true;
+
     /** The id of the broker that it was sent to. */
     volatile int broker = -1;
 
@@ -79,7 +83,7 @@ final class TopicLink implements AutoCloseable {
       this(partition, request, null, new PartitionProduceData(), -1);
     }
 
-    Call(int partition, SharedRequest.OffsetQuestion question) {
+    Call(int partition, SharedRequest.Question question) {
       this(partition, null, question, new PartitionProduceData(), -1);
     }
 
@@ -91,7 +95,7 @@ final class TopicLink implements AutoCloseable {
     private Call(
         int partition,
         AbstractRequest.@Nullable Builder<?> request,
-        SharedRequest.@Nullable OffsetQuestion question,
+        SharedRequest.@Nullable Question question,
         PartitionProduceData write,
         long offset) {
       this.partition = partition;
@@ -244,6 +248,8 @@ final class TopicLink implements AutoCloseable {
                 .filter(call -> call.copy < 0 && !broker.equals(wire.leader(call.partition)))
                 .forEach(call -> fail(call, Kind.REFUSED, wire.describeSilence(call.partition))));
     Map<Node, SharedRequest> next = new HashMap<>();
+    // Writes that wait for no copies go first, so that one round of replication covers them all.
+    waiting.sort(Comparator.comparing(call -> call.awaitsCopies));
     waiting.removeIf(call -> isSettled(wire, call, next));
     next.forEach((broker, request) -> send(wire, broker, request));
   }

@@ -1,5 +1,8 @@
 package takt.kafka.sink;
 
+import java.util.List;
+import java.util.stream.Stream;
+import takt.api.connector.Logs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static takt.kafka.SharedBroker.values;
@@ -29,6 +32,29 @@ class SinkOnOtherBrokersTest {
 
       assertThat(values(topic)).containsExactly("one", "two");
     }
+  }
+
+  @Test
+  void aWriteTakesSeveralRecordBatchesOnceTheLeaderKnowsTheProducer() throws Exception {
+    try (var broker = new OtherBroker(Rule.AS_USUAL, Map.of());
+        OpenSink sink = OpenSink.begin(broker.address(topic))) {
+      Tip first = appendApart(sink, sink.start(0), "a", "b");
+      assertThat(first.entries()).isEqualTo(1);
+
+      assertThat(appendApart(sink, first, "b", "c", "d").entries()).isEqualTo(4);
+      assertThat(values(topic)).containsExactly("a", "b", "c", "d");
+    }
+  }
+
+  private static Tip appendApart(OpenSink sink, Tip at, String... words) {
+    Logs logs = sink.logs();
+    List<Logs.Chunk> chunks =
+        Stream.of(words)
+            .map(word -> logs.pack(0, List.of(logs.encode(0, 0, new Word(word)))).get(0))
+            .toList();
+    return logs.append(List.of(new Logs.Append(0, at, chunks, 0)), System.currentTimeMillis())
+        .get(0)
+        .join();
   }
 
   @ParameterizedTest

@@ -80,4 +80,7 @@ public interface SinkTopics {
    */
   default void requireOwnPlace(ClusterId here, Neighbour resumed, List<Neighbour> neighbours)
       throws IOException {}
+
+  /** Lets consumers have the rows that a job which is given up has left held. Blocks. */
+  default void release(JobSpec job) throws IOException {}
 }

@@ -251,7 +251,12 @@ public final class AdminRequests implements Admin {
             done.complete(null);
           } else {
             JobSupervisor found = find(leader, job);
-            Runnable delete = () -> found.delete(token, options, done);
+            Runnable remove = () -> found.delete(token, options, done);
+            SinkTurns turns = new SinkTurns(leader.term(), done::completeExceptionally);
+            Runnable delete =
+                options.contains(DeleteOption.DROP_UNPUBLISHED)
+                    ? () -> turns.beforeDrop(found.record(), remove)
+                    : remove;
             found.onceStopIsKnown(
                 () ->
                     found

@@ -1,5 +1,6 @@
 package takt.server.job;
 
+import takt.engine.job.JobSpec;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -70,6 +71,15 @@ final class KafkaSinkTopics implements SinkTopics {
     for (Endpoint.Member sink : job.spec().sink().partsOf(KafkaAddress.SCHEME)) {
       new SinkTurn(here, returning, sink, historyOf(sink), neighbours)
           .resumeAt(resumed.nextBatch());
+    }
+  }
+
+  @Override
+  public void release(JobSpec job) throws IOException {
+    int generation = job.archiving() == null ? 0 : job.archiving().generation();
+    for (Endpoint.Member sink : job.sink().partsOf(KafkaAddress.SCHEME)) {
+      long id = SinkRoute.idOf(job.firstId(), sink.name());
+      historyOf(sink).release(id, Endpoint.partName(job.name(), sink.name()), generation);
     }
   }
 

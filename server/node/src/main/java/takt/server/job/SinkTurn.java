@@ -37,6 +37,9 @@ record SinkTurn(
     SinkHistory history,
     List<Neighbour> neighbours) {
 
+  /** A cancelled job first opens the rows that it holds. */
+  private static final Duration ENDING = Duration.ofSeconds(4);
+
   void check() throws IOException {
     if (history.isShared()) {
       return;
@@ -46,6 +49,9 @@ record SinkTurn(
       if (!isOwn(filler)) {
         requireAtRest(filler);
       }
+    }
+    if (!fillers.isEmpty() && !isRestored()) {
+      requireNothingHeld(null);
     }
     if (job.from() == null) {
       return;
@@ -70,6 +76,7 @@ record SinkTurn(
         if (!shares(later) && !hasRunBeside(own, later)) {
           requireAtRest(later);
           requireOwnPlace(own, nextBatch, later);
+          requireNothingHeld(name());
         }
       }
     }
@@ -80,29 +87,47 @@ record SinkTurn(
     String way =
         " Stop that job first, or use another topic. To share it, add %s to the sink's address"
             .formatted(SinkTopics.SHARED);
-    if (history.isAtWork(other)) {
+    SinkHistory.Note note = other.note();
+    boolean isOfThisCluster = note != null && note.cluster() == here.bits();
+    if (history.isAtWork(other, isOfThisCluster ? ENDING : Duration.ZERO)) {
       throw new IllegalArgumentException(
           "the running job '%s' of another cluster fills %s, which would get the rows of both jobs.%s"
               .formatted(other.job(), sink.label(), way));
     }
-    SinkHistory.Note note = other.note();
     Duration doubt = SinkHistory.mayBeSilentFor(other);
-    if (note != null && note.cluster() != here.bits() && !doubt.isZero()) {
+    if (note != null && !isOfThisCluster && !doubt.isZero()) {
       throw new IllegalArgumentException(
           "job '%s' of another cluster fills %s in batches of %d ms, and may be running. If it is not, try again in %d s.%s"
               .formatted(other.job(), sink.label(), note.intervalMs(), doubt.toSeconds() + 1, way));
     }
   }
 
+  /** This job's rows would wait behind another's held ones. */
+  private void requireNothingHeld(@Nullable String ownName) throws IOException {
+    SinkHistory.Holder holder = history.holder(id(), ownName, ENDING).orElse(null);
+    if (holder != null) {
+      throw new IllegalArgumentException(
+          ("%s has ended with rows in topic '%s' that are held back until their earlier batches are whole,"
+                  + " and new rows would wait behind them. Resume that job and stop it, or delete it with"
+                  + " --drop-unpublished. If it is lost, use 'takt release'")
+              .formatted(
+                  holder.job().isEmpty() ? "a job" : "job '" + holder.job() + "'", holder.topic()));
+    }
+  }
+
+  private boolean isRestored() {
+    Archiving archiving = job.spec().archiving();
+    return archiving != null && archiving.generation() > 0;
+  }
+
+  private String name() {
+    return Endpoint.partName(job.spec().name(), sink.name());
+  }
+
   /** A restored job has the claims of its original, whatever its name. */
   private void requireNoSuccessor(long nextBatch) throws IOException {
-    Archiving archiving = job.spec().archiving();
-    String name = Endpoint.partName(job.spec().name(), sink.name());
-    String claimant =
-        archiving != null && archiving.generation() > 0
-            ? name
-            : history.claimantOf(id(), nextBatch).orElse(name);
-    if (!claimant.equals(name)) {
+    String claimant = isRestored() ? name() : history.claimantOf(id(), nextBatch).orElse(name());
+    if (!claimant.equals(name())) {
       throw new IllegalArgumentException(
           ("another job, '%s', has taken over %s from batch %d, by the same export. Go on with that job,"
                   + " or submit this job's export with another sink. If that job is gone and has"

@@ -1,5 +1,7 @@
 package takt.kafka.source.fetch;
 
+import takt.kafka.Topics;
+import takt.kafka.GateWire;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -338,10 +340,13 @@ public final class Fetches implements AutoCloseable {
       underWay.put(cursor, request);
     }
     short version = id.equals(Uuid.ZERO_UUID) ? BY_NAME : ApiKeys.FETCH.latestVersion();
+    var fetch =
+        FetchRequest.Builder.forConsumer(version, hold.ms(), hold.bytes(), wanted)
+            .isolationLevel(IsolationLevel.READ_COMMITTED);
     wire.fetch(
         broker,
-        FetchRequest.Builder.forConsumer(version, hold.ms(), hold.bytes(), wanted)
-            .isolationLevel(IsolationLevel.READ_COMMITTED),
+        // Another job's held rows are committed, and count in the ends by which batches are cut.
+        Topics.isOurs(String.valueOf(wire.clusterId())) ? GateWire.passing(fetch) : fetch,
         hold.ms(),
         body -> {
           if (pauses != null && body != null) {

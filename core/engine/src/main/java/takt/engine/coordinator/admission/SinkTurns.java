@@ -1,5 +1,6 @@
 package takt.engine.coordinator.admission;
 
+import takt.engine.coordinator.ClusterView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -130,6 +131,41 @@ public final class SinkTurns {
         () -> null,
         checked -> end.accept(passed),
         refusal -> end.accept(() -> refused.accept(refusal)));
+  }
+
+  /**
+   * Opens what a job has left held, as its unpublished rows are given up. Silent brokers delay the
+   * deletion only a little.
+   */
+  public void beforeDrop(JobRecord job, Runnable delete) {
+    boolean isCutShort = job.state() == JobState.CANCELLED || job.state() == JobState.FAILED;
+    if (!isCutShort || !topics.areAmong(job.spec().sink())) {
+      delete.run();
+      return;
+    }
+    Scope asking = term.scope().child();
+    Runnable end =
+        asking.guard(
+            () -> {
+              asking.close();
+              delete.run();
+            });
+    asking.after(Intervals.SINK_REVIEW_MS, end);
+    UserCodeCall.run(
+        term,
+        () -> {
+          topics.release(job.spec());
+          return true;
+        },
+        () -> null,
+        released -> end.run(),
+        failure -> {
+          String event =
+              "its sink may still hold rows back, which 'takt release' opens: "
+                  + failure.getMessage();
+          term.context().events().add(ClusterView.Kind.JOB, job.spec().name(), event);
+          end.run();
+        });
   }
 
   /** Checks the topics of the outputs that an upgrade adds. */
