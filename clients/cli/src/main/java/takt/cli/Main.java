@@ -1,6 +1,5 @@
 package takt.cli;
 
-import takt.cli.rights.ReleaseCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.FileDescriptor;
@@ -43,6 +42,7 @@ import takt.cli.jobs.TokenCommand;
 import takt.cli.jobs.WeightsCommand;
 import takt.cli.log.LogCommand;
 import takt.cli.rights.KafkaClientCommand;
+import takt.cli.rights.ReleaseCommand;
 import takt.client.TaktException;
 import takt.commands.Subcommand;
 import takt.connectors.LocalPaths;

@@ -1,19 +1,15 @@
 package takt.kafka;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -40,9 +36,6 @@ public final class GateWire {
   private static final int ATTRIBUTES_AT = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
   private static final int MARK_SHIFT = 10;
   private static final int LARGEST_MARK = 62;
-
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
-  private static final long RETRY_MS = 50;
 
   /** The first with tagged fields. */
   private static final short OFFSETS_VERSION = 6;
@@ -82,6 +75,7 @@ public final class GateWire {
    * Opens a producer's rows before an offset in each partition, until its leader changes.
    *
    * @param before may lie beyond a partition's end. 0 opens nothing.
+   * @param producerId -1 asks what a new leader would hold, which knows of no opening
    */
   public static AbstractRequest.Builder<ListOffsetsRequest> opening(
       String topic, Uuid topicId, long producerId, Map<Integer, Long> before) {
@@ -152,63 +146,6 @@ public final class GateWire {
                 new ConfigResource(ConfigResource.Type.BROKER, ""),
                 List.of(new AlterConfigOp(opening, AlterConfigOp.OpType.SET))))
         .all();
-  }
-
-  /**
-   * Releases every row that a topic holds, whoever wrote it. It is for a job that will not go on,
-   * since later batches may then show before earlier ones.
-   *
-   * @return how many offsets it has opened; 0 also if the topic is missing, or has no gate
-   */
-  public static long releaseAll(KafkaConnection connection, String topic) throws IOException {
-    try (Topics topics = new Topics(connection);
-        BrokerRequests wire = new BrokerRequests(connection, topic)) {
-      var found = topics.describe(topic).orElse(null);
-      if (found == null) {
-        return 0;
-      }
-      var ends = topics.offsets(topic, found.partitions().size(), OffsetSpec.latest());
-      long released = 0;
-      for (int index = 0; index < ends.size(); index++) {
-        int partition = index;
-        long end = ends.get(partition).offset();
-        Answer held = askWhoHolds(connection, wire, found.topicId(), partition);
-        if (held.holder() >= 0 && held.heldFrom() < end) {
-          topics.askAnyBroker(
-              "release the held rows of topic '" + topic + "'",
-              any -> release(any, found.topicId(), partition, held.holder(), end));
-          released += end - held.heldFrom();
-        }
-      }
-      return released;
-    }
-  }
-
-  private static Answer askWhoHolds(
-      KafkaConnection connection, BrokerRequests wire, Uuid topicId, int partition)
-      throws IOException {
-    for (long startNanos = System.nanoTime(); ; wire.poll(RETRY_MS)) {
-      ListOffsetsResponse response =
-          wire.ask(
-              partition,
-              () -> opening(wire.topic(), topicId, -1, Map.of(partition, 0L)),
-              ListOffsetsResponse.class,
-              PATIENCE);
-      if (response != null && !knowsGate(response)) {
-        return new Answer(Errors.NONE, -1, -1);
-      }
-      Answer answer = response == null ? null : answers(response).get(partition);
-      Errors error = answer == null ? Errors.REQUEST_TIMED_OUT : answer.error();
-      if (answer != null && error == Errors.NONE) {
-        return answer;
-      }
-      if (!(error.exception() instanceof RetriableException)
-          || wire.hasOutlasted(startNanos, PATIENCE)) {
-        throw connection.failure(
-            "ask who holds rows of topic '" + wire.topic() + "'", error.exception());
-      }
-      wire.refresh();
-    }
   }
 
   /** Older versions have no tagged fields. Their brokers know no gate, and get a plain request. */

@@ -70,6 +70,13 @@ final class LogGate {
     }
   }
 
+  /** What a new leader would hold, which knows of no opening. Reads the log's end. */
+  @Nullable Held heldByMarks() {
+    synchronized (RunningKafka.lockOf(log)) {
+      return after(read(), 0);
+    }
+  }
+
   /** The first offset that consumers may not have, or {@link HeldRows#NONE}. */
   long heldFrom() {
     Held held = held();
@@ -135,8 +142,12 @@ final class LogGate {
   }
 
   private @Nullable Held afterOpenings(HeldRows known) {
+    return after(known, openings.getOrDefault(known.holder(), 0L));
+  }
+
+  private @Nullable Held after(HeldRows known, long opening) {
     if (known.from() != HeldRows.NONE) {
-      long opened = Math.max(openings.getOrDefault(known.holder(), 0L), released(known.holder()));
+      long opened = Math.max(opening, released(known.holder()));
       known.openBefore(Math.max(opened, log.logStartOffset()));
     }
     return known.from() == HeldRows.NONE ? null : new Held(known.holder(), known.from());

@@ -94,7 +94,7 @@ public final class Openings {
         return result(asked, Errors.NOT_LEADER_OR_FOLLOWER);
       }
       partition.tryCompleteDelayedRequests();
-      LogGate.Held held = gate.held();
+      LogGate.Held held = opener.producerId < 0 ? gate.heldByMarks() : gate.held();
       var answer = result(asked, Errors.NONE);
       return held == null ? answer : answer.setTimestamp(held.producerId()).setOffset(held.from());
     } catch (ApiException e) {

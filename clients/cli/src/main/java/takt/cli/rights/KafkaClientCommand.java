@@ -12,8 +12,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import takt.broker.ClientPrincipals;
-import takt.commands.Subcommand;
-import takt.commands.cluster.HostPatterns;
 import takt.platform.Access;
 import takt.platform.ClientCertificate;
 import takt.platform.SetupException;

@@ -27,7 +27,11 @@ public final class ReleaseCommand extends BrokersCommand {
             .map(tls -> BrokerAcls.connectionTo(bootstrap(), tls))
             .orElseGet(() -> new KafkaConnection(bootstrap(), Map.of()));
     int partitions = HeldRows.releaseAll(connection, topic);
-    tell(topic + (partitions == 0 ? ": holds no rows" : ": released in " + partitions + " partitions"));
+    tell(
+        topic
+            + (partitions == 0
+                ? ": holds no rows"
+                : ": released in " + partitions + " partitions"));
     return 0;
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import org.apache.kafka.clients.admin.TopicDescription;
 import takt.kafka.GateWire;
 import takt.kafka.KafkaConnection;
@@ -55,7 +54,11 @@ public final class HeldRows {
           connection.await(
               "release the held rows of topic '" + topic + "'",
               GateWire.release(
-                  topics.admin(), found.topicId(), partition, each.getValue(), ends.get(partition)));
+                  topics.admin(),
+                  found.topicId(),
+                  partition,
+                  each.getValue(),
+                  ends.get(partition)));
         }
       }
       return holders.size();

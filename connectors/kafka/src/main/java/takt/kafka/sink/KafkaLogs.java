@@ -1,8 +1,5 @@
 package takt.kafka.sink;
 
-import takt.api.connector.GatedLogs;
-import java.util.Set;
-import java.util.stream.Collectors;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.io.IOException;
@@ -13,11 +10,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.jspecify.annotations.Nullable;
 import takt.api.Headers;
 import takt.api.connector.AuditedLogs;
+import takt.api.connector.GatedLogs;
 import takt.api.connector.LogException;
 import takt.api.connector.RestorableLogs;
 import takt.api.connector.Rows;
@@ -234,7 +234,12 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs, GatedLogs {
         .thenCompose(
             holders ->
                 earlier.contains(holders.getOrDefault(partition, -1L))
-                    ? onOwnThread(() -> HeldRows.release(pinned.connection(), topic.plan.name(), (its, holder) -> its == partition && earlier.contains(holder)))
+                    ? onOwnThread(
+                        () ->
+                            HeldRows.release(
+                                pinned.connection(),
+                                topic.plan.name(),
+                                (its, holder) -> its == partition && earlier.contains(holder)))
                     : CompletableFuture.completedFuture(null))
         .thenApply(released -> tip);
   }

@@ -1,17 +1,15 @@
 package takt.kafka.sink;
 
-import org.jspecify.annotations.Nullable;
-import takt.kafka.GateWire;
-import org.apache.kafka.common.Uuid;
-import java.util.Map;
-import java.util.TreeMap;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.CONSUMER_REPLICA_ID;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -19,7 +17,8 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.requests.ProduceRequest;
+import org.jspecify.annotations.Nullable;
+import takt.kafka.GateWire;
 import takt.kafka.sink.TopicLink.Call;
 
 /**
@@ -112,7 +111,10 @@ final class SharedRequest {
     return !partitions.contains(call.partition)
         && (call.question != null
             ? areAlike(call.question, first.question)
-            : first.isWrite() && first.awaitsCopies == call.awaitsCopies && !isFull() && writtenBytes < REQUEST_BYTES);
+            : first.isWrite()
+                && first.awaitsCopies == call.awaitsCopies
+                && !isFull()
+                && writtenBytes < REQUEST_BYTES);
   }
 
   private ListOffsetsRequest.Builder offsets(String topic, OffsetQuestion question) {

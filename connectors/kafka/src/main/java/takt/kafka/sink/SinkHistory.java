@@ -224,7 +224,8 @@ public final class SinkHistory {
    * Names a topic in which a job holds rows back, and that job, unless this soon ends. Jobs whose
    * producer has a claim under this id and name do not count.
    */
-  public Optional<Holder> holder(long id, @Nullable String job, Duration patience) throws IOException {
+  public Optional<Holder> holder(long id, @Nullable String job, Duration patience)
+      throws IOException {
     long startNanos = System.nanoTime();
     try (Topics topics = new Topics(pinned.connection())) {
       for (String topic : topics()) {
@@ -256,7 +257,8 @@ public final class SinkHistory {
   /** The ids that a job takes after an accepted loss are in no claim. */
   private static boolean isAnothers(List<Turns.Turn> turns, long producer, long id, String job) {
     List<Turns.Turn> its = turns.stream().filter(turn -> turn.producerId() == producer).toList();
-    return !its.isEmpty() && its.stream().noneMatch(turn -> turn.id() == id && turn.job().equals(job));
+    return !its.isEmpty()
+        && its.stream().noneMatch(turn -> turn.id() == id && turn.job().equals(job));
   }
 
   /**

@@ -1,6 +1,5 @@
 package takt.kafka.sink;
 
-import takt.kafka.GateWire;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.CONSUMER_REPLICA_ID;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.DEBUGGING_REPLICA_ID;
 
@@ -38,6 +37,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogException;
+import takt.kafka.GateWire;
 import takt.kafka.Topics;
 
 /**

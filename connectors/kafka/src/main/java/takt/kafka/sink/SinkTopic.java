@@ -1,32 +1,28 @@
 package takt.kafka.sink;
 
-import java.util.Collections;
-import takt.api.connector.GatedLogs;
-import takt.kafka.GateWire;
-import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.Comparator;
-import java.time.Duration;
-import java.util.concurrent.ConcurrentHashMap;
-import takt.kafka.sink.RecordBatchPacker.Packed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import takt.api.connector.GatedLogs;
 import takt.api.connector.LogException.Kind;
-import takt.api.connector.Logs.Append;
-import takt.api.connector.Logs.Chunk;
-import takt.api.connector.Logs.Entry;
 import takt.api.connector.Logs.Listed;
-import takt.api.connector.Logs.Loose;
 import takt.api.connector.Logs.Tip;
+import takt.kafka.GateWire;
 import takt.kafka.KafkaConnection;
+import takt.kafka.sink.RecordBatchPacker.Packed;
 
 /**
  * One topic's partitions as logs. An entry's index is its sequence, so the broker's check of an
@@ -133,7 +129,8 @@ final class SinkTopic implements AutoCloseable {
   }
 
   /** For the first of these. */
-  private static TopicLink.Call callOf(SinkPartition partition, Tip at, List<MemoryRecords> records) {
+  private static TopicLink.Call callOf(
+      SinkPartition partition, Tip at, List<MemoryRecords> records) {
     var data = new PartitionProduceData().setIndex(partition.index()).setRecords(records.get(0));
     var call = new TopicLink.Call(data, at.offset());
     call.awaitsCopies = records.size() == 1;
@@ -141,7 +138,11 @@ final class SinkTopic implements AutoCloseable {
   }
 
   private CompletableFuture<Tip> inTurn(
-      TopicLink.Call first, Tip at, List<Packed> batches, List<MemoryRecords> records, long timeMs) {
+      TopicLink.Call first,
+      Tip at,
+      List<Packed> batches,
+      List<MemoryRecords> records,
+      long timeMs) {
     CompletableFuture<Tip> tip = tipAfter(first, at, batches.subList(0, 1), timeMs);
     for (int i = 1; i < batches.size(); i++) {
       List<Packed> batch = batches.subList(i, i + 1);
@@ -202,10 +203,7 @@ final class SinkTopic implements AutoCloseable {
 
   /** Has the next try keep to a limit that a write has met. */
   private void learnFrom(
-      PartitionProduceResponse answer,
-      SinkPartition partition,
-      Packed packed,
-      long nowMs) {
+      PartitionProduceResponse answer, SinkPartition partition, Packed packed, long nowMs) {
     Errors error = Errors.forCode(answer.errorCode());
     if (error == Errors.INVALID_TIMESTAMP && !answer.recordErrors().isEmpty()) {
       time.refused(String.valueOf(answer.recordErrors().get(0).batchIndexErrorMessage()), nowMs);

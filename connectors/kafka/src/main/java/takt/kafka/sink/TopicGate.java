@@ -12,9 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.protocol.Errors;
 import takt.api.connector.GatedLogs.Gate;
 import takt.kafka.GateWire;
 import takt.kafka.KafkaConnection;
@@ -60,7 +60,9 @@ final class TopicGate implements AutoCloseable {
     return partitions.getOrDefault(partition, false);
   }
 
-  /** Asks a partition's brokers until all have said that they know the gate, also one that is down. */
+  /**
+   * Asks a partition's brokers until all have said that they know the gate, also one that is down.
+   */
   void learn(SinkPartition partition) {
     if (!isAbsent && partitions.putIfAbsent(partition.index(), false) == null) {
       unknown.add(partition.index());
@@ -140,7 +142,8 @@ final class TopicGate implements AutoCloseable {
         return;
       }
     }
-    var unused = holder(partition, next).whenComplete((any, failure) -> sendOpening(partition, true));
+    var unused =
+        holder(partition, next).whenComplete((any, failure) -> sendOpening(partition, true));
   }
 
   /** Learns the topic's present id. */
@@ -150,7 +153,9 @@ final class TopicGate implements AutoCloseable {
         .thenApply(answer -> note(answer) ? topicId : Uuid.ZERO_UUID);
   }
 
-  /** The producers that hold rows in these partitions, by partition. None on other brokers. */
+  /**
+   * The producers whose rows a new leader would hold in these partitions. None on other brokers.
+   */
   CompletableFuture<Map<Integer, Long>> holders(int from, int to) {
     Map<Integer, Long> found = new ConcurrentHashMap<>();
     return topicId()
@@ -160,7 +165,7 @@ final class TopicGate implements AutoCloseable {
                     IntStream.range(from, id.equals(Uuid.ZERO_UUID) ? from : to)
                         .mapToObj(
                             partition ->
-                                holder(partition, new SharedRequest.GateQuestion(id, 0, 0))
+                                holder(partition, new SharedRequest.GateQuestion(id, -1, 0))
                                     .thenAccept(holder -> found.put(partition, holder)))
                         .toArray(CompletableFuture<?>[]::new)))
         .thenApply(

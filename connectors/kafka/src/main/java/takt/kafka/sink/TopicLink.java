@@ -1,10 +1,10 @@
 package takt.kafka.sink;
 
-import java.util.Comparator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

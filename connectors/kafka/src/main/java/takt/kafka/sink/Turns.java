@@ -25,7 +25,14 @@ final class Turns {
    * @param position how many records lie before it
    * @param markersId of the list of batches that it is about
    */
-  record Turn(int position, long id, String job, long batch, String markersId, long producerId, long timeMs) {}
+  record Turn(
+      int position,
+      long id,
+      String job,
+      long batch,
+      String markersId,
+      long producerId,
+      long timeMs) {}
 
   /**
    * What a resume leaves, and a job that has come to share the sink.
@@ -102,7 +109,15 @@ final class Turns {
       standings.putIfAbsent(id, new Return(position, false));
       if (rivalOf(id).isEmpty()) {
         var claim = written.as(SinkClaims.Claim.class);
-        turns.add(new Turn(position, id, claim.job(), Long.parseLong(key[1]), key[2], claim.producerId(), written.timeMs()));
+        turns.add(
+            new Turn(
+                position,
+                id,
+                claim.job(),
+                Long.parseLong(key[1]),
+                key[2],
+                claim.producerId(),
+                written.timeMs()));
       }
     } else if (key.length == 2 && key[0].equals(SinkClaims.INPUT) && isId(key[1])) {
       Note note = notes.merge(Long.parseLong(key[1]), written.as(Note.class), Note::then);

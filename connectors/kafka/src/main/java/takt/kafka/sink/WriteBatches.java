@@ -62,7 +62,8 @@ final class WriteBatches {
   /** What is left of the chunk, and the loose, open entries that follow it. */
   private List<Entry> entries() {
     Chunk present = chunks.get(chunk);
-    List<Entry> all = present instanceof Loose loose ? loose.entries() : ((Packed) present).entries();
+    List<Entry> all =
+        present instanceof Loose loose ? loose.entries() : ((Packed) present).entries();
     List<Entry> entries = new ArrayList<>(all.subList(taken, all.size()));
     for (Chunk next : chunks.subList(chunk + 1, chunks.size())) {
       if (!(next instanceof Loose loose)

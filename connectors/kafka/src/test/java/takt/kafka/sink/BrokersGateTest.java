@@ -226,7 +226,7 @@ class BrokersGateTest {
         client.write(batch(STRANGER, 200, 1, 0));
         assertThat(client.visibleEnd()).isEqualTo(8);
 
-        assertThat(GateWire.releaseAll(brokers.inside(), "out")).isEqualTo(209);
+        assertThat(HeldRows.releaseAll(brokers.inside(), "out")).isOne();
         for (Node copy : client.wire.copies(0)) {
           while (client.visibleEnd(copy, 217) < 217) {
             Thread.sleep(10);

@@ -53,7 +53,9 @@ class SinkGateTest {
 
     logs.open(List.of(new GatedLogs.Opening(0, start, 3)));
     awaitServed(3);
-    assertThat(logs.holdsAny().join()).isTrue();
+    logs.open(List.of(new GatedLogs.Opening(0, tip, 4)));
+    awaitServed(4);
+    assertThat(logs.holdsAny().join()).as("under a new leader").isTrue();
 
     write(tip, 5, "e");
     awaitServed(5);
@@ -129,8 +131,7 @@ class SinkGateTest {
     assertThat(served).hasSize(rows);
   }
 
-  private static <T> T patiently(Callable<CompletableFuture<T>> call)
-      throws IOException {
+  private static <T> T patiently(Callable<CompletableFuture<T>> call) throws IOException {
     return OpenSink.patiently(() -> call.call().get());
   }
 

@@ -1,18 +1,18 @@
 package takt.kafka.sink;
 
-import java.util.List;
-import java.util.stream.Stream;
-import takt.api.connector.Logs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static takt.kafka.SharedBroker.values;
 
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import takt.api.connector.Logs;
 import takt.api.connector.Logs.Tip;
 import takt.kafka.SharedBroker;
 import takt.kafka.sink.OtherBroker.Rule;

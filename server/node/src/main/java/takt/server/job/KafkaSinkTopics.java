@@ -1,6 +1,5 @@
 package takt.server.job;
 
-import takt.engine.job.JobSpec;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import takt.api.connector.Position;
 import takt.base.ClusterId;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
 import takt.engine.job.SinkRoute;
 import takt.engine.job.SinkTopics;
 import takt.kafka.KafkaAddress;

@@ -1,7 +1,5 @@
 package takt.kafka.source.fetch;
 
-import takt.kafka.Topics;
-import takt.kafka.GateWire;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -28,6 +26,8 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 import takt.kafka.BrokerRequests;
+import takt.kafka.GateWire;
+import takt.kafka.Topics;
 import takt.kafka.source.cuts.CutRules;
 import takt.kafka.source.ends.BrokerPauses;
 import takt.kafka.source.ends.PartitionEnds;

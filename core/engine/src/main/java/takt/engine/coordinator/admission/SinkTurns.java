@@ -1,6 +1,5 @@
 package takt.engine.coordinator.admission;
 
-import takt.engine.coordinator.ClusterView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import takt.base.ClusterId;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
