@@ -13,6 +13,7 @@ import takt.api.connector.Metadata;
 /** Digests and decodes input records, and passes them on. A {@link Template}. */
 public final class DecodingLoop implements SourceLoop {
   private static final int BLOCK = 256;
+  private static final int SAVED_BYTES = 4 << 10;
 
   private final Stage stage;
   private final Frame frame;
@@ -27,6 +28,10 @@ public final class DecodingLoop implements SourceLoop {
   private final boolean putsBack;
 
   private byte[] saved = {};
+
+  /** Where the {@link #saved} bytes lay. */
+  private int savedStart;
+
   private boolean isTombstone;
 
   DecodingLoop(Stage stage, Receiver next) {
@@ -89,10 +94,20 @@ public final class DecodingLoop implements SourceLoop {
   }
 
   private void decodeAndTake(long offset, byte[] bytes, int start, int length, int tried) {
+    save(bytes, start, length);
+    takeSaved(offset, bytes, start, length, tried);
+    putBack(bytes, start, length);
+  }
+
+  private void save(byte[] bytes, int start, int length) {
     if (putsBack) {
       saved = saved.length < length ? new byte[length] : saved;
+      savedStart = start;
       System.arraycopy(bytes, start, saved, 0, length);
     }
+  }
+
+  private void takeSaved(long offset, byte[] bytes, int start, int length, int tried) {
     for (int retries = tried; !take(offset, bytes, start, length, retries); retries++) {
       frame.path.clear();
     }
@@ -105,8 +120,9 @@ public final class DecodingLoop implements SourceLoop {
   }
 
   private void putBack(byte[] bytes, int start, int length) {
-    if (putsBack && !Arrays.equals(bytes, start, start + length, saved, 0, length)) {
-      System.arraycopy(saved, 0, bytes, start, length);
+    int from = start - savedStart;
+    if (putsBack && !Arrays.equals(bytes, start, start + length, saved, from, from + length)) {
+      System.arraycopy(saved, from, bytes, start, length);
     }
   }
 
@@ -123,7 +139,6 @@ public final class DecodingLoop implements SourceLoop {
           UserCode.result(requireNonNull(decoder).decodeAt(offset, bytes, start, length));
       decoded = true;
       next.accept(record);
-      putBack(bytes, start, length);
       return true;
     } catch (Throwable failure) {
       putBack(bytes, start, length);
@@ -133,8 +148,26 @@ public final class DecodingLoop implements SourceLoop {
 
   @Override
   public void acceptAll(long firstOffset, byte[] bytes, int start, int size, int count) {
-    for (int i = 0; i < count; i++) {
-      accept(firstOffset + i, bytes, start + i * size, size);
+    int most = Math.max(1, SAVED_BYTES / Math.max(1, size));
+    for (int done = 0; done < count; done += most) {
+      acceptSome(
+          firstOffset + done, bytes, start + done * size, size, Math.min(most, count - done));
+    }
+  }
+
+  /** Saves and puts back the bytes of all at once, and of one only if it fails. */
+  private void acceptSome(long firstOffset, byte[] bytes, int start, int size, int count) {
+    save(bytes, start, size * count);
+    try {
+      for (int i = 0; i < count; i++) {
+        long offset = firstOffset + i;
+        int at = start + i * size;
+        enter(offset, PartitionIntake.digest(partition, offset, bytes, at, size));
+        takeSaved(offset, bytes, at, size, 0);
+        count();
+      }
+    } finally {
+      putBack(bytes, start, size * count);
     }
   }
 
