@@ -50,7 +50,7 @@ public final class KeyBlock {
 
   /** Whether its records have taken so much memory that {@link #load} must come before the next. */
   public boolean isFull() {
-    return state.takenWords() >= fullAtWords;
+    return prefetcher.takenWords() >= fullAtWords;
   }
 
   private void tightHash(Arrivals arrivals, int first, int count) {

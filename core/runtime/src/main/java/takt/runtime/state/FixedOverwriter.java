@@ -6,8 +6,8 @@ import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
 
 /**
- * The usual write in a straight line, for values of one size: no checkpoint needs the old value,
- * and the undo log has room for it. The size is this {@linkplain ClassCopies copy's} data.
+ * The usual write in a straight line, for values of one size, while the undo log has room for the
+ * old one. The size is this {@linkplain ClassCopies copy's} data.
  */
 final class FixedOverwriter extends Overwriter {
   private static final int WORDS = ClassCopies.data(MethodHandles.lookup(), Integer.class);
@@ -32,15 +32,23 @@ final class FixedOverwriter extends Overwriter {
       long[] page = undo.page;
       int at = undo.size;
       int group = Hashes.group(hash, store.savers.length);
-      if ((old <= store.savedStamp && (old == Table.FREE || store.savers[group] != null))
-          || old > store.liveStamp
-          || at > page.length - (UndoLog.HEADER_WORDS + WORDS)) {
+      if (old > store.liveStamp || at > page.length - (UndoLog.HEADER_WORDS + WORDS)) {
         return store.write(hash, address, value);
       }
-      undo.size = at + UndoLog.HEADER_WORDS + WORDS;
-      UndoLog.lead(page, at, group, address, old, WORDS);
-      for (int i = 0; i < WORDS; i++) {
-        page[at + UndoLog.HEADER_WORDS + i] = slab[start + i];
+      if (old == Table.FREE) {
+        // A new entry is in no cache, and only a read would wait for it.
+        undo.size = at + UndoLog.HEADER_WORDS;
+        UndoLog.lead(page, at, group, address, old, 0);
+        undo.noteWritten(valueAt + WORDS);
+      } else {
+        if (old <= store.savedStamp) {
+          store.beforeWrite(group, slab, entry);
+        }
+        undo.size = at + UndoLog.HEADER_WORDS + WORDS;
+        UndoLog.lead(page, at, group, address, old, WORDS);
+        for (int i = 0; i < WORDS; i++) {
+          page[at + UndoLog.HEADER_WORDS + i] = slab[start + i];
+        }
       }
       slab[entry] = store.liveStamp;
     }

@@ -23,7 +23,7 @@ public final class KeyedStore implements Store {
   public static final int ABSENT = 0;
 
   private static final int LIVE = 1;
-  private static final int CLEARED = 2;
+  static final int CLEARED = 2;
 
   private final LaneState lane;
   private final StoreShape shape;
@@ -33,13 +33,18 @@ public final class KeyedStore implements Store {
   final ParkedUndo parkedUndo = new ParkedUndo(this);
   final Compactor compactor;
   private final ArrayDeque<ChunkSegment> spareSegments = new ArrayDeque<>();
-  public final Prefetcher prefetcher = new Prefetcher(this);
+  public final Prefetcher prefetcher;
   final Sweeper sweeper;
   final KeyHash keyHash;
   final Arena arena;
   final ColumnPacker packer = new ColumnPacker();
   final ByteWriter packing = new ByteWriter();
+
+  // For the block of entries that a saver scans.
+  final long[] stamps = new long[Prefetcher.ENTRY_BLOCK];
+  final int[] wantedNumbers = new int[Prefetcher.ENTRY_BLOCK];
   final int[] wanted = new int[Prefetcher.ENTRY_BLOCK];
+
   final Cell keys;
   final Cell values;
   final @Nullable Table[] tables;
@@ -87,6 +92,7 @@ public final class KeyedStore implements Store {
     Pieces outside = Pieces.ofStore(arena);
     keys = new Cell(arena, outside, 1, keyWords);
     values = new Cell(arena, outside, keys.end(), valueType.words());
+    prefetcher = new Prefetcher(this, arena);
     undo = new UndoLog(arena);
     copies = undo;
     tables = new Table[lane.keyGroups()];
@@ -435,11 +441,16 @@ public final class KeyedStore implements Store {
     if (slab[entry] != Table.FREE && batchOf(slab[entry]) == batch) {
       return false;
     }
+    beforeWrite(group, slab, entry);
+    return true;
+  }
+
+  /** For an entry that this batch has yet to write. */
+  void beforeWrite(int group, long[] slab, int entry) {
     EntryKeeper saver = savers[group];
     if (saver != null) {
       saver.beforeWrite(batch, slab, entry);
     }
-    return true;
   }
 
   private void setValue(Table table, long[] slab, int entry, @Nullable Words value) {

@@ -30,6 +30,7 @@ public final class Prefetcher {
   }
 
   private final KeyedStore store;
+  private final Arena arena;
   private final Buckets buckets = new Buckets();
   private final int[] arrays = new int[BLOCK];
   private final int[] places = new int[BLOCK];
@@ -38,8 +39,14 @@ public final class Prefetcher {
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
-  Prefetcher(KeyedStore store) {
+  Prefetcher(KeyedStore store, Arena arena) {
     this.store = store;
+    this.arena = arena;
+  }
+
+  /** Gives {@link LaneState#takenWords} in fewer steps, for a loop over records. */
+  public long takenWords() {
+    return arena.takenWords;
   }
 
   /**
@@ -108,7 +115,7 @@ public final class Prefetcher {
     for (int i = 0; i < count; i++) {
       aim(i, guesses[first + i]);
     }
-    buckets.sort(arrays, places, count, store.arena.slabCount());
+    buckets.sort(arrays, places, count, arena.slabCount());
     int last = Math.min(Arena.ZERO_WORDS, store.values.end()) - 1;
     for (int word = 0; word <= last; word += 2 * MAX_GAP_WORDS - 1) {
       tightTouch(word, Math.min(last, word + MAX_GAP_WORDS));
@@ -129,7 +136,7 @@ public final class Prefetcher {
       aim(touches, (int) reference + last / 2);
       touches += last > LINE_WORDS ? 1 : 0;
     }
-    buckets.sort(arrays, places, touches, store.arena.slabCount());
+    buckets.sort(arrays, places, touches, arena.slabCount());
     tightTouch(0, 0);
   }
 
@@ -143,7 +150,7 @@ public final class Prefetcher {
     int[] sorted = buckets.numbers();
     long sum = 0;
     for (int bucket = 0, i = 0; bucket < buckets.size(); bucket++) {
-      long[] slab = store.arena.slabByNumber(buckets.key(bucket));
+      long[] slab = arena.slabByNumber(buckets.key(bucket));
       for (int end = buckets.end(bucket); i < end; i++) {
         sum += slab[sorted[i] + first] + slab[sorted[i] + second];
       }

@@ -1,7 +1,5 @@
 package takt.runtime.state;
 
-import static takt.runtime.state.KeyedStore.ABSENT;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.codec.ByteWriter;
@@ -74,15 +72,41 @@ final class TableSaver implements Store.Saver, EntryKeeper {
   /** Scans some entries, or until a segment is full. It fetches them before it copies any. */
   private void keepNext(Table table, int entries) {
     int[] wanted = store.wanted;
-    for (int i = 0; i < entries; i++) {
-      int address = table.entry(scanned + i);
-      wanted[i] = isWanted(store.arena.slab(address)[Arena.place(address)]) ? address : ABSENT;
+    int[] numbers = store.wantedNumbers;
+    int count = 0;
+    for (int number = scanned, end = scanned + entries; number < end; ) {
+      int stop = Math.min(end, (number / Table.PAGE_ENTRIES + 1) * Table.PAGE_ENTRIES);
+      tightReadStamps(table.entry(number), number - scanned, stop - number);
+      number = stop;
     }
-    store.prefetcher.fetchOutside(wanted, 0, entries);
-    for (int i = 0; i < entries && packed.isEmpty(); i++, scanned++) {
-      if (wanted[i] != ABSENT) {
-        keep(store.arena.slab(wanted[i]), Arena.place(wanted[i]));
-      }
+    long[] stamps = store.stamps;
+    long unwanted = tombstones ? 0 : KeyedStore.CLEARED;
+    for (int i = 0; i < entries; i++) {
+      // This is isWanted without its branches, which no processor could predict.
+      long stamp = stamps[i];
+      long written = KeyedStore.batchOf(stamp);
+      long flaws = (stamp - 1) | (written - since - 1) | (batch - written) | -(stamp & unwanted);
+      numbers[count] = scanned + i;
+      count += (int) (~flaws >>> (Long.SIZE - 1));
+    }
+    for (int i = 0; i < count; i++) {
+      wanted[i] = table.entry(numbers[i]);
+    }
+    store.prefetcher.fetchOutside(wanted, 0, count);
+    int kept = 0;
+    for (; kept < count && packed.isEmpty(); kept++) {
+      keep(store.arena.slab(wanted[kept]), Arena.place(wanted[kept]));
+    }
+    scanned = kept < count ? numbers[kept] : scanned + entries;
+  }
+
+  /** Reads those of some entries of one page, in a loop so bare that their misses overlap. */
+  private void tightReadStamps(int address, int into, int count) {
+    long[] slab = store.arena.slab(address);
+    long[] stamps = store.stamps;
+    int stride = store.values.end();
+    for (int i = into, at = Arena.place(address); i < into + count; i++, at += stride) {
+      stamps[i] = slab[at];
     }
   }
 
