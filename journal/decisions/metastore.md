@@ -142,3 +142,19 @@ The roster would have stuck after 2^31, since a negative version stood for a mis
 Deleting the entry and making it anew would keep versions small, but a head has children. So the update from -2 is two writes in one
 transaction, which ends at 0, and callers ask `Metastore.versionAfter`. The transaction also checks that it ended at 0. A ZooKeeper
 that skips -1 by itself would therefore refuse it, rather than let a writer mistake the version.
+
+## A leader that is slow but alive
+
+With [pairs](pairs.md), the metastore's leader is the one machine left that can make every batch late. ZooKeeper replaces it only after 2 s of silence, so one that stutters stayed for good.
+
+| option | verdict |
+| --- | --- |
+| A shorter `syncLimit` | No: see above. It would also hold an election for each single pause, which costs more than the pause. |
+| The leader times its own timers | Not built. It misses slow links, and cannot tell whether another member would do better. |
+| Each member times how long a majority takes to answer a probe | Chosen. That is what a write through it would take. The leader resigns if it was late in 3 of 10 seconds, and a majority of the others say that they were not. |
+
+A leader that resigns has the longest history, and would win the next election. So it sits out for a second. To the others that is a crash and a restart, which needs no new argument for safety.
+A slow disk needs nothing: the two followers' acknowledgements are a quorum.
+
+On a local cluster with two workers, the leader was stopped for 500 ms in every 2 s, 15 times. Before, 21 of 380 batches took over 300 ms from close to commit, one or two at every pause.
+Now 5 of 379 did: four at the first three pauses, and one at the election, which took 0.4 s. That is one run each, on a busy machine.

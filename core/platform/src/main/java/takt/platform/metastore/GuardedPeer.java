@@ -39,6 +39,9 @@ final class GuardedPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedPeer.class);
   private static final int STUCK_CHECKS = 3;
 
+  /** The others take about a third of this to elect one of themselves. */
+  private static final long SITS_OUT_MS = 1_000;
+
   private final JoinPermission permission;
   private final MemberLogin login;
   private final String root;
@@ -53,6 +56,7 @@ final class GuardedPeer extends QuorumPeer {
   private volatile boolean caughtUp;
   private volatile @Nullable Election election;
   private volatile long owedEpoch;
+  private volatile boolean hasResigned;
   private int checksWhileElecting;
   private long auditedZxid;
 
@@ -116,6 +120,10 @@ final class GuardedPeer extends QuorumPeer {
       throw new UncheckedIOException(e);
     }
     promise(owedEpoch);
+    if (hasResigned) {
+      hasResigned = false;
+      Thread.sleep(SITS_OUT_MS);
+    }
     while (true) {
       MemberProgress floor = caughtUp ? MemberProgress.NONE : awaitFloor();
       if (election == null) {
@@ -266,6 +274,23 @@ final class GuardedPeer extends QuorumPeer {
       }
     } catch (IOException e) {
       LOG.debug("Cannot read the current epoch", e);
+    }
+  }
+
+  boolean leads() {
+    return isServing() && leader != null;
+  }
+
+  /**
+   * Ends this member's leadership, and keeps it out of the election that follows, which it would
+   * win with the longest history. To the others that is a crash and a restart.
+   */
+  void resign() {
+    if (getActiveServer() instanceof LeaderZooKeeperServer server) {
+      LOG.warn(
+          "Making way for another leader, since this member keeps pausing or its links are slow");
+      hasResigned = true;
+      server.getZooKeeperServerListener().notifyStopping("resignation", 0);
     }
   }
 

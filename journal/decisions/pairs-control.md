@@ -1,0 +1,46 @@
+# Pairs: layouts, members, commits and checkpoints
+
+[The invariants](pairs.md) were written before any code. This entry has what the leader, the committers and the checkpoints became, and where that differs from them.
+Pairs are off unless the coordinators have `TAKT_PAIRS=hedged` or `eager`. A job then gets pairs where it would get twins.
+
+## What differs from the design
+
+| the design | what is built | why |
+| --- | --- | --- |
+| Places get numbers of their own in every job. | Without pairs a place's number is its worker's seat, as in 0.5.0. With them it is its rank. | Nothing changes for jobs without pairs, on the wire or in the log, so a cluster in mid-upgrade needs no second way. |
+| Places keep their numbers, since kept shuffle buffers name lanes. | They keep them where they can, only so that links stay open. | The guess was wrong: a kept run has its own routing, and a replay sorts its records anew. |
+| The members are an entry of the metastore. | The leader sends them, ordered by (epoch, version), and a new leader takes them from a committer. | No answer depends on the list, so a write would only add a stored format, and a wait for the metastore just when a zone has been lost. |
+| The head has the limit and the order, and the news is its copy. | The head has only the basis. Both committers send news, and a worker obeys the one with the later commit, or else the first. | Invariant 8 makes a checkpoint's safety local, so a limit and an order that disagree cost one order. In the head they would cost a write for every change of the limit. |
+| Both committers order checkpoints and seal. | Only the first does. The second keeps the order that it has heard, and finishes it if it becomes the first. | Neither is urgent: a first that is lost is replaced within a second or two. Two that both think they are the first are still safe, since an edit is dropped once the other has edited the head. |
+| Each partner saves half of the key groups. | The first saves all, and the second only holds the snapshot. | A batch takes the quicker partner, so one that is unburdened is worth more than two that are half burdened. A lane also begins a checkpoint for all its key groups at once. |
+| A newcomer saves no delta. | It does. | A copy keeps each entry's batch, as a move's does. |
+| A checkpoint waits for every block that a manifest names. | It waits for the puts of both members. A lost member's are left to repair, as without pairs. | Each block's maker is one of its holders. So after any loss the checkpoint would wait for the repair of a whole worker. |
+| The committer checks a key group's running digest. | Not built. | Partners compare digests in every batch. |
+
+## Choosing workers
+
+The balancer and the recovery place key groups on single workers, with much tuning that pairs should not repeat. So one member *stands for* each place.
+`PairTeam` names those, `AttemptLayout.onFirsts` shows a paired layout as one of them alone, and `PairedPlacement` turns the result back. The balancer changed by one line.
+
+- A place begins an attempt with a partner only if that has the same key groups and the same kept runs. Any other place gets one by joining, once the attempt commits.
+- Key groups are copied ahead only between first members. So both parties to such a move begin without partners, as a twin's rearrangement leaves the job without a twin.
+- A job keeps its number of places for 60 s while workers are missing. Otherwise each loss would be followed by two moves.
+- After a whole pair is lost, up to 24 places become one fewer. A larger grid must stay full, so its empty place takes a spare, or else some other place's second member.
+- The first member stays the first when a partner joins. Our first version preferred side 0, which would have handed the committer and the checkpoint under way to a cold newcomer.
+- A member that is dropped is told nothing while its side is free. If it was only frozen, it gets the side back and catches up without a copy.
+- A slow member with a partner is not left out, since that would leave its place with one.
+
+## Hedged writes
+
+Rows and commits follow one rule: the first member writes at once, and the second after 10 ms plus twice the usual time, at most 60 ms unless the job is behind. One that has had to step in writes at once
+until it hears from its partner again, so a frozen first costs that wait only once.
+
+The second member names its partner's block if the digests of their rows agree. That needs no basis.
+
+A block is durable on two of three holders, of which its maker is one. A member's output therefore avoids shelves that its partner holds, and a put that is late is made once more, on holders that the first did not have.
+Without the former, any one further stall among a frozen member's two holders delays the batch.
+
+## Upgrades without a pause
+
+The leader waits for all holds for half of the usual time, and then for one in each place. The record is written on the condition of a head that has not passed the hold, and a committer writes no manifest whose revision
+the record does not name. `LiveUpgradeTest` has a whole side run on while the leader is cut off from the metastore.
