@@ -134,6 +134,11 @@ abstract class Elements {
     for (int group = groups.nextSetBit(0);
         group >= 0 && expiryMs != StateSpec.NEVER;
         group = groups.nextSetBit(group + 1)) {
+      long firstMs = heads.firstDueMs(group, stage.state());
+      if (firstMs == Long.MAX_VALUE || nowMs - firstMs < expiryMs) {
+        oldestMs = Math.min(oldestMs, firstMs);
+        continue;
+      }
       stage.state().maybeMakeRoom();
       while (heads.seekFirstDue(group)) {
         if (nowMs - heads.dueMs() < expiryMs) {

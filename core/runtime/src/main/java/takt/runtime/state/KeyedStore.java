@@ -56,6 +56,8 @@ public final class KeyedStore implements Store {
   final int number;
 
   Due due = Due.NEVER;
+
+  final FirstDueTimes firstDue = new FirstDueTimes();
   private long batch;
   private long expiredBatch;
 

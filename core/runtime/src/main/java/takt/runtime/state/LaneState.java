@@ -225,6 +225,7 @@ public final class LaneState {
   public void maybeDropLoadStores(long firstIterationBatch, long runningBatch) {
     if (!loadDropped && !isCheckpointing() && settledBatch(runningBatch) >= firstIterationBatch) {
       loadDropped = true;
+      groups.stream().forEach(this::forgetFirstDue);
       groups.stream().forEach(group -> loadStores.forEach(store -> store.drop(group)));
     }
   }
@@ -249,6 +250,7 @@ public final class LaneState {
       abandonCheckpoint();
     }
     stores.values().forEach(store -> store.undoAfter(batch));
+    keyedStores.forEach(store -> store.firstDue.forgetAll());
     residency.countPinned();
   }
 
@@ -325,6 +327,7 @@ public final class LaneState {
 
   public void restore(int group, ByteBuf chunk) {
     requireNotSaving(group);
+    forgetFirstDue(group);
     Chunks.Opened opened = Chunks.open(chunk, group, drops);
     heldGroups.set(group);
     Restorer restorer = new Restorer(residency, group);
@@ -360,6 +363,7 @@ public final class LaneState {
 
   public boolean borrow(int group, ByteBuf directory, Lender lender, long[] chunks) {
     requireNotSaving(group);
+    forgetFirstDue(group);
     Chunks.Opened opened = Chunks.open(directory, group, drops);
     if (opened.kind() != Chunks.Kind.DIRECTORY
         || !opened.shapes().equals(keyedStores.stream().map(Store::shape).toList())) {
@@ -385,6 +389,7 @@ public final class LaneState {
   }
 
   public void drop(int group) {
+    forgetFirstDue(group);
     checkpoint.abandonGroup(group);
     stores.values().forEach(store -> store.drop(group));
     heldGroups.clear(group);
@@ -402,6 +407,10 @@ public final class LaneState {
   public void close() {
     residency.close();
     keepIn(StateRoom.unlimited());
+  }
+
+  private void forgetFirstDue(int group) {
+    keyedStores.forEach(store -> store.firstDue.forget(group));
   }
 
   private void requireNotSaving(int group) {

@@ -33,6 +33,14 @@ final class Residency {
   /** Pages that no table has take room from those that do, so only one in so many may be free. */
   private static final int FREE_PAGES_ONE_IN = 4;
 
+  /**
+   * A look at the memory visits every table. A lane that had room, and has since taken next to
+   * nothing, looks only before one stage in so many.
+   */
+  private static final int CALM_STAGES = 16;
+
+  private static final int FEW_WORDS = 1024;
+
   /** Work may always take so much before it must stop to make room. */
   static final int LEAST_RANGE_BYTES = 4 << 20;
 
@@ -61,6 +69,11 @@ final class Residency {
   private int sweptGroup;
   private long sweptForBatch = Long.MIN_VALUE;
   private long storedBytesAtLook;
+
+  // Of the last look at the memory.
+  private boolean hadRoom;
+  private long wordsAtLook;
+  private int calmStages;
 
   Residency(LaneState lane, List<KeyedStore> stores, StateRoom room, ByteBufAllocator allocator) {
     this.lane = lane;
@@ -142,7 +155,10 @@ final class Residency {
     if (!cold.files.isEmpty() && !lane.isReplaying()) {
       recallStaleRuns();
     }
-    makeRoom();
+    boolean isCalm = hadRoom && cold.files.isEmpty() && takenWords() - wordsAtLook < FEW_WORDS;
+    if (!isCalm || ++calmStages >= CALM_STAGES) {
+      makeRoom();
+    }
   }
 
   /** Nobody may hold an address. */
@@ -153,6 +169,9 @@ final class Residency {
     maybeParkUndo();
     long excessBytes = excessBytes();
     lastFreedBytes = 0;
+    hadRoom = excessBytes <= 0 && resting == 0;
+    wordsAtLook = takenWords();
+    calmStages = 0;
     if (excessBytes > share.slackBytes() && share.canEvict()) {
       relieve(excessBytes);
     } else if (resting > 0) {

@@ -216,6 +216,9 @@ public final class StoreCursor {
 
   /** Returns whether this is the batch's first change to the entry. */
   private boolean noteChange() {
+    if (due == Due.FIRST_VALUE_WORD) {
+      store.firstDue.forget(Hashes.group(hash, store.tables.length));
+    }
     long stamp = stampOf(address);
     boolean first = stamp == Table.FREE || KeyedStore.batchOf(stamp) != batch;
     changes += first ? 1 : 0;
@@ -284,6 +287,20 @@ public final class StoreCursor {
   /** When the current entry, which must have a value, is due. */
   public long dueMs() {
     return dueOf(address);
+  }
+
+  /**
+   * When the entry of {@link #seekFirstDue} is due, or {@link Long#MAX_VALUE} without one. Only for
+   * a store that is {@link #dueByValue}. It may turn to that entry, and make room before.
+   */
+  public long firstDueMs(int group, LaneState lane) {
+    long timeMs = store.firstDue.of(group);
+    if (timeMs == FirstDueTimes.UNKNOWN) {
+      lane.maybeMakeRoom();
+      timeMs = seekFirstDue(group) ? dueMs() : Long.MAX_VALUE;
+      store.firstDue.note(group, timeMs);
+    }
+    return timeMs;
   }
 
   /** Turns to the entry of a key group that is due first. Returns false if it has none. */
