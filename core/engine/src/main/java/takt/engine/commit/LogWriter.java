@@ -491,7 +491,11 @@ final class LogWriter {
       sizeBytes += upperSizeBytes(entries.element().manifest());
       sizeBytes +=
           15L * Math.max(head.counts().ids().length, entries.element().added().ids().length);
-      if (sizeBytes > CommitTuning.ENTRY_BYTES && !taken.isEmpty()) {
+      long mostBytes =
+          taken.size() < CommitTuning.MANY_MANIFESTS
+              ? CommitTuning.ENTRY_BYTES
+              : CommitTuning.ENTRY_BYTES_OF_MANY;
+      if (sizeBytes > mostBytes && !taken.isEmpty()) {
         break;
       }
       taken.add(entries.remove());

@@ -91,6 +91,15 @@ public final class CommitTuning {
   /** Manifests share a write up to this size. A larger one goes alone. */
   public static final int ENTRY_BYTES = 256 << 10;
 
+  /**
+   * That size is judged by an upper bound, which for the tiny manifests of sparse history is about
+   * five times the truth. So a write that has this many may go on to a bound of {@link
+   * #ENTRY_BYTES_OF_MANY}, which any metastore takes. See journal/decisions/sparse-backtests.md.
+   */
+  public static final int MANY_MANIFESTS = 512;
+
+  public static final int ENTRY_BYTES_OF_MANY = 3 * ENTRY_BYTES;
+
   /** At this many tail entries, commits wait for sealing. */
   public static final int MAX_TAIL = 1024;
 
