@@ -9,6 +9,7 @@ tests:
       - { series: 'takt_job_state{job="takt", instance="a", name="pay", state="running"}', values: 1x30 }
       - { series: 'takt_job_state{job="takt", instance="a", name="old", state="failed"}', values: 0x30 }
       - { series: 'takt_job_waiting{job="takt", instance="a", name="pay"}', values: 0x30 }
+      - { series: 'takt_job_protection{job="takt", instance="a", name="pay", state="missing"}', values: 0x30 }
       - { series: 'takt_job_backlog_seconds{job="takt", instance="a", name="pay"}', values: 1x30 }
       - { series: 'takt_job_commit_delay_seconds{job="takt", instance="a", name="pay", quantile="0.99"}', values: 0.1x30 }
       - { series: 'takt_job_records_total{job="takt", instance="a", name="pay"}', values: 0+1000x30 }
@@ -29,6 +30,7 @@ tests:
       - { series: 'takt_job_state{job="takt", instance="a", name="pay", state="running"}', values: 1x30 }
       - { series: 'takt_job_state{job="takt", instance="a", name="old", state="failed"}', values: 1x30 }
       - { series: 'takt_job_waiting{job="takt", instance="a", name="pay"}', values: 1x30 }
+      - { series: 'takt_job_protection{job="takt", instance="a", name="pay", state="missing"}', values: 1x30 }
       - { series: 'takt_job_backlog_seconds{job="takt", instance="a", name="pay"}', values: 11x30 }
       - { series: 'takt_job_commit_delay_seconds{job="takt", instance="a", name="pay", quantile="0.99"}', values: 0.4x30 }
       - { series: 'takt_job_records_total{job="takt", instance="a", name="pay"}', values: 0+1000x30 }
@@ -47,6 +49,7 @@ tests:
           - { labels: '{alertname="TaktJobStandsStill"}', value: 1 }
           - { labels: '{alertname="TaktJobBehind"}', value: 1 }
           - { labels: '{alertname="TaktJobLate"}', value: 1 }
+          - { labels: '{alertname="TaktJobNotProtected"}', value: 1 }
           - { labels: '{alertname="TaktJobRejects"}', value: 1 }
           - { labels: '{alertname="TaktArchiveBehind"}', value: 1 }
           - { labels: '{alertname="TaktWorkerDown"}', value: 1 }

@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "{{ $labels.name }} commits batches over 300 ms after their close. See takt explain."
           runbook: docs/runbook.md#a-job-is-behind
+      - alert: TaktJobNotProtected
+        expr: max by (job, name) (takt_job_protection{state="missing"} == 1)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} lacks its second copy, so a worker's failure would make it late. See takt status."
+          runbook: docs/runbook.md#a-job-is-not-protected
       - alert: TaktJobRejects
         expr: max by (job, name) (rate(takt_job_rejects_total[5m]) / rate(takt_job_records_total[5m]) > 0.01)
         for: 5m

@@ -69,6 +69,15 @@ public interface Source extends Closeable {
   }
 
   /**
+   * About how many records a second a paced source will bring at first, or empty if that is not
+   * known. A job that is too heavy for cold code then gets ready before its clock starts. Does not
+   * block.
+   */
+  default OptionalLong expectedRate() {
+    return OptionalLong.empty();
+  }
+
+  /**
    * Whether a record's batch tells when it arrived. If not, as in files, batches without records
    * say nothing about event time, so only records can confirm a leap. Does not block.
    */

@@ -14,6 +14,8 @@ import takt.engine.job.JobState;
 import takt.engine.job.Parameter;
 import takt.engine.log.Archived;
 import takt.engine.log.Head;
+import takt.engine.meta.Protection;
+import takt.engine.meta.StandstillMessages.StandstillsAre.Running;
 import takt.runtime.OutputSchema;
 import takt.runtime.Programs;
 
@@ -37,6 +39,7 @@ import takt.runtime.Programs;
  * @param counters the job's own; one with a label is called {@code NAME.LABEL}
  * @param archive null if the job has none
  * @param pairs for each place of a job that runs in pairs, the ids of the workers that hold it
+ * @param protection null unless the job is running and a leader answers
  * @param shadow null unless the job is one
  * @param promoted the last shadow whose code and state the job has taken; null if there is none
  */
@@ -72,7 +75,8 @@ public record JobStatus(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Archive archive,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shadow shadow,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Promoted promoted,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> pairs) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> pairs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Protection protection) {
   public JobStatus {
     pairs = requireNonNullElse(pairs, List.of());
   }
@@ -116,7 +120,7 @@ public record JobStatus(
       String waitingFor,
       String silentSource,
       Optional<Archived> archived) {
-    return of(job, head, waitingFor, silentSource, archived, List.of());
+    return of(job, head, waitingFor, silentSource, archived, Running.UNKNOWN);
   }
 
   public static JobStatus of(
@@ -125,7 +129,7 @@ public record JobStatus(
       String waitingFor,
       String silentSource,
       Optional<Archived> archived,
-      List<List<String>> pairs) {
+      Running running) {
     long zero = head.shownZero(job.mode());
     return new JobStatus(
         job.spec().name(),
@@ -168,7 +172,8 @@ public record JobStatus(
             .reduce((earlier, later) -> later)
             .map(its -> new Promoted(its.shadowName(), its.afterBatch() + 1, its.revision()))
             .orElse(null),
-        pairs);
+        running.pairs(),
+        running.protection());
   }
 
   /** It rises only once the archive has the code, since users take that for the upgrade's end. */

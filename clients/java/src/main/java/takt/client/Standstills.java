@@ -1,7 +1,6 @@
 package takt.client;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -27,7 +26,8 @@ final class Standstills {
    *
    * @param sentences by the job's name; empty if no leader has answered
    */
-  record Answer(Optional<Map<String, String>> sentences, Map<String, List<List<String>>> pairs) {
+  record Answer(
+      Optional<Map<String, String>> sentences, Map<String, StandstillsAre.Running> running) {
     static final Answer NONE = new Answer(Optional.empty(), Map.of());
 
     JobStatus statusOf(JobRecord job, Head head, String silentSource, Optional<Archived> archived) {
@@ -39,7 +39,7 @@ final class Standstills {
               .orElseGet(() -> withoutLeader(job, head)),
           silentSource,
           archived,
-          pairs.getOrDefault(job.spec().name(), List.of()));
+          running.getOrDefault(job.spec().name(), StandstillsAre.Running.UNKNOWN));
     }
 
     /** See {@link TaktClient#waitingFor}. */
@@ -119,7 +119,7 @@ final class Standstills {
         Optional.of(
             message.jobs().stream()
                 .collect(Collectors.toMap(StandstillsAre.Job::name, StandstillsAre.Job::why))),
-        message.paired().stream()
-            .collect(Collectors.toMap(StandstillsAre.Paired::name, StandstillsAre.Paired::pairs)));
+        message.running().stream()
+            .collect(Collectors.toMap(StandstillsAre.Running::name, job -> job)));
   }
 }

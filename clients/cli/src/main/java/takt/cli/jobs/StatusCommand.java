@@ -11,6 +11,7 @@ import takt.client.TaktClient;
 import takt.client.UnavailableException;
 import takt.commands.TextTable;
 import takt.engine.job.JobState;
+import takt.engine.meta.Protection;
 import takt.engine.meta.TolerantJobs;
 import takt.engine.policy.ShadowTuning;
 import takt.platform.Access;
@@ -64,6 +65,10 @@ public final class StatusCommand extends ClientCommand {
       } else if (!job.waitingFor().isEmpty()) {
         print("\n" + job.name() + ": " + job.waitingFor());
       }
+      Protection protection = job.protection();
+      if (protection != null && job.waitingFor().isEmpty()) {
+        print("\n" + job.name() + protection(protection));
+      }
       if (!job.silentSource().isEmpty()) {
         print(
             "\n%s: its watermark waits for source '%s', which is silent while others replay history. Load that source's history, or give its watermarks an idle time"
@@ -84,6 +89,17 @@ public final class StatusCommand extends ClientCommand {
                     archive.trouble().isEmpty() ? "" : ": " + archive.trouble()));
       }
     }
+  }
+
+  private static String protection(Protection protection) {
+    return switch (protection.state()) {
+      case PROTECTED -> " is protected by a second copy.";
+      case MISSING ->
+          " is NOT PROTECTED, since "
+              + protection.why()
+              + ". A worker's failure would make batches late.";
+      case OFF -> " has no second copy, since " + protection.why() + ".";
+    };
   }
 
   private static String shadowing(JobStatus job, JobStatus.Shadow shadow, List<JobStatus> all) {

@@ -11,6 +11,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.SinkRoute;
 import takt.engine.log.Published;
+import takt.engine.meta.Protection;
 import takt.engine.policy.WarmUpTuning;
 import takt.server.rehearsal.Rehearsals;
 
@@ -68,12 +69,23 @@ record WarmUpWait(TaktClient client, String name, Consumer<String> tell) {
       }
       long lateMs = System.currentTimeMillis() - job.closesAtMs(lastOut(job) + 1);
       if (lateMs < ON_TIME_MS) {
+        awaitProtection(Math.min(endMs, steadyMs() + NO_GAIN_MS));
         return true;
       }
       gainedAtMs = lateMs < leastMs ? steadyMs() : gainedAtMs;
       leastMs = Math.min(leastMs, lateMs);
     }
     return false;
+  }
+
+  /** A second copy that starts before the load has nothing to catch up with. */
+  private void awaitProtection(long endMs) {
+    while (steadyMs() < endMs
+        && Optional.ofNullable(client.inspect(name).protection())
+            .filter(its -> its.state() == Protection.State.MISSING)
+            .isPresent()) {
+      pause();
+    }
   }
 
   /** The last batch that is committed and in every sink. */

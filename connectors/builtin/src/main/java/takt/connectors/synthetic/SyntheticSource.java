@@ -64,6 +64,12 @@ public final class SyntheticSource implements Source {
   }
 
   @Override
+  public OptionalLong expectedRate() {
+    Profile.Phase first = log.profile().phases().get(0);
+    return OptionalLong.of(first.records() * 1000 / Math.max(1, first.durationMs()));
+  }
+
+  @Override
   public <T> Decoder<T> decoder(int partition, Class<T> type) {
     return Format.BINARY.decoder(type, context.optionalFields());
   }
@@ -80,7 +86,7 @@ public final class SyntheticSource implements Source {
 
     @Override
     public boolean isAlwaysReady() {
-      return true;
+      return !paced; // It stands for an outside log, which has nothing before its time.
     }
 
     @Override

@@ -1,6 +1,7 @@
 package takt.engine.meta;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import takt.base.Added;
 import takt.base.Message;
 
@@ -15,11 +16,13 @@ public final class StandstillMessages {
   @Message(tag = 110)
   public record StandstillsAsked(long question) {}
 
-  /** The jobs that stand still, and those that have pairs. */
+  /** The jobs that stand still, and how those that run are protected. */
   @Message(tag = 111)
-  public record StandstillsAre(long question, List<Job> jobs, @Added(6) List<Paired> paired) {
-    /** A job with pairs, and for each of its places the ids of the workers that hold it. */
-    public record Paired(String name, List<List<String>> pairs) {}
+  public record StandstillsAre(long question, List<Job> jobs, @Added(6) List<Running> running) {
+    /** With pairs, it has for each of its places the ids of the workers that hold it. */
+    public record Running(String name, @Nullable Protection protection, List<List<String>> pairs) {
+      public static final Running UNKNOWN = new Running("", null, List.of());
+    }
 
     /** One of them, with a sentence for its user. */
     public record Job(String name, String why) {}

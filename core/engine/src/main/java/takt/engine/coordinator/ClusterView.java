@@ -2,8 +2,11 @@ package takt.engine.coordinator;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.engine.job.JobRecord;
+import takt.engine.meta.Protection;
+import takt.engine.meta.StandstillMessages.StandstillsAre;
 import takt.engine.protocol.Heartbeat;
 
 /**
@@ -33,6 +36,7 @@ public record ClusterView(
    * @param twinInStep whether that twin could go on alone with no batch late. With pairs, these two
    *     are about the second members.
    * @param pairs for each place of a paired job, the ids of its members
+   * @param protection null unless the job is running
    */
   public record Job(
       JobRecord record,
@@ -44,7 +48,27 @@ public record ClusterView(
       long plannedThrough,
       int twinWorkers,
       boolean twinInStep,
-      List<List<String>> pairs) {}
+      List<List<String>> pairs,
+      @Nullable Protection protection) {
+    public StandstillsAre.Running running() {
+      return new StandstillsAre.Running(record.spec().name(), protection, pairs);
+    }
+
+    public Job with(Protection its) {
+      return new Job(
+          record,
+          waitingFor,
+          committer,
+          workers,
+          groupStart,
+          groupSize,
+          plannedThrough,
+          twinWorkers,
+          twinInStep,
+          pairs,
+          its);
+    }
+  }
 
   /**
    * Something that happened.

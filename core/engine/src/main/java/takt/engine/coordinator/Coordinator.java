@@ -147,7 +147,7 @@ public final class Coordinator {
                     messenger.send(
                         from,
                         new StandstillMessages.StandstillsAre(
-                            m.question(), now.standstills(), now.pairedJobs()))));
+                            m.question(), now.standstills(), now.runningJobs()))));
     messenger.onBroken(
         (address, refused) -> {
           election.linkBroke(address, refused);

@@ -134,14 +134,10 @@ final class LeadingCoordinator {
     inputTroubles = Map.copyOf(sentences);
   }
 
-  List<StandstillMessages.StandstillsAre.Paired> pairedJobs() {
+  List<StandstillMessages.StandstillsAre.Running> runningJobs() {
     return jobs.all().stream()
-        .map(JobSupervisor::clusterView)
-        .filter(job -> !job.pairs().isEmpty())
-        .map(
-            job ->
-                new StandstillMessages.StandstillsAre.Paired(
-                    job.record().spec().name(), job.pairs()))
+        .filter(job -> job.record().state().isActive())
+        .map(job -> job.clusterView().running())
         .toList();
   }
 

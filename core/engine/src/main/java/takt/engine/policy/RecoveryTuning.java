@@ -18,10 +18,10 @@ public final class RecoveryTuning {
   public static final long LONGEST_WAIT_MS = 20_000;
 
   /** Time for a first attempt to be planned and set up, with its twin. */
-  public static final long LEAD_MS = 700;
+  public static final long LEAD_MS = 1200;
 
   /** Added to {@link #LEAD_MS} for each worker, since each is sent its own start. */
-  public static final long LEAD_MS_A_WORKER = 3;
+  public static final long LEAD_MS_A_WORKER = 5;
 
   /** A new leader has this long to take over a running attempt. Then it starts another. */
   public static final long ADOPT_MS = 1000;

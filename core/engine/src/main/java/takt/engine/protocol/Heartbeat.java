@@ -84,6 +84,7 @@ public record Heartbeat(
    * @param committer present on the attempt's committer
    * @param published the {@link SinkMilestone}s of this worker's slowest publisher
    * @param member present in a paired attempt
+   * @param hotRecordsPerMs as in {@link Control.Stopped}
    */
   public record Job(
       long id,
@@ -99,7 +100,8 @@ public record Heartbeat(
       @Nullable Trouble trouble,
       Load load,
       Milestones published,
-      @Added(6) @Nullable Member member) {
+      @Added(6) @Nullable Member member,
+      @Added(6) int hotRecordsPerMs) {
     /** Whether the worker can take part in an attempt at once. */
     public boolean loaded() {
       return session != 0;

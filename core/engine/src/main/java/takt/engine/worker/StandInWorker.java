@@ -153,6 +153,7 @@ public final class StandInWorker {
         null,
         load,
         Heartbeat.Milestones.NONE,
-        null);
+        null,
+        0);
   }
 }

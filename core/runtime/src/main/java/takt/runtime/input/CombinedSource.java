@@ -135,6 +135,13 @@ public final class CombinedSource implements Source {
   }
 
   @Override
+  public OptionalLong expectedRate() {
+    return members.stream()
+        .flatMapToLong(member -> member.source().expectedRate().stream())
+        .reduce(Long::sum);
+  }
+
+  @Override
   public OptionalLong estimatedRecords() {
     List<OptionalLong> each =
         members.stream().map(member -> member.source().estimatedRecords()).toList();

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import takt.base.Roster;
 import takt.engine.coordinator.job.WaitCause;
 import takt.engine.job.JobState;
+import takt.engine.meta.Protection;
 
 /** The metrics, in Prometheus's text format. A name that ends in {@code _total} is a counter. */
 final class Metrics {
@@ -101,6 +102,17 @@ final class Metrics {
             job.status().name(),
             "state",
             lower(state));
+      }
+    }
+    family(
+        "job_protection",
+        "1 for whether a running job has a second copy, lacks it, or is not meant to have one.");
+    for (Overview.Job job : all) {
+      Protection protection = job.status().protection();
+      for (Protection.State state :
+          protection == null ? List.<Protection.State>of() : List.of(Protection.State.values())) {
+        boolean isIt = protection != null && protection.state() == state;
+        sample(isIt ? 1 : 0, "name", job.status().name(), "state", lower(state));
       }
     }
     Each<Overview.Job> each = new Each<>(all, "job", job -> job.status().name());

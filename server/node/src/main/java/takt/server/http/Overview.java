@@ -149,7 +149,7 @@ record Overview(
             job.waitingFor(),
             catalog.silentSource(record, head),
             catalog.archived(record),
-            job.pairs()),
+            job.running()),
         record.spec().code().firstStages(),
         record.mode().paced(),
         record.mode().iterates(),

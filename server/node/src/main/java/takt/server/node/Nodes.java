@@ -80,7 +80,7 @@ public final class Nodes {
       HostAndPort advertised,
       Rehearsing rehearsing) {
     private Rehearsals rehearsals() {
-      return new Rehearsals(access, dir.resolve("rehearsal"));
+      return new Rehearsals(access, pairs(), dir.resolve("rehearsal"));
     }
 
     private RealWorld open() {

@@ -18,6 +18,11 @@ final class EnginePlay implements Play {
   private static final int WORKERS = 6;
 
   private static final int RECORDS_A_BATCH = 150;
+
+  /** Every so many rounds have few large batches, for the code that each record takes. */
+  private static final int HEAVY_EVERY = 3;
+
+  private static final int RECORDS_A_HEAVY_BATCH = 8000;
   private static final long FIRST_INTERVAL_MS = 100;
   private static final long LEAST_INTERVAL_MS = 10;
   private static final long LEAST_BATCHES_A_ROUND = 8;
@@ -46,16 +51,21 @@ final class EnginePlay implements Play {
   public void perform(Rehearsal rehearsal) {
     long intervalMs = FIRST_INTERVAL_MS;
     for (int round = 0; round < rounds; round++) {
-      playRound(rehearsal, round, intervalMs);
+      if (round % HEAVY_EVERY == 1) {
+        playRound(rehearsal, round, FIRST_INTERVAL_MS, RECORDS_A_HEAVY_BATCH);
+      } else {
+        playRound(rehearsal, round, intervalMs, RECORDS_A_BATCH);
+      }
       intervalMs = Math.max(LEAST_INTERVAL_MS, intervalMs / 2);
       long restEndMs = rehearsal.elapsedMs() + LONGEST_REST_MS;
       rehearsal.await(() -> rehearsal.elapsedMs() > restEndMs || !Compilers.areBusy());
     }
   }
 
-  private static void playRound(Rehearsal rehearsal, int round, long intervalMs) {
+  private static void playRound(
+      Rehearsal rehearsal, int round, long intervalMs, int recordsABatch) {
     String name = "round-" + round;
-    rehearsal.submit(submission(name, round, intervalMs));
+    rehearsal.submit(submission(name, round, intervalMs, recordsABatch));
     AtomicLong batches = rehearsal.batches;
     long first = batches.get();
     try (JobReader reader = rehearsal.client().read(name, Reading.from(0).following(true))) {
@@ -86,12 +96,12 @@ final class EnginePlay implements Play {
     }
   }
 
-  private static Submission submission(String name, int round, long intervalMs) {
+  private static Submission submission(String name, int round, long intervalMs, int recordsABatch) {
     String source =
         """
-        synthetic:{"seed": %s, "partitions": %s, "cards": 100000, "merchants": 10000,
-         "phases": [{"seconds": 600, "rate": %s}]}"""
-            .formatted(round, 2 * WORKERS, RECORDS_A_BATCH * 1000 / intervalMs);
+        synthetic:{"seed": %s, "partitions": %s, "cards": 1000000, "merchants": 100000,
+         "phases": [{"seconds": 600, "rate": %s, "hot_merchant_share": 0.3}]}"""
+            .formatted(round, 2 * WORKERS, recordsABatch * 1000L / intervalMs);
     Settings settings =
         new Settings(
                 intervalMs,

@@ -7,20 +7,29 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import takt.api.Context;
 import takt.api.Options;
+import takt.api.Parameter;
 import takt.api.Pipeline;
 import takt.api.State;
 import takt.api.StateSpec;
+import takt.api.Tally;
 import takt.connectors.format.Format;
 import takt.connectors.format.MadeUpRecords;
 import takt.runtime.Program;
 import takt.runtime.Programs;
 
-/** The job of every rehearsal, with two keyed stages and an output. */
+/**
+ * The job of every rehearsal. It has the steps that most jobs have, since a compiler leaves out
+ * each path that it has not seen, and begins anew once a real job takes it.
+ */
 final class PracticeJob {
-  private static final StateSpec<Tally> BY_BUYER =
-      StateSpec.of("buyers", Tally.class).expiringAfter(Duration.ofDays(1));
-  private static final StateSpec<Tally> BY_SELLER =
-      StateSpec.of("sellers", Tally.class).expiringAfter(Duration.ofDays(1));
+  private static final int REJECT_EVERY = 4999;
+  private static final StateSpec<Habits> BY_BUYER =
+      StateSpec.of("buyers", Habits.class).expiringAfter(Duration.ofDays(1));
+  private static final StateSpec<Sum> BY_SELLER =
+      StateSpec.of("sellers", Sum.class).expiringAfter(Duration.ofDays(1));
+  private static final Habits NEW_BUYER = new Habits(0, 0, 0, 0, 0);
+  private static final Tally<Counted, Sum> SUMMING =
+      new Tally<>(new Sum(0, 0), (sale, context) -> new Sum(1, sale.cents()), Sum::plus);
 
   record Sale(
       long id,
@@ -33,9 +42,22 @@ final class PracticeJob {
       byte channel,
       byte label) {}
 
-  record Tally(long sales, long cents) {}
+  record Habits(long sales, long cents, long lastMs, long lastSeller, int lastKind) {}
 
-  record Counted(long id, long seller, long cents, long sales) {}
+  record Sum(long sales, long cents) {
+    Sum plus(Sum other) {
+      return new Sum(sales + other.sales, cents + other.cents);
+    }
+  }
+
+  record Counted(long id, long seller, long cents, long sales, long gapMs, boolean isRepeat) {}
+
+  record Rated(long id, int rating, Size size) {}
+
+  enum Size {
+    SMALL,
+    LARGE
+  }
 
   private PracticeJob() {}
 
@@ -52,26 +74,50 @@ final class PracticeJob {
   }
 
   private static void define(Pipeline pipeline, Options options) {
+    Parameter<Long> large = pipeline.parameter("large", Long.class, 500L);
     pipeline
         .source(Sale.class)
+        .map(Sale.class, PracticeJob::checked)
         .keyBy(Sale::buyer)
         .map(BY_BUYER, Counted.class, PracticeJob::countBuyer)
         .keyBy(Counted::seller)
-        .map(BY_SELLER, Counted.class, PracticeJob::countSeller)
+        .scan(BY_SELLER, SUMMING, Counted.class, PracticeJob::countSeller)
+        .map(Rated.class, (sale, context) -> rate(sale, context.get(large)))
         .outputWithOrigin("counted");
   }
 
-  private static Counted countBuyer(Sale sale, State<Tally> tally, Context context) {
-    return new Counted(sale.id(), sale.seller(), sale.cents(), add(tally, sale.cents()));
+  private static Sale checked(Sale sale) {
+    if (sale.id() % REJECT_EVERY == 1) {
+      throw new IllegalArgumentException("a rare record is rejected");
+    }
+    return sale;
   }
 
-  private static Counted countSeller(Counted sale, State<Tally> tally, Context context) {
-    return new Counted(sale.id(), sale.seller(), sale.cents(), add(tally, sale.cents()));
+  private static Counted countBuyer(Sale sale, State<Habits> state, Context context) {
+    Habits was = state.orElse(NEW_BUYER);
+    state.set(
+        new Habits(
+            was.sales() + 1,
+            was.cents() + sale.cents(),
+            sale.timeMs(),
+            sale.seller(),
+            sale.kind()));
+    return new Counted(
+        sale.id(),
+        sale.seller(),
+        sale.cents(),
+        was.sales(),
+        sale.timeMs() - was.lastMs(),
+        sale.seller() == was.lastSeller());
   }
 
-  private static long add(State<Tally> state, long cents) {
-    Tally before = state.orElse(new Tally(0, 0));
-    state.set(new Tally(before.sales() + 1, before.cents() + cents));
-    return before.sales();
+  private static Counted countSeller(Counted sale, Sum sum) {
+    return new Counted(
+        sale.id(), sale.seller(), sum.cents(), sum.sales(), sale.gapMs(), sale.isRepeat());
+  }
+
+  private static Rated rate(Counted sale, long large) {
+    int rating = Math.floorMod(sale.cents() + sale.sales(), 1000);
+    return new Rated(sale.id(), rating, rating < large ? Size.SMALL : Size.LARGE);
   }
 }

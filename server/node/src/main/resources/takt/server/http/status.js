@@ -207,7 +207,14 @@ function drawJob(job, overview) {
   const ofSource = silent
     ? ` Its watermark waits for source '${silent}', which is silent while others replay history.`
     : '';
-  show('job-trouble', failure || job.waiting_for, ofSource, ofArchive);
+  const { state: cover, why } = job.status.protection ?? {};
+  const ofCover = cover === 'missing' ? ` It is not protected, since ${why}.` : '';
+  show('job-trouble', failure || job.waiting_for, ofSource, ofArchive, ofCover);
+  show(
+    'job-protection',
+    cover === 'protected' ? 'Protected by a second copy.' : '',
+    cover === 'off' ? `It has no second copy, since ${why}.` : '',
+  );
   drawTiles(job, seen.batches, overview);
   show(
     'counters',

@@ -298,13 +298,19 @@ public final class Balancer {
     // a tenth of that counts, since it gains only a little latency.
     double gain =
         starved ? stolen / (pauses.isPromised() ? 1000.0 : 100.0) : BalanceTuning.NARROWING_GAIN;
+    // Without its second copy any fault makes batches late, so that is worth a few late ones now.
+    boolean freesHalf =
+        !starved
+            && 3 * seats.length >= layout.places().length
+            && readyWorkers.obstacle(holders).isEmpty();
     long lastedMs = moment.lastedMs(starvedSinceMs);
     if (starved && lastedMs < BalanceTuning.LASTING_MS) {
       return null;
     }
     loads.emptyLeavers();
     PausePrice.Case why =
-        new PausePrice.Case(gain, lastedMs, layout.places().length, bytesInPause(loads), false);
+        new PausePrice.Case(
+            freesHalf ? 1 : gain, lastedMs, layout.places().length, bytesInPause(loads), freesHalf);
     handover = ask(reason, loads, why, moment);
     return handover;
   }

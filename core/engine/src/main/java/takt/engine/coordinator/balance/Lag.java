@@ -122,6 +122,10 @@ public final class Lag {
     };
   }
 
+  long lagMs() {
+    return lagMs;
+  }
+
   /** The age of its backlog, which lasts until it is on time; 0 if it has none. */
   long behindForMs() {
     return behindForMs;

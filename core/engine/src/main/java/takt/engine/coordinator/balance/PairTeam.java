@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
+import takt.engine.meta.Protection;
 import takt.engine.policy.PairTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.Members;
@@ -118,14 +120,19 @@ public final class PairTeam {
     BitSet all = halves.both(candidates, members);
     Partners partners = new Partners(term.roster());
     int pairs = partners.mostPairs(all);
-    // To the halves, a job that has its protection already is one whose holders are in one half.
-    boolean isWanted = halves.isWanted(candidates, now == null ? holders : new BitSet());
-    int places = isWanted && pairs > 0 ? Pairing.placesWithin(pairs) : 0;
+    int places =
+        obstacle(candidates, holders).isEmpty() && pairs > 0 ? Pairing.placesWithin(pairs) : 0;
     if (now != null && awaitsWorkers(now, pairs)) {
       int held = Pairing.placesFrom(Math.max(1, holders.cardinality()));
       places = held <= all.cardinality() ? Math.max(places, held) : places;
     }
     return places == 0 ? null : new Choice(firsts(places, all, holders, partners), all);
+  }
+
+  /** Why the job should have no second copy, as pairs or as twins. */
+  public Optional<Protection> obstacle(BitSet candidates, BitSet holders) {
+    // To the halves, a job that has its protection already is one whose holders are in one half.
+    return halves.obstacle(candidates, running == null ? holders : new BitSet());
   }
 
   private boolean awaitsWorkers(Running now, int pairs) {

@@ -19,7 +19,8 @@ final class PausePrice {
    * @param gain the share of the job's capacity that it would win
    * @param lastedMs for how long it would have
    * @param sizeBytes the most state that one lane would give or take
-   * @param saturated whether it relieves a lane too busy to catch up in time after a fault
+   * @param saturated whether it relieves a lane too busy to catch up in time after a fault, or
+   *     makes room for a second copy
    */
   record Case(double gain, long lastedMs, int workers, long sizeBytes, boolean saturated) {
     long guessMs() {

@@ -8,7 +8,7 @@ public enum Remedy {
   LOAD_TWIN,
   /** Keep half of the workers for a second twin. */
   RESERVE_HALF,
-  /** Do without twins for long. */
+  /** Do without a second copy until there is room for it. */
   GIVE_TWINS_UP,
   /** Take the key groups of a worker that is starved or not needed. */
   RELEASE_WORKER,

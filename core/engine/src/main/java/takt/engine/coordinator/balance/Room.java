@@ -52,6 +52,21 @@ final class Room {
     return new Need.Sample(holders.cardinality(), busy / lanes, available / lanes, heap);
   }
 
+  /** The share of its time that a job's busiest lane works, at least. */
+  double busiest(long job, BitSet holders) {
+    double busiest = 0;
+    for (int seat : holders.stream().toArray()) {
+      Heartbeat heartbeat = heartbeats.of(roster.member(seat));
+      Heartbeat.Job own = heartbeat == null ? null : heartbeat.job(job);
+      if (own != null) {
+        double ofGroup = Arrays.stream(own.load().microsPerSecond()).max().orElse(0) / 1e6;
+        busiest =
+            Math.max(busiest, Math.max(ofGroup, busyLanes(own) / roster.member(seat).lanes()));
+      }
+    }
+    return busiest;
+  }
+
   /** The last batch that a committer has reported of the job, or -1. */
   long committed(long job) {
     long committed = -1;

@@ -4,13 +4,16 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
+import takt.engine.meta.Protection;
 import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.SpreadTuning;
 import takt.engine.policy.TwinTuning;
 import takt.engine.protocol.Heartbeat;
 
@@ -22,46 +25,92 @@ public final class TwinHalves {
   private final Lag lag;
   private long rosterVersion = -1;
   private BitSet odd = new BitSet();
-  private boolean roomy;
-  private long retryAtMs = Long.MIN_VALUE;
-
-  /** This holds even for twins that the user has asked for, or the overload would come back. */
-  private long overloadedUntilMs = Long.MIN_VALUE;
+  private final RoomForTwo room;
 
   public TwinHalves(LeaderTerm term, Supplier<JobRecord> job, Spread spread, Lag lag) {
     this.term = term;
     this.job = job;
     this.spread = spread;
     this.lag = lag;
+    room = new RoomForTwo(term.scope().millis(), lag);
   }
 
   /**
-   * Whether the job should run as twins.
+   * Whether the job should have a second copy.
    *
    * @param holders the seats that have one attempt's key groups
    */
   public boolean isWanted(BitSet candidates, BitSet holders) {
+    return obstacle(candidates, holders).isEmpty();
+  }
+
+  /** Why it should have none, if so. */
+  public Optional<Protection> obstacle(BitSet candidates, BitSet holders) {
+    return ruledOut()
+        .or(() -> lackOfWorkers(candidates))
+        .or(() -> lackOfRoom(holders).map(Protection::missing));
+  }
+
+  private Optional<Protection> ruledOut() {
     JobRecord record = job.get();
-    Settings.Twin request = record.spec().settings().twin();
-    if (request == Settings.Twin.OFF
-        || !record.traits().allowsTwins()
-        || !lag.allows(Remedy.RESERVE_HALF)
-        || term.scope().millis() < overloadedUntilMs
-        || spread.isReplayingLong()) {
-      return false;
+    Settings settings = record.spec().settings();
+    String why = null;
+    if (!record.mode().onSchedule()) {
+      why = "it does not run by the clock";
+    } else if (settings.twin() == Settings.Twin.OFF) {
+      why = record.spec().isShadow() ? "it is a shadow" : "it was submitted with --twin off";
+    } else if (!record.traits().allowsTwins()) {
+      why = "its source may cut the same batch differently each time";
+    } else if (!isAskedFor() && settings.spread() != Settings.AUTOMATIC) {
+      why = "it was submitted with --spread, and without --twin on";
+    } else if (!isAskedFor() && !spread.hasFewJobs()) {
+      why =
+          "the cluster runs over %d jobs, and it lacks --twin on".formatted(SpreadTuning.FEW_JOBS);
     }
-    int one = half(candidates, false).cardinality();
-    int other = candidates.cardinality() - one;
-    if (Math.min(one, other) == 0
-        || Math.max(one, other) > TwinTuning.MOST_UNEVEN * Math.min(one, other)) {
-      return false;
+    return Optional.ofNullable(why).map(Protection::off);
+  }
+
+  /** Protection is only missing if the workers that are away would allow it. */
+  private Optional<Protection> lackOfWorkers(BitSet candidates) {
+    Optional<String> why = faultOf(candidates);
+    if (why.isEmpty()) {
+      return Optional.empty();
     }
-    return request == Settings.Twin.ON
-        || (record.spec().settings().spread() == Settings.AUTOMATIC
-            && spread.hasFewJobs()
-            && term.scope().millis() >= retryAtMs
-            && (roomy || isInOneHalf(holders))
-            && spread.room().machinesOf(candidates) >= TwinTuning.AUTOMATIC_MACHINES);
+    BitSet all = new BitSet();
+    Arrays.stream(term.roster().seats(standing -> standing != Roster.Standing.GONE))
+        .forEach(all::set);
+    Optional<String> ofAll = faultOf(all);
+    return ofAll.isPresent() && !isAskedFor()
+        ? ofAll.map(Protection::off)
+        : why.map(Protection::missing);
+  }
+
+  private Optional<String> faultOf(BitSet workers) {
+    if (!isAskedFor() && spread.room().machinesOf(workers) < TwinTuning.AUTOMATIC_MACHINES) {
+      return Optional.of(
+          "fewer than "
+              + TwinTuning.AUTOMATIC_MACHINES
+              + " machines can run it, and it lacks --twin on");
+    }
+    int one = half(workers, false).cardinality();
+    int other = workers.cardinality() - one;
+    return Math.min(one, other) == 0
+            || Math.max(one, other) > TwinTuning.MOST_UNEVEN * Math.min(one, other)
+        ? Optional.of("its workers' hosts divide into halves of " + one + " and " + other)
+        : Optional.empty();
+  }
+
+  private Optional<String> lackOfRoom(BitSet holders) {
+    if (room.isBehind() || spread.isReplayingLong()) {
+      return Optional.of("it needs all workers to catch up");
+    }
+    return room.isGivenUp() || !(room.fits() || isInOneHalf(holders))
+        ? Optional.of("half of the workers are too few for its load or its state")
+        : Optional.empty();
+  }
+
+  private boolean isAskedFor() {
+    return job.get().spec().settings().twin() == Settings.Twin.ON;
   }
 
   /** The candidates that should compute the twin which these holders belong to. */
@@ -90,24 +139,17 @@ public final class TwinHalves {
     return half(these, isOdd(those)).isEmpty();
   }
 
-  /**
-   * Takes a sample of the job's first attempt. Twins are given up once the job needs twice the
-   * workers of one, and tried again once half of all would do.
-   */
+  /** Takes a sample of the job's first attempt. */
   void review(BitSet holders, Need.Sample sample) {
-    roomy =
-        !isInOneHalf(holders)
-            && Need.fitsInHalf(sample.cpuFactor())
-            && Need.fitsInHalf(sample.memoryFactor())
-            && lag.allows(Remedy.START_TWIN);
     long heardMs = Heartbeat.intervalMs(term.roster().members().size());
-    boolean isUsual = lag.steadyMs() >= BalanceTuning.MEASURED_MS + heardMs;
-    if (lag.allows(Remedy.GIVE_TWINS_UP)) {
-      overloadedUntilMs = term.scope().millis() + TwinTuning.RETRY_MS;
-    }
-    if ((isUsual && Need.isShort(sample.cpuFactor())) || Need.isShort(sample.memoryFactor())) {
-      retryAtMs = term.scope().millis() + TwinTuning.RETRY_MS;
-    }
+    room.review(
+        term.scope().millis(),
+        new RoomForTwo.Look(
+            sample,
+            spread.room().busiest(job.get().id(), holders),
+            isInOneHalf(holders),
+            lag.steadyMs() >= BalanceTuning.MEASURED_MS + heardMs,
+            isAskedFor()));
   }
 
   private BitSet choose(BitSet candidates, boolean isOdd, BitSet holders) {

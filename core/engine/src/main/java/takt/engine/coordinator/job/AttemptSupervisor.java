@@ -87,6 +87,9 @@ public final class AttemptSupervisor {
   private long resendAtMs;
   private boolean second;
 
+  /** Whether it began before the job's clock, and so had nothing to load. */
+  private boolean isAheadOfClock;
+
   /** Whether the job's code has thrown, so that this attempt only waits to be replaced. */
   private boolean isHeld;
 
@@ -129,6 +132,7 @@ public final class AttemptSupervisor {
   /** Starts a new attempt. */
   void recover(FencedJob fenced, RestartRequest request) {
     long after = fenced.resume().batch();
+    isAheadOfClock = fenced.isBeforeClock(term.context().clock().millis());
     checkpointed = fenced.head().checkpoint().batch();
     fallback = fenced.fallback();
     balancer.begins(request, after);
@@ -252,7 +256,7 @@ public final class AttemptSupervisor {
       JobRecord now, String waitingFor, int twinWorkers, boolean twinInStep) {
     if (!(phase instanceof UnderWay underWay)) {
       return new ClusterView.Job(
-          now, waitingFor, "", sessions.size(), 0, 0, -1, 0, false, List.of());
+          now, waitingFor, "", sessions.size(), 0, 0, -1, 0, false, List.of(), null);
     }
     return underWay
         .started()
@@ -299,6 +303,13 @@ public final class AttemptSupervisor {
     return isLive() && lagMs() < LagTuning.BEHIND_MS;
   }
 
+  /** Whether it has its layout, and the job's first batch has not closed yet. */
+  boolean awaitsClock() {
+    return isAheadOfClock
+        && phase instanceof UnderWay
+        && term.context().clock().millis() < job.closesAtMs(0);
+  }
+
   /** Whether it commits batches of its own. */
   boolean isLive() {
     return phase.hasOwnBatches() && !isHeld;
@@ -312,7 +323,7 @@ public final class AttemptSupervisor {
 
   /** Whether it is a second twin that still loads its state, and so delays nobody. */
   boolean isLoadingTwin() {
-    return second && !phase.hasOwnBatches();
+    return second && !phase.hasOwnBatches() && !isAheadOfClock;
   }
 
   long committed() {

@@ -1,5 +1,6 @@
 package takt.engine.coordinator.job;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.recovery.CheckpointFallback;
 import takt.engine.coordinator.recovery.FencedJob;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobState;
+import takt.engine.meta.Protection;
 import takt.engine.meta.Scope;
 import takt.engine.protocol.Control;
 
@@ -101,10 +104,36 @@ final class JobAttempts {
   ClusterView.Job clusterView(String waitingFor) {
     JobRecord job = owner.record();
     AttemptSupervisor second = twins.second();
-    return first != null
-        ? first.clusterView(
-            job, waitingFor, second == null ? 0 : second.seats().cardinality(), twins.isInStep())
-        : new ClusterView.Job(job, waitingFor, "", 0, 0, 0, -1, 0, false, List.of());
+    ClusterView.Job view =
+        first != null
+            ? first.clusterView(
+                job,
+                waitingFor,
+                second == null ? 0 : second.seats().cardinality(),
+                twins.isInStep())
+            : new ClusterView.Job(job, waitingFor, "", 0, 0, 0, -1, 0, false, List.of(), null);
+    return job.state() == JobState.RUNNING ? view.with(protection(view)) : view;
+  }
+
+  private Protection protection(ClusterView.Job view) {
+    AttemptSupervisor lead = first;
+    AttemptSupervisor second = twins.second();
+    // Twins that are late together still hide each other's failures.
+    if (view.twinInStep()
+        || (lead != null && second != null && lead.isLive() && second.isLevelWith(lead))) {
+      return Protection.WHOLE;
+    }
+    String why =
+        lead == null || !lead.isLive()
+            ? "it commits no batch at present"
+            : view.twinWorkers() > 0
+                ? "its second copy is not whole and in step yet"
+                : lead.lagMs() > 0
+                    ? "it is behind, and a second copy would add to that"
+                    : "its second copy is being set up";
+    return readyWorkers
+        .obstacle(lead == null ? new BitSet() : lead.lastHolders())
+        .orElse(Protection.missing(why));
   }
 
   /** Takes over those that the record names, from an earlier leader. */
@@ -222,7 +251,9 @@ final class JobAttempts {
     JobRecord before = entry.record();
     JobRecord named = before.withAttempts(lead.fence(), second == null ? null : second.fence());
     boolean starts =
-        named.equals(before) && lead.hasPassed(overThrough) && !twins.team(before, lead).isEmpty();
+        named.equals(before)
+            && (lead.hasPassed(overThrough) || lead.awaitsClock())
+            && !twins.team(before, lead).isEmpty();
     if (named.equals(before) && !starts) {
       return false;
     }

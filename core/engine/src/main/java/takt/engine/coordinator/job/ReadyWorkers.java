@@ -29,6 +29,7 @@ import takt.engine.coordinator.balance.StarvedWorkers;
 import takt.engine.coordinator.balance.TwinHalves;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
+import takt.engine.meta.Protection;
 import takt.engine.meta.Scope;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.policy.WarmUpTuning;
@@ -127,6 +128,11 @@ public record ReadyWorkers(
                 ? halves.own(candidates, holders)
                 : spread.choose(candidates, holders));
     return unlessNeeded(out, holders);
+  }
+
+  /** Why a job on these holders should have no second copy, if so. */
+  public Optional<Protection> obstacle(BitSet holders) {
+    return pairs.obstacle(candidates(unfit(holders)), holders);
   }
 
   boolean wantsTwins(BitSet holders) {

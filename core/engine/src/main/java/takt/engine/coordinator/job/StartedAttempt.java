@@ -66,6 +66,7 @@ record StartedAttempt(
         planner.plan().throughBatch(),
         paired ? crew.seats().cardinality() - layout().places().length : twinWorkers,
         paired ? crew.isWhole() && inStep : twinInStep,
-        crew.pairs(term.roster()));
+        crew.pairs(term.roster()),
+        null);
   }
 }

@@ -207,7 +207,7 @@ final class Twins {
         || (record.spec().code().isTolerant() && owner.onlyPublishes())
         || scope.millis() < startAtMs
         || !readyWorkers.lag().allows(Remedy.START_TWIN)
-        || !first.isInStep()
+        || !(first.isInStep() || first.awaitsClock())
         || first.lacksCheckpoint()
         || (halted != null && halted.awaitsAnswers())) {
       return Map.of();

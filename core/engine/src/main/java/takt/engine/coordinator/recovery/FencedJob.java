@@ -25,4 +25,9 @@ public record FencedJob(
     Checkpoint base,
     CheckpointFallback fallback,
     List<Trail.Place> suspects,
-    long singlyBefore) {}
+    long singlyBefore) {
+  /** Whether the job is new, and its first batch has not opened by this time. */
+  public boolean isBeforeClock(long nowMs) {
+    return head.committed() < 0 && job.hasSchedule() && nowMs < job.originMs();
+  }
+}

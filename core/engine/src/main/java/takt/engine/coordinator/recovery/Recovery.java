@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import takt.base.Fence;
 import takt.base.Roster;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
@@ -29,6 +30,7 @@ import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Members;
 import takt.engine.protocol.Pairing;
 
@@ -92,7 +94,12 @@ public final class Recovery {
     LogReader log = LogReader.ofLineage(scope, term.context().blocks(), job.id());
     rebuildLineage = new RebuildLineage(log, fenced, sessions.size());
     arrived = Countdown.of(2, this::place);
-    sendStops();
+    if (isFirst()) {
+      scope.execute(
+          () -> sessions.keySet().stream().map(this::emptyHanded).toList().forEach(this::stopped));
+    } else {
+      sendStops();
+    }
     scope.every(
         resendMs(sessions.size()),
         () -> {
@@ -177,6 +184,29 @@ public final class Recovery {
 
   private List<Integer> unanswered() {
     return sessions.keySet().stream().filter(this::isAwaited).toList();
+  }
+
+  /** Whether no worker can hold anything, so that none need be asked and waited for. */
+  private boolean isFirst() {
+    return earlier == null
+        && term.roster().hasLevel(6)
+        && fenced.isBeforeClock(term.context().clock().millis());
+  }
+
+  private Control.Stopped emptyHanded(int seat) {
+    Heartbeat.Job state = readyWorkers.stateOn(seat);
+    return new Control.Stopped(
+        job.id(),
+        job.fence(),
+        seat,
+        requireNonNull(sessions.get(seat)),
+        Fence.NONE,
+        new int[0],
+        new int[0],
+        List.of(),
+        List.of(),
+        null,
+        state == null ? 0 : state.hotRecordsPerMs());
   }
 
   private void sendStops() {

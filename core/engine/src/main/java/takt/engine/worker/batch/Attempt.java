@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,10 @@ public final class Attempt implements Committer.Host {
     context.tree.onNews(CommitNews.class, this::heard);
     followers = new FollowerPlace(context, onFailure, this::suspect);
     followers.update(context.job.twin() == null, start.inheritedThrough());
+    if (context.job.hasSchedule() && node.clock().millis() < context.job.originMs()) {
+      // A handshake takes a core for some milliseconds, and the first batch would need dozens.
+      new TreeSet<>(seatOfPeer.keySet()).forEach(scope.world().network()::connect);
+    }
     if (!start.ended()) {
       prepare();
     }

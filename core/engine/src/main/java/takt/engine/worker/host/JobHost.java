@@ -148,7 +148,8 @@ public final class JobHost {
         trouble,
         localState == null ? Heartbeat.Load.NONE : localState.load(),
         node.followers().milestones(spec.id()),
-        memberState());
+        memberState(),
+        node.config().hotRecordsPerMs());
   }
 
   public void preload(Preload order) {
@@ -239,6 +240,10 @@ public final class JobHost {
   }
 
   public void stop(Control.Stop stop) {
+    stop(stop, this::answerStop);
+  }
+
+  private void stop(Control.Stop stop, Runnable done) {
     LocalJobState held = localState;
     if (held == null || stop.fence().isBelow(fence)) {
       return;
@@ -268,7 +273,7 @@ public final class JobHost {
               if (fence.equals(stop.fence())) {
                 stopped =
                     held.describe(spec.id(), fence, node.coordinators().seat(), session, layoutOf);
-                answerStop();
+                done.run();
               }
             }));
   }
@@ -276,6 +281,16 @@ public final class JobHost {
   public void start(AttemptStart start) {
     if (start.joins()) {
       invited(start, requireNonNull(start.members()));
+      return;
+    }
+    if (start.committed().batch() < 0
+        && fence.isBelow(start.fence())
+        && start.session() == session) {
+      // A new job's start comes with no stop before it.
+      int skipsHash = Control.Stop.hashOf(start.job());
+      stop(
+          new Control.Stop(spec.id(), start.fence(), -1, -1, Fence.NONE, false, skipsHash, 0),
+          () -> start(start));
       return;
     }
     boolean expected =

@@ -64,6 +64,7 @@ final class WarmUp {
   private final int cores;
   private final long manyRecordsABatch;
   private final long originMs;
+  private final boolean isNew;
   private List<Parameter> parameters = List.of();
   private boolean needed;
   private boolean awaitsRehearsal;
@@ -94,7 +95,8 @@ final class WarmUp {
     this.code = code;
     this.lanes = lanes;
     allocator = scope.world().allocator();
-    originMs = isNew(load) ? node.clock().millis() : load.originMs();
+    isNew = isNew(load);
+    originMs = isNew ? node.clock().millis() : load.originMs();
     context = new ReaderContext(originMs, node.clock()::millis, () -> {});
     int allLanes = members().mapToInt(Roster.Member::lanes).sum();
     routedLanes =
@@ -102,7 +104,7 @@ final class WarmUp {
     cores = Math.max(node.config().lanes(), node.config().machine().cores().cardinality());
     manyRecordsABatch =
         WarmUpTuning.COLD_RATE * (1 + cores) / 2 * spec.settings().intervalMs() / 1000;
-    if (isNew(load) || isDispensable()) {
+    if (isNew || isDispensable()) {
       ownRehearsal = code.rehearse().orElse(null);
     }
     if (ownRehearsal != null) {
@@ -183,7 +185,7 @@ final class WarmUp {
   }
 
   private void sampleAhead() {
-    if (!code.source().bounded()) {
+    if (!code.source().bounded() && code.source().expectedRate().isEmpty()) {
       scope.close();
       done.run();
       return;
@@ -253,11 +255,9 @@ final class WarmUp {
   }
 
   private void begin(WarmUpSamples samples, boolean afterRehearsal, long limitMs) {
-    if (samples.batches().isEmpty()) {
-      finish();
-      return;
-    }
-    if (!needed && samples.recordsABatch() >= manyRecordsABatch) {
+    long expected =
+        isNew ? code.source().expectedRate().orElse(0) * spec.settings().intervalMs() / 1000 : 0;
+    if (!needed && Math.max(expected, samples.recordsABatch()) >= Math.max(1, manyRecordsABatch)) {
       needed = true;
       if (afterRehearsal) {
         scope.world().wantRehearsal();
@@ -265,7 +265,9 @@ final class WarmUp {
       node.coordinators().report();
     }
     awaitsRehearsal = needed && afterRehearsal;
-    if (awaitsRehearsal && cores == 1 && scope.world().isRehearsing()) {
+    if (samples.batches().isEmpty()) {
+      finish();
+    } else if (awaitsRehearsal && cores == 1 && scope.world().isRehearsing()) {
       scope.after(Intervals.QUICK_LOOK_MS, () -> begin(samples, true, limitMs));
     } else {
       scope.after(limitMs, this::finish);

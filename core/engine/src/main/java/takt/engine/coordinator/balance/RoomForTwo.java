@@ -1,0 +1,104 @@
+package takt.engine.coordinator.balance;
+
+import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.SpreadTuning;
+import takt.engine.policy.TwinTuning;
+
+/**
+ * Judges by measurements whether a job can spare half of its workers for a second copy. It gives
+ * them up only where they would help: not for code that is still cold, and not for one busy lane.
+ * See journal/decisions/protection.md.
+ */
+final class RoomForTwo {
+  /**
+   * One look at the job.
+   *
+   * @param busiest the share of its time that the busiest lane works
+   * @param isOnHalf whether the sample's workers are those of one copy
+   * @param isUsual whether the load is that of the input, with no backlog
+   * @param isAskedFor whether the user wants the copy at any cost but an overload
+   */
+  record Look(
+      Need.Sample sample, double busiest, boolean isOnHalf, boolean isUsual, boolean isAskedFor) {
+    /** Whether one copy's workers would have their slack. */
+    boolean fits() {
+      double factor = Math.max(sample.cpuFactor(), sample.memoryFactor()) * (isOnHalf ? 1 : 2);
+      return factor <= (isAskedFor ? TwinTuning.ASKED_LOAD : 1);
+    }
+  }
+
+  private final Lag lag;
+  private long lookedAtMs;
+
+  /** What an average lane has worked since this leader took the job on. */
+  private double workedMs;
+
+  private boolean isCold = true;
+  private boolean hasOneBusyLane;
+  private boolean isGivenUp;
+  private long fitsSinceMs = Long.MAX_VALUE;
+  private long returnedAtMs = Long.MIN_VALUE / 2;
+  private long retryAtMs = Long.MIN_VALUE;
+  private long retryMs;
+
+  RoomForTwo(long nowMs, Lag lag) {
+    this.lag = lag;
+    lookedAtMs = nowMs;
+  }
+
+  void review(long nowMs, Look look) {
+    Need.Sample sample = look.sample();
+    workedMs += sample.busy() * Math.min(nowMs - lookedAtMs, BalanceTuning.MEASURED_MS);
+    lookedAtMs = nowMs;
+    boolean lacksCpu = Need.isShort(sample.cpuFactor());
+    boolean lacksMemory = Need.isShort(sample.memoryFactor());
+    // Compilers take all the time that is left, so only the lanes' own share counts while they run.
+    isCold =
+        workedMs < TwinTuning.COLD_WORK_MS
+            && sample.busy() < SpreadTuning.STEP * SpreadTuning.BUSY_AIM;
+    hasOneBusyLane = !lacksCpu && look.busiest() >= TwinTuning.ONE_BUSY_LANE;
+    boolean hasNoSlack = lacksMemory || (lacksCpu && look.isUsual() && !isCold);
+    if ((lag.allows(Remedy.GIVE_TWINS_UP) && !isExcused()) || (hasNoSlack && !look.isAskedFor())) {
+      giveUp(nowMs, lacksCpu || lacksMemory);
+    }
+    boolean fits = look.fits() && lag.allows(Remedy.START_TWIN);
+    fitsSinceMs = fits ? Math.min(fitsSinceMs, nowMs) : Long.MAX_VALUE;
+    if (isGivenUp && fits && nowMs >= Math.max(retryAtMs, fitsSinceMs + TwinTuning.ROOM_MS)) {
+      isGivenUp = false;
+      returnedAtMs = nowMs;
+    }
+  }
+
+  /** Whether the job is so far behind that it needs the workers of both copies. */
+  boolean isBehind() {
+    return !lag.allows(Remedy.RESERVE_HALF) && !isExcused();
+  }
+
+  /** Whether it has needed them, and half of all would not do yet. */
+  boolean isGivenUp() {
+    return isGivenUp;
+  }
+
+  /** Whether half of the workers would do, by the last look. */
+  boolean fits() {
+    return fitsSinceMs != Long.MAX_VALUE;
+  }
+
+  private boolean isExcused() {
+    return hasOneBusyLane || (isCold && lag.lagMs() < TwinTuning.COLD_LAG_MS);
+  }
+
+  /**
+   * @param isMeasured whether samples show what it lacks. If not, as with slow disks, they do not
+   *     show its end either, so each try that fails soon puts the next one off.
+   */
+  private void giveUp(long nowMs, boolean isMeasured) {
+    if (!isGivenUp) {
+      boolean hasFailed = !isMeasured && nowMs - returnedAtMs < TwinTuning.FIRST_RETRY_MS;
+      retryMs = hasFailed ? Math.max(TwinTuning.FIRST_RETRY_MS, 2 * retryMs) : 0;
+      retryMs = Math.min(retryMs, TwinTuning.LONGEST_RETRY_MS);
+    }
+    isGivenUp = true;
+    retryAtMs = nowMs + retryMs;
+  }
+}
