@@ -11,6 +11,7 @@ import static takt.broker.Bytecode.redirect;
 import static takt.broker.Bytecode.step;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -22,6 +23,7 @@ import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
@@ -72,6 +74,48 @@ final class FlowPatches {
         .instructions
         .insert(code(FIRST, call(Gate.class, "fetching")));
     redirect(partition, "/UnifiedLog", "appendAsLeader", LeaderAppends.class);
+
+    var end = new VarInsnNode(Opcodes.ALOAD, 2);
+    method(partition, "updateFollowerFetchState")
+        .instructions
+        .insert(code(SELF, FIRST, end, call(SittingOut.class, "fetched")));
+    var follower = new VarInsnNode(Opcodes.ILOAD, 1);
+    beforeReturns(
+        method(partition, "isFollowerOutOfSync"),
+        SELF,
+        follower,
+        call(SittingOut.class, "isOutOfSync"));
+    beforeReturns(
+        method(partition, "isReplicaIsrEligible"),
+        SELF,
+        follower,
+        call(SittingOut.class, "isEligible"));
+  }
+
+  static void ofElections(ClassNode control) {
+    MethodNode elect = method(control, "electLeader");
+    String settings = "org/apache/kafka/controller/ConfigurationControlManager";
+    String brokers = "Lorg/apache/kafka/controller/ClusterControlManager;";
+    AbstractInsnNode[] facts = {
+      local(elect, "partition"),
+      SELF,
+      new FieldInsnNode(
+          Opcodes.GETFIELD, control.name, "configurationControl", "L" + settings + ";"),
+      new MethodInsnNode(Opcodes.INVOKEVIRTUAL, settings, "clusterConfig", "()Ljava/util/Map;"),
+      SELF,
+      new FieldInsnNode(Opcodes.GETFIELD, control.name, "clusterControl", brokers)
+    };
+    Map.of(
+            "keepsLeader",
+            isCall("hasPreferredLeader"),
+            "candidates",
+            isCall("LeaderAcceptor", "<init>"))
+        .forEach(
+            (hook, finding) -> {
+              InsnList steps = code(facts);
+              steps.add(call(SittingOut.class, hook));
+              elect.instructions.insert(step(elect, finding), steps);
+            });
   }
 
   static void ofRequests(ClassNode requests) {

@@ -14,6 +14,7 @@ final class LogState {
   private static final VarHandle SLOT = slot();
 
   final LogGate gate;
+  final FollowerRace race = new FollowerRace();
 
   private LogState(UnifiedLog log) {
     gate = new LogGate(log);

@@ -157,7 +157,10 @@ final class Patches {
           "org.apache.kafka.controller.",
           "ReplicationControlManager",
           "ControllerResult",
-          Patches::keepReplicas);
+          control -> {
+            keepReplicas(control);
+            FlowPatches.ofElections(control);
+          });
       define("kafka.server.", "ConfigAdminManager", "Server", Patches::keepInput);
       FlowPatches.apply();
       applied = true;

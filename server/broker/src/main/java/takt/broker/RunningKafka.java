@@ -36,6 +36,7 @@ final class RunningKafka implements AutoCloseable {
   private final SegmentScrubber scrubber;
   private final Leaders leaders;
   private final Growth growth;
+  private final SlowCopies slowCopies;
   private final QuorumContact contact = new QuorumContact(System::nanoTime);
   private final ConnectionGate doors;
   private final AgreedClock clock;
@@ -104,6 +105,8 @@ final class RunningKafka implements AutoCloseable {
             () ->
                 Optional.of(metadata.currentImage())
                     .filter(any -> quorum.leaderAndEpoch().isLeader(options.index())));
+    slowCopies = new SlowCopies(options.index(), settings.getProperty("log.dirs"), broker);
+    slowCopies.start();
     growth.start();
     scrubber.start();
     leaders.start();
@@ -119,6 +122,7 @@ final class RunningKafka implements AutoCloseable {
     scrubber.close();
     leaders.close();
     growth.close();
+    slowCopies.close();
     clock.close();
     broker.shutdown(HANDOVER);
     kafka.shutdown();

@@ -146,6 +146,10 @@ final class BrokerProcesses implements AutoCloseable {
     }
   }
 
+  long pid(int index) {
+    return processes[index].pid();
+  }
+
   @Override
   public void close() {
     for (int index = 0; index < processes.length; index++) {

@@ -184,7 +184,7 @@ public final class TopicIngest implements Closeable {
     return LostKeys.refusal(pinned, System.currentTimeMillis());
   }
 
-  /** A sentence for the job's status while its brokers add replicas. Input is taken meanwhile. */
+  /** A sentence for the job's status while its brokers add replicas, or one sits out. */
   public Optional<String> replicaNotice() {
     return risks.notice();
   }

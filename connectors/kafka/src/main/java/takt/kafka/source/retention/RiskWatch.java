@@ -18,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.kafka.KafkaFailure;
 import takt.kafka.ReplicaNotice;
+import takt.kafka.SitOutNotice;
 import takt.kafka.TopicRisks;
 import takt.kafka.ingest.RequestAppender;
 import takt.kafka.source.InputTopic;
@@ -60,6 +61,7 @@ public final class RiskWatch implements AutoCloseable {
   private volatile Optional<String> refusal = Optional.empty();
   private volatile Optional<String> notice = Optional.empty();
   private volatile @Nullable Boolean canGrow;
+  private volatile @Nullable Boolean isOurs;
 
   public RiskWatch(InputTopic topic, long rereadMs) {
     this.topic = topic;
@@ -86,7 +88,7 @@ public final class RiskWatch implements AutoCloseable {
     return refusal;
   }
 
-  /** See {@link ReplicaNotice}. */
+  /** See {@link SitOutNotice} and {@link ReplicaNotice}. */
   public Optional<String> notice() {
     return notice;
   }
@@ -107,8 +109,13 @@ public final class RiskWatch implements AutoCloseable {
     if (canGrow == null) {
       canGrow = ReplicaNotice.canApply(topic.topics());
     }
-    if (canGrow) {
-      notice = ReplicaNotice.of(topic.topics(), topic.describe());
+    if (isOurs == null) {
+      isOurs = topic.topics().copiesIfOurs().isPresent();
+    }
+    if (isOurs) {
+      var input = topic.describe();
+      Optional<String> slow = SitOutNotice.of(topic.topics(), input);
+      notice = slow.isEmpty() && canGrow ? ReplicaNotice.of(topic.topics(), input) : slow;
     }
   }
 
