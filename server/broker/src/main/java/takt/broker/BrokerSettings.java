@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 final class BrokerSettings {
   static final String CONTROLLER_LISTENER = "CONTROLLER";
   static final int SEGMENT_BYTES = 128 << 20;
+  static final int IO_THREADS = 32;
   private static final int SESSION_MS = 2_000;
 
   private final Properties settings = new Properties();
@@ -121,10 +122,9 @@ final class BrokerSettings {
     set("offsets.topic.num.partitions", 3);
     set("transaction.state.log.num.partitions", 3);
     set("group.initial.rebalance.delay.ms", 0);
-    // Each append holds a thread while it waits for its log's earlier fsyncs. All workers append
-    // their cuts at once, which would take all of the usual 8. See
-    // journal/decisions/kafka-rounds.md.
-    set("num.io.threads", 32);
+    // A read of old records holds a thread while it waits for the disk, and so does an append that
+    // does not wait for all copies.
+    set("num.io.threads", IO_THREADS);
     // A fetcher fsyncs its partitions one after the other, and starts only once it has one.
     set("num.replica.fetchers", 12);
     set("replica.fetch.max.bytes", 4 << 20);

@@ -53,6 +53,12 @@ final class FlowPatches {
     append.instructions.insertBefore(store, code(SELF));
     append.instructions.set(store, call(LeaderAppends.class, "append"));
     redirect(log, "/LocalLog", "unflushedMessages", LeaderAppends.class);
+    for (String name : List.of("close", "delete")) {
+      method(log, name).instructions.insert(code(SELF, call(LogSync.class, "finish")));
+    }
+    method(log, "roll(Ljava/util/Optional;)")
+        .instructions
+        .insert(code(SELF, call(LogSync.class, "rolling")));
 
     for (String end : List.of("fetchHighWatermarkMetadata", "fetchLastStableOffsetMetadata")) {
       after(method(log, "read"), end, SELF, call(Gate.class, "limit"));
@@ -73,7 +79,17 @@ final class FlowPatches {
     method(partition, "fetchRecords")
         .instructions
         .insert(code(FIRST, call(Gate.class, "fetching")));
-    redirect(partition, "/UnifiedLog", "appendAsLeader", LeaderAppends.class);
+    MethodNode append = method(partition, "$anonfun$appendRecordsToLeader$1");
+    AbstractInsnNode store = step(append, isCall("appendAsLeader"));
+    var acks = new VarInsnNode(Opcodes.ILOAD, 1);
+    append.instructions.insertBefore(store, code(SELF, acks));
+    append.instructions.set(store, call(LeaderAppends.class, "appendAsLeader"));
+    MethodNode raise = method(partition, "maybeIncrementLeaderHW");
+    int ownEnd = Bytecode.slotOf(raise, "leaderLogEndOffset");
+    AbstractInsnNode lookUp =
+        step(raise, s -> s.getOpcode() == Opcodes.ASTORE && ((VarInsnNode) s).var == ownEnd);
+    raise.instructions.insertBefore(lookUp, code(FIRST, call(LogSync.class, "syncedEnd")));
+    beforeReturns(method(partition, "makeFollower"), SELF, call(LogSync.class, "stopLeading"));
 
     var end = new VarInsnNode(Opcodes.ALOAD, 2);
     method(partition, "updateFollowerFetchState")

@@ -3,6 +3,7 @@ package takt.broker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import kafka.cluster.Partition;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -17,12 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a leader stores a write; see {@link FlowPatches}. Its batches keep their {@link Marks}. An
- * idempotent producer may send several for a partition, which then share one sync.
+ * idempotent producer may send several for a partition, which then share one {@link LogSync}.
  */
 public final class LeaderAppends {
   /** The batch that a thread appends as a leader. */
   private record Current(int mark, boolean syncsLater) {}
 
+  private static final int ALL_COPIES = -1;
   private static final ThreadLocal<@Nullable Current> CURRENT = new ThreadLocal<>();
 
   private LeaderAppends() {}
@@ -55,30 +57,25 @@ public final class LeaderAppends {
       AppendOrigin origin,
       RequestLocal local,
       VerificationGuard guard,
-      short version)
+      short version,
+      Partition partition,
+      int acks)
       throws IOException {
     List<MemoryRecords> batches = split(records);
-    boolean syncsLater = batches.size() > 1;
+    boolean isClients = origin == AppendOrigin.CLIENT && records.sizeInBytes() > 0;
+    // Any other write is answered as this returns, and not by the high watermark.
+    boolean syncsLater = isClients && acks == ALL_COPIES && log.config().flushInterval == 1;
     LogAppendInfo last = LogAppendInfo.UNKNOWN_LOG_APPEND_INFO;
     long rows = 0;
-    // The high watermark takes this lock to rise, so it passes nothing that awaits the sync.
-    synchronized (syncsLater ? RunningKafka.lockOf(log) : new Object()) {
-      try {
-        for (MemoryRecords batch : batches) {
-          int mark =
-              origin == AppendOrigin.CLIENT && batch.sizeInBytes() > 0
-                  ? Marks.of(batch)
-                  : Marks.OPEN;
-          CURRENT.set(new Current(mark, syncsLater));
-          last = log.appendAsLeader(batch, epoch, origin, local, guard, version);
-          rows += last.numMessages();
-        }
-      } finally {
-        CURRENT.remove();
-        if (syncsLater) {
-          log.flush(false);
-        }
+    try {
+      for (MemoryRecords batch : batches) {
+        CURRENT.set(new Current(isClients ? Marks.of(batch) : Marks.OPEN, syncsLater));
+        last = log.appendAsLeader(batch, epoch, origin, local, guard, version);
+        rows += last.numMessages();
       }
+    } finally {
+      CURRENT.remove();
+      LogState.of(log).sync.start(partition);
     }
     if (batches.size() > 1) {
       last.setFirstOffset(last.lastOffset() + 1 - rows);
@@ -89,12 +86,15 @@ public final class LeaderAppends {
   /** Replaces {@link LocalLog#append}, for followers too. */
   public static void append(LocalLog local, long lastOffset, MemoryRecords records, UnifiedLog log)
       throws IOException {
-    LogGate gate = LogState.of(log).gate;
+    LogState state = LogState.of(log);
     Current current = CURRENT.get();
     if (current != null) {
-      gate.stamp(records, current.mark);
+      state.gate.stamp(records, current.mark);
+      if (current.syncsLater) {
+        state.sync.owe();
+      }
     }
-    gate.noteAppend(records);
+    state.gate.noteAppend(records);
     GapWriter.append(local, lastOffset, records);
   }
 

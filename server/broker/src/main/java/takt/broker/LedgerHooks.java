@@ -15,8 +15,9 @@ public final class LedgerHooks {
   private LedgerHooks() {}
 
   /**
-   * Called after a log is synced, and before trimming deletes its files. An append still holds the
-   * log's lock here, so its records cannot have been acknowledged.
+   * Called after a log is synced, and before trimming deletes its files. The records cannot have
+   * been acknowledged yet: their append still holds the log's lock, or their {@link LogSync} the
+   * high watermark.
    */
   public static void moved(UnifiedLog log) {
     change(

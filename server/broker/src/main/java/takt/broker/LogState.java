@@ -14,10 +14,12 @@ final class LogState {
   private static final VarHandle SLOT = slot();
 
   final LogGate gate;
+  final LogSync sync;
   final FollowerRace race = new FollowerRace();
 
   private LogState(UnifiedLog log) {
     gate = new LogGate(log);
+    sync = new LogSync(log);
   }
 
   static LogState of(UnifiedLog log) {
