@@ -14,7 +14,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -168,7 +168,7 @@ final class GateClient implements AutoCloseable {
   }
 
   private boolean isPassing(short error) {
-    boolean passes = Errors.forCode(error).exception() instanceof InvalidMetadataException;
+    boolean passes = Errors.forCode(error).exception() instanceof RetriableException;
     if (passes) {
       wire.refresh();
     }
