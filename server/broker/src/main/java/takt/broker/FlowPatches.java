@@ -36,6 +36,11 @@ final class FlowPatches {
 
   /** Defines the classes that have no other changes. */
   static void apply() {
+    define(
+        "org.apache.kafka.network.",
+        "Request",
+        "Session",
+        request -> redirect(request, "/Histogram", "update", RequestSamples.class));
     define("kafka.server.", "DelayedFetch", "Server", FlowPatches::waitAtTheGate);
     define(
         "kafka.server.share.",
