@@ -169,7 +169,7 @@ public record AttemptStart(
         relativeTo,
         layout,
         point,
-        point.batch(),
+        inheritedThrough,
         false,
         plan,
         List.of(),

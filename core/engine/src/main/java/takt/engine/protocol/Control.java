@@ -160,9 +160,13 @@ public final class Control {
   public record LayoutIs(
       long job, Fence fence, byte[] layout, @Added(6) @Nullable Members members) {}
 
-  /** A paired attempt's members have changed. A worker that has lost its side leaves it. */
+  /**
+   * A paired attempt's members have changed. A worker that has lost its side leaves it.
+   *
+   * @param rosterVersion one that has all their addresses
+   */
   @Message(tag = 630)
-  public record MembersAre(long job, Fence fence, Members members) {}
+  public record MembersAre(long job, Fence fence, Members members, long rosterVersion) {}
 
   /** Send a heartbeat now, with this number in it. Numbers rise within an epoch. */
   @Message(tag = 112)

@@ -2,6 +2,7 @@ package takt.engine.publish;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import takt.api.connector.Logs.Spread;
 import takt.base.Message;
 import takt.store.BlockRef;
@@ -13,8 +14,10 @@ import takt.store.BlockRef;
  *
  * @param terms a digest of all but the rows that decides what a section holds
  * @param workers their addresses, as the {@link Seating} has them
+ * @param partners see {@link takt.engine.worker.host.LogFollowers.Place}
  */
-record GatherPlan(long sink, long terms, List<String> workers, PublisherSlot slot) {
+record GatherPlan(
+    long sink, long terms, List<String> workers, List<String> partners, PublisherSlot slot) {
   /** Stands for the next instalment after the last. */
   static final long END = -1;
 
@@ -92,6 +95,17 @@ record GatherPlan(long sink, long terms, List<String> workers, PublisherSlot slo
   /** Is odd where it can be, since twins may take seats in turn. */
   static int groupsAmong(int workers) {
     return Math.min(workers, (int) Math.ceil(Math.sqrt(workers)) | 1);
+  }
+
+  GatherPlan withPartners(List<String> others) {
+    return new GatherPlan(sink, terms, workers, others, slot);
+  }
+
+  /** The worker that does the same as the one at a position, if there is one. */
+  Optional<String> partnerAt(int position) {
+    return position < 0 || position >= partners.size() || partners.get(position).isEmpty()
+        ? Optional.empty()
+        : Optional.of(partners.get(position));
   }
 
   int groups() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -269,6 +270,10 @@ final class Gatherer {
     }
     for (int share = 0; gathering != null && share < stage.slot().shares(); share++) {
       gathering.serve(Route.to(stage.workers().get(share)), share);
+      Optional<String> partner = stage.partnerAt(share);
+      if (partner.isPresent() && stage.partnerAt(stage.slot().share()).isEmpty()) {
+        gathering.serve(Route.to(partner.get()), share);
+      }
     }
   }
 

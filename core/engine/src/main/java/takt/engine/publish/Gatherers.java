@@ -105,6 +105,10 @@ final class Gatherers {
     } else {
       messenger.send(gatherer, ask);
     }
+    // A gatherer's partner has mostly split the same blocks already.
+    if (from == 0) {
+      now.partnerAt(now.workers().indexOf(gatherer)).ifPresent(other -> messenger.send(other, ask));
+    }
   }
 
   /**

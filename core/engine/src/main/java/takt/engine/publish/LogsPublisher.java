@@ -169,7 +169,7 @@ final class LogsPublisher {
             host.messenger(),
             openLogs.route.idOf(job.id()),
             slot,
-            () -> owner.stage().workers(),
+            owner::stage,
             appender::tips);
     // After a refill, the first share may have listed much since the progress was read.
     peers.listedBefore(Math.max(owner.storedBefore(), slot.share() == 0 ? listed.nextBatch() : 0));

@@ -188,6 +188,7 @@ final class OpenLogs {
         route.idOf(job.id()),
         RowFormat.hash(terms.getBytes(UTF_8)),
         workers,
+        List.of(),
         new PublisherSlot(position, shares, firstOwner, logCount));
   }
 

@@ -212,7 +212,8 @@ public final class Publisher {
     stopGathering();
     OpenLogs open = session.logs();
     if (open != null && attempt.isOpen()) {
-      GatherPlan now = open.stageAmong(place.workers(), place.rank());
+      GatherPlan now =
+          open.stageAmong(place.workers(), place.rank()).withPartners(place.partners());
       stage = new Stage(now, new Gatherer(attempt, host, job, open, now));
     }
   }

@@ -46,7 +46,7 @@ final class PublisherPeers {
   private final int self;
   private final int logs;
   private final long[] nextBatches;
-  private final Supplier<List<String>> workers;
+  private final Supplier<GatherPlan> stage;
   private final Supplier<List<LogAppender.End>> ownTips;
   private final Map<Integer, Detour> detours = new TreeMap<>();
   private final Relays relays;
@@ -58,12 +58,12 @@ final class PublisherPeers {
       Messenger messenger,
       long sink,
       PublisherSlot slot,
-      Supplier<List<String>> workers,
+      Supplier<GatherPlan> stage,
       Supplier<List<LogAppender.End>> ownTips) {
     this.scope = scope;
     this.messenger = messenger;
     this.sink = sink;
-    this.workers = workers;
+    this.stage = stage;
     this.ownTips = ownTips;
     relays = new Relays(scope, messenger);
     self = slot.share();
@@ -92,7 +92,7 @@ final class PublisherPeers {
     for (int share = 0; share < nextBatches.length; share++) {
       if (isPartner(share)) {
         News news = news(share, false);
-        messenger.send(workers.get().get(share), news);
+        send(share, news);
         Route detour = detours.getOrDefault(share, Detour.NONE).at(scope.millis());
         if (detour != null) {
           messenger.send(detour, news);
@@ -105,7 +105,7 @@ final class PublisherPeers {
   void greet() {
     for (int share = 0; share < nextBatches.length; share++) {
       if (isPartner(share)) {
-        messenger.send(workers.get().get(share), news(share, true));
+        send(share, news(share, true));
       }
     }
   }
@@ -121,7 +121,9 @@ final class PublisherPeers {
   }
 
   void ask(int share) {
-    relays.sendBothWays(workers.get().get(share), news(share, true));
+    News news = news(share, true);
+    relays.sendBothWays(stage.get().workers().get(share), news);
+    stage.get().partnerAt(share).ifPresent(other -> messenger.send(other, news));
   }
 
   /** False if the sender splits the logs otherwise, so that its news says nothing here. */
@@ -140,6 +142,12 @@ final class PublisherPeers {
       }
     }
     return true;
+  }
+
+  /** With pairs, a share has two publishers, and either one's word will do. */
+  private void send(int share, News news) {
+    messenger.send(stage.get().workers().get(share), news);
+    stage.get().partnerAt(share).ifPresent(other -> messenger.send(other, news));
   }
 
   private boolean isPartner(int share) {

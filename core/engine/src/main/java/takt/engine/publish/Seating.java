@@ -3,6 +3,7 @@ package takt.engine.publish;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import takt.engine.worker.host.LogFollowers.Place;
 
 /**
@@ -19,7 +20,12 @@ final class Seating {
 
   /** The same place, with this sink's positions for ranks. */
   static Place of(Place place, long sink) {
-    int[] ranks = ranks(place.workers(), place.busy(), sink);
+    // The members of a paired place come and go, so it draws its lots by its rank.
+    List<String> names =
+        place.partners().isEmpty()
+            ? place.workers()
+            : IntStream.range(0, place.workers().size()).mapToObj(rank -> "place " + rank).toList();
+    int[] ranks = ranks(names, place.busy(), sink);
     List<String> workers = new ArrayList<>();
     BitSet busy = new BitSet();
     for (int rank : ranks) {
@@ -29,6 +35,9 @@ final class Seating {
     return new Place(
         workers.indexOf(place.workers().get(place.rank())),
         workers,
+        place.partners().isEmpty()
+            ? List.of()
+            : IntStream.of(ranks).mapToObj(place.partners()::get).toList(),
         busy,
         place.first(),
         place.inheritedThrough(),

@@ -19,7 +19,9 @@ import takt.engine.protocol.Pairing;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
+import takt.sim.sink.SimSink;
 import takt.sim.workload.Fraud;
+import takt.simworld.SimMachine;
 import takt.simworld.Simulation;
 
 /** A job whose places each have two members. */
@@ -59,20 +61,34 @@ class PairsTest {
 
   @ParameterizedTest
   @CsvSource({"HEDGED, 0", "HEDGED, 1", "EAGER, 0"})
-  void norWhenOneMemberOfEveryPlaceStalls(Pairing.Sending sending, int seed) {
+  void norWhenMembersOfSeveralPlacesStall(Pairing.Sending sending, int seed) {
     start(Shape.of(12).withPairs(sending), 300);
     Random random = new Random(seed);
     for (int turn = 0; turn < 10; turn++) {
-      List<List<String>> places = new ArrayList<>(job().pairs());
-      Collections.shuffle(places, random);
-      List<SimNode> stalled =
-          places.stream().limit(3).map(pair -> node(pair.get(random.nextInt(2)))).toList();
-      stalled.forEach(worker -> worker.machine().freeze());
-      run.sim().runFor(550);
-      stalled.forEach(worker -> worker.machine().thaw());
-      run.sim().runFor(1480);
+      stallOneOfThreePlaces(random);
+      run.sim().runFor(2030);
     }
     finishesOnTimeInOneAttempt();
+  }
+
+  @Test
+  void norIsASinkLateThen() {
+    trial = new Trial(simulation(), hedged(16));
+    run = submit(300, Settings.Twin.ON);
+    SimSink sink = Sinks.add(trial, run.owner(), new SimSink.Layout(12, true, 1_000, 1, 1 << 20));
+    run.until(40);
+    Random random = new Random(1);
+    long mostBehind = 0;
+    for (int turn = 0; turn < 10; turn++) {
+      stallOneOfThreePlaces(random);
+      for (int look = 0; look < 100; look++) {
+        run.sim().runFor(20);
+        long closed = run.ledger().record().batchesClosedBy(run.sim().unixMs());
+        mostBehind = Math.max(mostBehind, closed - sink.nextListed());
+      }
+    }
+    assertThat(mostBehind).as("closed batches that the sink did not list").isLessThanOrEqualTo(3);
+    run.finish();
   }
 
   @Test
@@ -192,6 +208,16 @@ class PairsTest {
     awaitPairs();
     sinceMs = run.sim().unixMs();
     attempt = run.ledger().record().fence();
+  }
+
+  private void stallOneOfThreePlaces(Random random) {
+    List<List<String>> places = new ArrayList<>(job().pairs());
+    Collections.shuffle(places, random);
+    for (List<String> pair : places.subList(0, 3)) {
+      SimMachine machine = node(pair.get(random.nextInt(2))).machine();
+      machine.freeze();
+      run.sim().after(550, machine::thaw);
+    }
   }
 
   private void awaitPairs() {

@@ -241,7 +241,10 @@ final class PairKeeper {
   }
 
   private void tell(int seat) {
-    term.send(seat, new Control.MembersAre(owner.record().id(), fence, crew.members()));
+    term.send(
+        seat,
+        new Control.MembersAre(
+            owner.record().id(), fence, crew.members(), term.roster().version()));
   }
 
   private boolean isTroubled(int seat) {

@@ -163,7 +163,7 @@ public final class Attempt implements Committer.Host {
     }
     context.tree.onNews(CommitNews.class, this::heard);
     followers = new FollowerPlace(context, onFailure, this::suspect);
-    followers.update(context.job.twin() == null, start.inheritedThrough());
+    followers.update(context.job.twin() == null);
     if (context.job.hasSchedule() && node.clock().millis() < context.job.originMs()) {
       // A handshake takes a core for some milliseconds, and the first batch would need dozens.
       new TreeSet<>(seatOfPeer.keySet()).forEach(scope.world().network()::connect);
@@ -247,7 +247,7 @@ public final class Attempt implements Committer.Host {
     context.scope.run(
         () -> {
           context.members.update(latest);
-          followers.update(true, done());
+          followers.update(true);
           if (ready) {
             checkpoints.proceed(done);
           }
@@ -608,7 +608,7 @@ public final class Attempt implements Committer.Host {
     if (context.pairedOutput != null) {
       context.pairedOutput.committed(news.done());
     } else if (news.twin().isFirst()) {
-      followers.update(true, context.start.inheritedThrough());
+      followers.update(true);
     }
     if (verification.verified() > done) {
       done = verification.verified();

@@ -1,26 +1,24 @@
 package takt.engine.worker.batch;
 
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import takt.base.Roster;
-import takt.engine.protocol.AttemptLayout;
+import org.jspecify.annotations.Nullable;
 import takt.engine.protocol.Members;
 import takt.engine.shuffle.FrameTransport;
+import takt.engine.shuffle.ShuffleRoutes;
 import takt.engine.worker.host.LogFollowers;
 
 /**
- * Tells the {@link LogFollowers} this worker's place among those that publish. The two sides of a
- * paired attempt each publish all rows, as twins do, so a change on one side leaves the other
- * alone.
+ * Tells the {@link LogFollowers} this worker's place among those that publish. Both members of a
+ * paired place do its share, so a change of members moves no share.
  */
 final class FollowerPlace {
   private final AttemptContext context;
   private final Consumer<Exception> onFailure;
   private final FrameTransport.Doubts doubts;
-  private List<Integer> seats = List.of();
-  private boolean isFirst;
+  private @Nullable Members told;
+  private boolean isFirstTwin;
 
   FollowerPlace(
       AttemptContext context, Consumer<Exception> onFailure, FrameTransport.Doubts doubts) {
@@ -32,22 +30,16 @@ final class FollowerPlace {
   /**
    * Does nothing if the place is as it was.
    *
-   * @param isFirstTwin whether the attempt does the work that only one should
-   * @param inheritedThrough see {@link LogFollowers.Place}
+   * @param isFirst whether the attempt does the work that only one twin should
    */
-  void update(boolean isFirstTwin, long inheritedThrough) {
-    List<Integer> side = liveOn(context.members.side());
-    boolean first = isFirstTwin && (context.members.side() == 0 || liveOn(0).isEmpty());
-    if (side.equals(seats) && first == isFirst) {
+  void update(boolean isFirst) {
+    Members members = context.members.latest();
+    if (told != null && !members.isNewerThan(told) && isFirst == isFirstTwin) {
       return;
     }
-    seats = side;
-    isFirst = first;
-    if (!side.contains(context.seat)) {
-      context.node.followers().unfollow(context.localState.code(), () -> {});
-      return;
-    }
-    Roster roster = context.node.coordinators().roster();
+    told = members;
+    isFirstTwin = isFirst;
+    int[] near = IntStream.range(0, members.places()).map(this::nearSeat).toArray();
     context
         .node
         .followers()
@@ -55,35 +47,41 @@ final class FollowerPlace {
             context.job,
             context.localState.code(),
             new LogFollowers.Place(
-                side.indexOf(context.seat),
-                side.stream().map(seat -> roster.member(seat).address()).toList(),
-                busyAmong(side),
-                first,
-                inheritedThrough,
+                context.members.rank(),
+                IntStream.of(near).mapToObj(this::addressOf).toList(),
+                IntStream.range(0, context.layout.isPaired() ? near.length : 0)
+                    .mapToObj(rank -> addressOf(otherThan(near[rank], members, rank)))
+                    .toList(),
+                busyRanks(),
+                isFirst && context.members.isFirst(),
+                context.start.inheritedThrough(),
                 context.start.runsNoBatch(),
                 new SinkFailure(context.node, context.scope, context.job, onFailure),
                 context.scope::met,
-                index -> doubts.report(side.get(index), true)));
+                rank -> doubts.report(near[rank], true)));
   }
 
-  private List<Integer> liveOn(int side) {
-    Members members = context.members.latest();
-    return IntStream.range(0, members.places())
-        .map(rank -> members.seatAt(rank, side))
-        .filter(members::isLive)
-        .boxed()
-        .toList();
+  private int nearSeat(int rank) {
+    return rank == context.members.rank() ? context.seat : context.members.preferred(rank);
   }
 
-  private BitSet busyAmong(List<Integer> side) {
-    AttemptLayout layout = context.layout;
-    BitSet places = new BitSet();
-    places.set(layout.places()[layout.committer()]);
-    context.job.partitionSet().numbers().map(layout::placeOfPartition).forEach(places::set);
+  private static int otherThan(int seat, Members members, int rank) {
+    return members.seatAt(rank, members.seatAt(rank, 0) == seat ? 1 : 0);
+  }
+
+  private String addressOf(int seat) {
+    return seat == Members.NONE ? "" : context.node.coordinators().roster().member(seat).address();
+  }
+
+  private BitSet busyRanks() {
+    ShuffleRoutes routes = context.transport.routes();
     BitSet busy = new BitSet();
-    for (int index = 0; index < side.size(); index++) {
-      busy.set(index, places.get(layout.places()[context.members.rankOf(side.get(index))]));
-    }
+    busy.set(context.layout.committer());
+    context
+        .job
+        .partitionSet()
+        .numbers()
+        .forEach(each -> busy.set(routes.rankOfPlace(context.layout.placeOfPartition(each))));
     return busy;
   }
 }

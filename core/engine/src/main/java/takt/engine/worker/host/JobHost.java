@@ -319,6 +319,10 @@ public final class JobHost {
     if (known == null || !news.fence().equals(fence) || !news.members().isNewerThan(known)) {
       return;
     }
+    if (node.coordinators().roster().version() < news.rosterVersion()) {
+      node.coordinators().report(); // The leader then sends both again.
+      return;
+    }
     if (!keepsItsSide(known, news.members())) {
       leave(() -> {});
       node.coordinators().report();
@@ -341,7 +345,7 @@ public final class JobHost {
     Members known = start.fence().equals(fence) ? members : null;
     if (known != null
         && (!listed.isNewerThan(known) || (keepsItsSide(known, listed) && trouble == null))) {
-      heard(new Control.MembersAre(spec.id(), fence, listed));
+      heard(new Control.MembersAre(spec.id(), fence, listed, start.rosterVersion()));
     } else if (localState != null
         && !start.fence().isBelow(fence)
         && start.session() == session

@@ -38,9 +38,11 @@ public interface LogFollowers {
    * A worker's place in an attempt.
    *
    * @param workers their addresses, by rank
+   * @param partners with pairs, by rank the address of the place's other member, which does the
+   *     same work, or an empty text. Without pairs there are none.
    * @param busy the ranks that have work which not all have: the committer, and readers of the
    *     source
-   * @param first false in a second twin, which does only what is safe to do twice at once
+   * @param first false in a second twin or member, which does only what is safe to do twice at once
    * @param inheritedThrough see {@link takt.engine.protocol.AttemptStart#inheritedThrough}
    * @param runsNoBatch whether the job stands still in this attempt, and may wait for its sinks
    * @param failJob fails the job with the exception's message, once it can be exported
@@ -50,6 +52,7 @@ public interface LogFollowers {
   record Place(
       int rank,
       List<String> workers,
+      List<String> partners,
       BitSet busy,
       boolean first,
       long inheritedThrough,
