@@ -183,6 +183,9 @@ public final class Api {
   /** Names the refit whose weights a job is to score with. */
   public record Weights(@Nullable String refit) {}
 
+  /** A value to try: its JSON as text, or a file. */
+  public record Trial(@Nullable String json, byte @Nullable [] file) {}
+
   /** The first batch that has a parameter's new value. */
   public record Applied(long fromBatch) {}
 

@@ -38,7 +38,7 @@ record Importer(TaktClient client, ExportFolder from) {
     for (Parameter file : from.files()) {
       // The job lacks a parameter that its code drops, and gets a file once for all its uses.
       if (client.latest(job).parameters().contains(file)) {
-        client.setFile(job, file.name(), from.read(file));
+        client.setFile(job, file.name(), from.read(file), false);
       }
     }
   }

@@ -24,6 +24,7 @@ import takt.base.Roster;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
+import takt.engine.job.Findings;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.Submission;
@@ -367,11 +368,23 @@ public final class TaktClient implements AutoCloseable {
 
   /** Upgrades a job that has been looked up already, and no later one of its name. */
   public JobStatus upgrade(JobRecord seen, String code, byte[] jar, Map<String, String> options) {
+    return upgrade(seen, code, jar, options, true);
+  }
+
+  /**
+   * @param tries whether the code is first tried on all stages, and not only on the first
+   */
+  public JobStatus upgrade(
+      JobRecord seen, String code, byte[] jar, Map<String, String> options, boolean tries) {
     JobRecord before = latest(seen);
     String name = before.spec().name();
     String token = UUID.randomUUID().toString();
     requests.changeOnce(
-        before, "POST", "upgrade", Json.text(new Api.Upgrade(code, options, jar)), token);
+        before,
+        "POST",
+        "upgrade" + query(tries),
+        Json.text(new Api.Upgrade(code, options, jar)),
+        token);
     JobRecord stored = latest(before);
     UpgradeWait wait =
         new UpgradeWait(catalog, before, ChangeToken.of(token).resultIn(stored).orElse(0));
@@ -477,19 +490,51 @@ public final class TaktClient implements AutoCloseable {
         () -> catalog.latestJob(name).filter(now -> now.id() == job.id()).isEmpty());
   }
 
-  /** Sets a job's parameter, and gives the first batch that has the value. */
+  /**
+   * Sets a job's parameter, and gives the first batch that has the value. One that makes the job's
+   * code throw on recent input is refused.
+   */
   public long setParameter(String name, String parameter, String json) {
-    return requests.apply(catalog.jobOrThrow(name), "PUT", "parameters/" + encode(parameter), json);
+    return setParameter(name, parameter, json, true);
+  }
+
+  /**
+   * @param tries whether the value is first tried on recent input
+   */
+  public long setParameter(String name, String parameter, String json, boolean tries) {
+    return requests.apply(
+        catalog.jobOrThrow(name), "PUT", "parameters/" + encode(parameter) + query(tries), json);
   }
 
   /** Like {@link #setParameter}, for a file parameter. */
   public long setFile(String name, String parameter, byte[] file) {
-    return setFile(catalog.jobOrThrow(name), parameter, file);
+    return setFile(name, parameter, file, true);
   }
 
-  long setFile(JobRecord job, String parameter, byte[] file) {
-    String action = "parameters/" + encode(parameter) + "/file";
+  public long setFile(String name, String parameter, byte[] file, boolean tries) {
+    return setFile(catalog.jobOrThrow(name), parameter, file, tries);
+  }
+
+  long setFile(JobRecord job, String parameter, byte[] file, boolean tries) {
+    String action = "parameters/" + encode(parameter) + "/file" + query(tries);
     return requests.apply(job, "PUT", action, Json.text(new Api.ParameterFile(file)));
+  }
+
+  /** Says what a value would have done to the job's recent batches, and sets nothing. */
+  public Findings tryValue(String name, String parameter, Api.Trial value) {
+    String action = "parameters/" + encode(parameter) + "/trial";
+    String answer =
+        requests.changeOnce(
+            catalog.jobOrThrow(name),
+            "POST",
+            action,
+            Json.text(value),
+            UUID.randomUUID().toString());
+    return LeaderLink.parse(answer, Findings.class);
+  }
+
+  private static String query(boolean tries) {
+    return tries ? "" : "?try=false";
   }
 
   /**

@@ -97,6 +97,11 @@ public final class Steering {
 
     @Mixin StoredOutputs toStore;
 
+    @Option(
+        names = "--no-try",
+        description = "Tries only the new code's first stage on recent input.")
+    boolean untried;
+
     @Override
     void run(TaktClient client) throws IOException {
       Map<String, String> options = code.options();
@@ -105,7 +110,9 @@ public final class Steering {
         options.put(SinkRoute.STORED_OPTION, String.join(",", stored));
       }
       String sinks = client.job(name).sink();
-      JobStatus job = client.upgrade(name, code.name(), code.jar(), options);
+      JobStatus job =
+          client.upgrade(
+              client.catalog().jobOrThrow(name), code.name(), code.jar(), options, !untried);
       tell(name + ": " + job.stateName() + ", upgraded to revision " + job.revision());
       if (!job.sink().equals(sinks)) {
         tell(name + ": its new outputs stay in the store; the sinks are now " + job.sink());

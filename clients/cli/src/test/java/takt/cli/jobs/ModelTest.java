@@ -41,6 +41,9 @@ class ModelTest {
     Shared.awaitBatches("trees", 2);
     takt("set", "--name", "trees", "model", "--file", "pom.xml").failsWith("line 1");
     takt("set", "--name", "trees", "model", "file:AAAA").failsWith("--file");
+    assertThat(takt("set", "--name", "trees", "model", "--file", "" + model, "--try").ok())
+        .matches("(?s)[1-9][0-9]* of [1-9][0-9]* rows would change, in batches 0 to .*");
+    assertThat(Shared.client().job("trees").parameters()).isEmpty();
     long from =
         Long.parseLong(takt("set", "--name", "trees", "model", "--file", "" + model).ok().strip());
     takt("rollback", "--name", "trees").failsWith("earlier revisions are []");

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
+import takt.engine.job.Findings;
 import takt.engine.job.Submission;
 
 /**
@@ -23,6 +24,12 @@ public interface Admin {
 
   /** The same, but it refuses a request if the name is now that of another job than this one. */
   Admin about(long jobId);
+
+  /**
+   * The same, but values and upgrades are first tried on all stages of recent batches, where that
+   * is cheap. One that makes the job's code throw is refused.
+   */
+  Admin trying();
 
   /**
    * Stores a job.
@@ -103,6 +110,12 @@ public interface Admin {
 
   /** Likewise for a file parameter. */
   CompletableFuture<Long> setFile(String job, String name, byte[] file);
+
+  /** Says what a value would have done to recent batches, and sets nothing. */
+  CompletableFuture<Findings> tryParameter(String job, String name, String json);
+
+  /** Likewise for a file parameter. */
+  CompletableFuture<Findings> tryFile(String job, String name, byte[] file);
 
   /**
    * Has what a {@link takt.runtime.Skip} names rejected, unless it is committed already. Gives the

@@ -27,17 +27,15 @@ import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
 import takt.engine.job.DeleteOption;
 import takt.engine.job.Export;
+import takt.engine.job.Findings;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.MisreadInputException;
-import takt.engine.job.StoredFile;
 import takt.engine.job.Submission;
-import takt.runtime.ParameterFiles;
 import takt.runtime.Skip;
 
 /** Checks operators' requests on the loop, and hands them to the current term. */
 public final class AdminRequests implements Admin {
-  private static final int MAX_PARAMETER_BYTES = 64 << 10;
 
   private interface JobRequest<T> {
     void begin(LeaderTerm term, JobSupervisor job, CompletableFuture<T> done);
@@ -52,16 +50,19 @@ public final class AdminRequests implements Admin {
   private final Supplier<@Nullable LeadingCoordinator> current;
   private final ChangeToken token;
   private final OptionalLong jobId;
+  private final boolean tries;
 
   AdminRequests(EventLoop loop, Supplier<@Nullable LeadingCoordinator> current) {
-    this(loop, current, ChangeToken.NONE, OptionalLong.empty());
+    this(loop, current, ChangeToken.NONE, OptionalLong.empty(), false);
   }
 
   private AdminRequests(
       EventLoop loop,
       Supplier<@Nullable LeadingCoordinator> current,
       ChangeToken token,
-      OptionalLong jobId) {
+      OptionalLong jobId,
+      boolean tries) {
+    this.tries = tries;
     this.jobId = jobId;
     this.loop = loop;
     this.current = current;
@@ -70,12 +71,17 @@ public final class AdminRequests implements Admin {
 
   @Override
   public Admin once(ChangeToken its) {
-    return new AdminRequests(loop, current, its, jobId);
+    return new AdminRequests(loop, current, its, jobId, tries);
   }
 
   @Override
   public Admin about(long id) {
-    return new AdminRequests(loop, current, token, OptionalLong.of(id));
+    return new AdminRequests(loop, current, token, OptionalLong.of(id), tries);
+  }
+
+  @Override
+  public Admin trying() {
+    return new AdminRequests(loop, current, token, jobId, true);
   }
 
   @Override
@@ -204,7 +210,8 @@ public final class AdminRequests implements Admin {
     return change(
         job,
         deciding(
-            (term, its, done) -> new JobUpgrade(term, its, token, done).apply(code, jar, options)));
+            (term, its, done) ->
+                new JobUpgrade(term, its, token, done).apply(code, jar, options, tries)));
   }
 
   @Override
@@ -269,37 +276,31 @@ public final class AdminRequests implements Admin {
 
   @Override
   public CompletableFuture<Long> setParameter(String job, String name, String json) {
-    return set(
-        job,
-        name,
-        Kind.VALUE,
-        change -> {
-          if (json.length() > MAX_PARAMETER_BYTES) {
-            throw new IllegalArgumentException(
-                "the value has "
-                    + json.length()
-                    + " characters; the limit is "
-                    + MAX_PARAMETER_BYTES);
-          }
-          if (json.isEmpty() || StoredFile.isReference(json)) {
-            throw new IllegalArgumentException("the value is not JSON; give a file with --file");
-          }
-          change.setJson(json);
-        });
+    return set(job, name, Kind.VALUE, change -> change.setJson(json));
   }
 
   @Override
   public CompletableFuture<Long> setFile(String job, String name, byte[] file) {
-    return set(
-        job,
-        name,
-        Kind.FILE,
-        change -> {
-          if (file.length > ParameterFiles.MAX_BYTES) {
-            throw new IllegalArgumentException(
-                "the file has " + file.length + " bytes; the limit is 64 MiB");
-          }
-          change.setFile(file);
+    return set(job, name, Kind.FILE, change -> change.setFile(file));
+  }
+
+  @Override
+  public CompletableFuture<Findings> tryParameter(String job, String name, String json) {
+    return tryValue(job, name, change -> change.setJson(json));
+  }
+
+  @Override
+  public CompletableFuture<Findings> tryFile(String job, String name, byte[] file) {
+    return tryValue(job, name, change -> change.setFile(file));
+  }
+
+  private CompletableFuture<Findings> tryValue(
+      String job, String name, Consumer<ParameterChange> value) {
+    return inTerm(
+        (leader, done) -> {
+          JobSupervisor its = find(leader, job);
+          its.track(done);
+          value.accept(ParameterChange.toTry(leader.term(), its, name, done));
         });
   }
 
@@ -341,7 +342,7 @@ public final class AdminRequests implements Admin {
           decideValue(
               its,
               kind,
-              stored -> value.accept(new ParameterChange(term, its, name, token, stored)),
+              stored -> value.accept(ParameterChange.toSet(term, its, name, token, tries, stored)),
               done);
         });
   }

@@ -37,6 +37,7 @@ import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.WaitReasons;
 import takt.engine.publish.LogAudit;
 import takt.engine.recompute.RecomputeMessages;
+import takt.engine.recompute.TrialMessages;
 import takt.store.Blocks;
 import takt.store.client.BlockClient;
 
@@ -136,6 +137,15 @@ public final class Coordinator {
           clockPoll.answered(from, m);
           inTerm(now -> now.term().membership().level().heard(from.address(), m.protocol()));
         });
+    messenger.on(
+        TrialMessages.Found.class,
+        (from, m) ->
+            inTerm(
+                now ->
+                    now.term()
+                        .trials()
+                        .getOrDefault(m.question(), late -> {})
+                        .accept(m.findings())));
     messenger.on(RecomputeMessages.StateIs.class, (from, m) -> inTerm(now -> now.heard(m)));
     messenger.on(Control.Busy.class, (from, m) -> inTerm(now -> now.term().membership().heard(m)));
     messenger.on(Control.Suspect.class, (from, m) -> inTerm(now -> now.suspect(m)));

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.base.Metastore.Change;
@@ -13,6 +14,7 @@ import takt.base.Roster;
 import takt.engine.code.Defects;
 import takt.engine.coordinator.membership.DiskRoomWatch;
 import takt.engine.coordinator.membership.Membership;
+import takt.engine.job.Findings;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.engine.recompute.RecomputeMessages.StateIs;
@@ -31,6 +33,8 @@ public final class LeaderTerm {
 
   /** By job, what a worker last answered about its lost state. */
   private final Map<Long, StateIs> stateAnswers = new TreeMap<>();
+
+  private final Map<Long, Consumer<Findings>> trials = new TreeMap<>();
 
   private final ActiveJobs activeJobs;
   private final Tombstones tombstones;
@@ -106,6 +110,11 @@ public final class LeaderTerm {
   public void send(int seat, Record message) {
     membership().announceTo(seat);
     context().messenger().send(roster().member(seat).address(), message);
+  }
+
+  /** Who waits for each trial's findings, by its question. */
+  public Map<Long, Consumer<Findings>> trials() {
+    return trials;
   }
 
   public @Nullable StateIs takeStateAnswer(long job) {

@@ -100,6 +100,24 @@ public final class WarmUpTuning {
   /** The trial's batches grow up to this size. Its time is checked only between them. */
   public static final int TRIAL_STEP_RECORDS = 1024;
 
+  /**
+   * A change is tried on all stages unasked only up to this much checkpoint for each worker, since
+   * loading it takes time from the job.
+   */
+  public static final long TRIAL_STATE_BYTES_A_WORKER = 64 << 20;
+
+  /** Such a trial is given up after this, and the change is made untried. */
+  public static final long TRIAL_PATIENCE_MS = 30_000;
+
+  /** Likewise one that was asked for. */
+  public static final long ASKED_TRIAL_PATIENCE_MS = 180_000;
+
+  /** A change hangs if its batches take this long, beside {@link #TRIAL_SLOWDOWN}. */
+  public static final long TRIAL_HANG_MS = 15_000;
+
+  /** How many times longer than before they may take too, since new code is cold. */
+  public static final int TRIAL_SLOWDOWN = 10;
+
   /** So few records say nothing of how many are rejected. */
   public static final long TRIAL_FEW_RECORDS = 10;
 

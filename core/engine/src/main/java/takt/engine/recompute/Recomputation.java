@@ -50,7 +50,19 @@ final class Recomputation {
   /** Why a range of batches cannot be made, as a clause, and what would help, as a sentence. */
   record Failure(long firstBatch, long lastBatch, String why, String remedy) {}
 
+  /** Takes over the team once that has a state, in place of storing it. */
+  interface Sequel {
+    /** Is called again if the state has to be made anew. */
+    void begin(Consumer<Round> team);
+
+    void roundEnded(Outcome outcome);
+
+    /** Hears that the team has ended, and whether no other will follow. */
+    void troubled(Trouble trouble, boolean isFinal);
+  }
+
   private final RecomputeContext recomputeContext;
+  private final @Nullable Sequel sequel;
   private final RecomputeParts parts;
   private final JobRecord job;
   private final Head head;
@@ -82,7 +94,7 @@ final class Recomputation {
   private long ownedFrom;
 
   private boolean busy;
-  private boolean isSaving;
+  private boolean hasState;
 
   /** The first batch that no round has had. */
   private long next;
@@ -111,6 +123,29 @@ final class Recomputation {
       Head head,
       long firstBatch,
       boolean makesState) {
+    this(recomputeContext, parts, job, head, firstBatch, makesState, null);
+  }
+
+  /** Makes the state before a batch for a sequel. */
+  Recomputation(
+      RecomputeContext recomputeContext,
+      RecomputeParts parts,
+      JobRecord job,
+      Head head,
+      long firstBatch,
+      Sequel sequel) {
+    this(recomputeContext, parts, job, head, firstBatch, true, sequel);
+  }
+
+  private Recomputation(
+      RecomputeContext recomputeContext,
+      RecomputeParts parts,
+      JobRecord job,
+      Head head,
+      long firstBatch,
+      boolean makesState,
+      @Nullable Sequel sequel) {
+    this.sequel = sequel;
     this.recomputeContext = recomputeContext;
     this.parts = parts;
     this.job = job;
@@ -121,7 +156,7 @@ final class Recomputation {
     puts = new PendingPuts(recomputeContext.blocks());
     trying = new Scope(recomputeContext.world());
     allBases = head.bases(job.spec().beganEmpty());
-    long before = makesState ? firstBatch - 1 : firstBatch;
+    long before = makesState && sequel == null ? firstBatch - 1 : firstBatch;
     long earliest = job.spec().earliestBaseOf(firstBatch);
     bases =
         new ArrayDeque<>(
@@ -228,7 +263,7 @@ final class Recomputation {
         makesState ? "its state after batch " + wantedThrough : "batch " + (storedThrough + 1),
         base.batch() + 1);
     busy = true;
-    isSaving = false;
+    hasState = false;
     ownedFrom = Long.MAX_VALUE;
     earlierOwners = makesState ? null : new EarlierOwners(lineage());
     mismatch = null;
@@ -304,6 +339,9 @@ final class Recomputation {
   }
 
   private void troubled(Trouble trouble, int seat) {
+    if (sequel != null) {
+      sequel.troubled(trouble, false);
+    }
     if (trouble.kind() == Trouble.Kind.EARLIER_STATE) {
       Checkpoint tried = bases.peek();
       bases.removeIf(
@@ -339,11 +377,18 @@ final class Recomputation {
         };
     failure = new Failure(from, Math.max(from, last), trouble.why(), remedy);
     close();
+    if (sequel != null) {
+      sequel.troubled(trouble, true);
+    }
   }
 
   private void roundEnded(Outcome outcome) {
     storedThrough = storingThrough;
-    if (isSaving) {
+    if (hasState && sequel != null) {
+      sequel.roundEnded(outcome);
+      return;
+    }
+    if (hasState) {
       storeIndex(outcome.chunks());
       return;
     }
@@ -401,14 +446,18 @@ final class Recomputation {
       confirmedThrough = Math.max(confirmedThrough, next - 1);
     }
     if (!running.isEmpty() || (!makesState && storedThrough < confirmedThrough)) {
-      lead(new Round(confirmedThrough, running, keepsRows, null));
+      lead(new Round(confirmedThrough, running, keepsRows, null, null));
     } else if (mismatch != null) {
       fail(mismatch);
     } else if (isDue(next)) {
       proceed();
+    } else if (sequel != null) {
+      hasState = true;
+      sequel.begin(this::lead);
     } else if (makesState) {
-      isSaving = true;
-      lead(new Round(-1, List.of(), false, new Save(wantedThrough, head.checkpoint().side())));
+      hasState = true;
+      lead(
+          new Round(-1, List.of(), false, new Save(wantedThrough, head.checkpoint().side()), null));
     }
   }
 

@@ -76,6 +76,7 @@ public final class Recomputations {
     scope = new Scope(recomputeContext.world());
     parts = new RecomputeParts(recomputeContext);
     new SideMirrors(recomputeContext, scope).start();
+    Trials trials = new Trials(recomputeContext, parts);
     Messenger messenger = recomputeContext.messenger();
     messenger.on(
         RecomputeRequests.Lost.class,
@@ -89,6 +90,7 @@ public final class Recomputations {
     messenger.on(
         Answer.class,
         (from, answer) -> {
+          trials.heard(answer);
           if (running != null) {
             running.heard(answer);
           }

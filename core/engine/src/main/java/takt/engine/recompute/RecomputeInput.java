@@ -27,6 +27,7 @@ final class RecomputeInput implements Closeable {
   private final Map<Integer, Position> positions = new HashMap<>();
   private final Scope scope;
   private final Rereads rereads;
+  private Map<Integer, Position> marked = Map.of();
   private @Nullable Source source;
   private @Nullable SourceReader reader;
 
@@ -67,6 +68,15 @@ final class RecomputeInput implements Closeable {
       }
       positions.put(to.partition(), to);
     }
+  }
+
+  /** Notes where the partitions stand, for {@link #rewind}. */
+  void mark() {
+    marked = Map.copyOf(positions);
+  }
+
+  void rewind() {
+    positions.putAll(marked);
   }
 
   private SourceReader renew(Rereads.Timeout timeout) throws IOException {

@@ -13,10 +13,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Wire;
 import takt.engine.job.JobRecord;
@@ -33,6 +35,7 @@ import takt.engine.recompute.RecomputeMessages.Sum;
 import takt.engine.shuffle.Bundles;
 import takt.engine.shuffle.ShuffleBuffers;
 import takt.runtime.Lane;
+import takt.runtime.Program;
 import takt.runtime.Routing;
 import takt.runtime.ShuffleBuffer;
 import takt.runtime.Splitting;
@@ -52,9 +55,13 @@ final class RecomputeLanes {
    * What a stage made. The caller owns the bundles.
    *
    * @param handedOut for the stage's second round
+   * @param stages how many the round has
    */
   record Made(
-      List<ShuffleBuffer> forNext, List<ShuffleBuffer> handedOut, List<ShuffleBuffer> rows) {
+      List<ShuffleBuffer> forNext,
+      List<ShuffleBuffer> handedOut,
+      List<ShuffleBuffer> rows,
+      int stages) {
     List<ShuffleBuffer> all() {
       List<ShuffleBuffer> all = new ArrayList<>(forNext);
       all.addAll(handedOut);
@@ -129,6 +136,9 @@ final class RecomputeLanes {
   private final List<Batch> batches = new ArrayList<>();
   private byte @Nullable [] carry;
   private byte[] owners = {};
+  private @Nullable Program program;
+  private TrialMessages.@Nullable Pass pass;
+  private final TrialCounter counter = new TrialCounter();
   private Map<String, String> parameters = Map.of();
 
   RecomputeLanes(
@@ -163,6 +173,7 @@ final class RecomputeLanes {
   /** Goes on after a batch with this revision of the code. */
   void use(LoadedJob code, long afterBatch) throws IOException {
     carry = carry != null ? carry : code.program().firstCarry();
+    program = code.program();
     state.use(() -> newLane(code), afterBatch);
     input.open(code.source());
   }
@@ -175,6 +186,10 @@ final class RecomputeLanes {
 
   void begin(Round round, List<Parameter> history) {
     batches.clear();
+    pass = round.pass();
+    if (pass != null && pass.isFirst()) {
+      input.mark();
+    }
     Placed placed = null;
     for (Manifest manifest : round.batches()) {
       if (manifest.owners().length > 0 && !Arrays.equals(owners, manifest.owners())) {
@@ -188,7 +203,34 @@ final class RecomputeLanes {
       batches.add(new Batch(manifest, stepOf(manifest.batch(), history), placed));
       carry = manifest.carry();
     }
-    state.assign(round.keepsRows());
+    state.assign(round.keepsRows() || pass != null);
+  }
+
+  /** Returns to the batch before a trial's, and gives its number. */
+  long undoFirstPass() {
+    Step first = batches.get(0).step;
+    state.undoAfter(first.batch() - 1);
+    input.rewind();
+    carry = first.carry();
+    pass = new TrialMessages.Pass(requireNonNull(pass).variant(), false);
+    return first.batch() - 1;
+  }
+
+  /** Whether the lanes run what a trial is about. */
+  boolean runsVariant() {
+    return pass != null && !pass.isFirst();
+  }
+
+  /** What this worker has made in the round, if that is a trial's. */
+  Optional<TrialMessages.Counts> endPass() {
+    return pass == null ? Optional.empty() : Optional.of(counter.endPass());
+  }
+
+  private int stages() {
+    Batch first = batches.get(0);
+    return runsVariant()
+        ? requireNonNull(program).stages(first.step.carry()).size()
+        : first.manifest.replay().work().length;
   }
 
   /** Runs a stage, or its second round, on bundles that the caller still owns. */
@@ -206,6 +248,9 @@ final class RecomputeLanes {
           StageResult result =
               run(batch, stage, second, lane, byLane.getOrDefault(lane, List.of()));
           results.add(result);
+          if (pass != null) {
+            counter.add(result, requireNonNull(program).outputs());
+          }
           batch.sum = batch.sum.plus(sumOf(result, stage));
           result
               .shuffleBuffers()
@@ -219,7 +264,8 @@ final class RecomputeLanes {
           }
         }
       }
-      return new Made(forNext.pack(allocator), handedOut.pack(allocator), rows.pack(allocator));
+      return new Made(
+          forNext.pack(allocator), handedOut.pack(allocator), rows.pack(allocator), stages());
     } finally {
       for (StageResult result : results) {
         ShuffleBuffers.release(result.allShuffleBuffers());
@@ -235,7 +281,9 @@ final class RecomputeLanes {
     List<Undivided> undivided = new ArrayList<>();
     for (Batch batch : batches) {
       long number = batch.step.batch();
-      state.lanesHere().forEach(lane -> state.lane(lane).committed(number));
+      if (pass == null) {
+        state.lanesHere().forEach(lane -> state.lane(lane).committed(number));
+      }
       if (batch.placed != null) {
         Map<Integer, List<ShuffleBuffer>> byLane = byLane(arrived.getOrDefault(number, List.of()));
         if (batch.placed.isKnown()) {
@@ -309,14 +357,17 @@ final class RecomputeLanes {
 
   /** Steps share their parameters while those are equal, so that lanes do not parse them again. */
   private Step stepOf(long batch, List<Parameter> history) {
-    Map<String, String> values = Parameter.valuesAt(history, batch);
+    List<Parameter> others = runsVariant() ? requireNonNull(pass).variant().values() : List.of();
+    Map<String, String> values =
+        Parameter.valuesAt(Stream.concat(history.stream(), others.stream()).toList(), batch);
     parameters = values.equals(parameters) ? parameters : values;
     return new Step(
         batch,
         job.spec().settings().intervalMs(),
         requireNonNull(carry),
         parameters,
-        job.originMs());
+        job.originMs(),
+        pass == null ? Step.Purpose.REPLAY : Step.Purpose.TRIAL);
   }
 
   private static Sum sumOf(StageResult result, int stage) {

@@ -2,6 +2,7 @@ package takt.engine.recompute;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Added;
 import takt.base.Fence;
@@ -61,8 +62,13 @@ public final class RecomputeMessages {
    *
    * @param why a clause for users
    * @param subject the batch of a lost checkpoint layer, or the seat of the worker to do without
+   * @param isOfVariant whether the code or the values of a trial are to blame
    */
-  public record Trouble(Kind kind, String why, long subject) {
+  public record Trouble(Kind kind, String why, long subject, @Added(6) boolean isOfVariant) {
+    public Trouble(Kind kind, String why, long subject) {
+      this(kind, why, subject, false);
+    }
+
     /** What would help. */
     public enum Kind {
       EARLIER_STATE,
@@ -82,14 +88,19 @@ public final class RecomputeMessages {
    */
   @Message(tag = 53)
   public record Round(
-      long confirmedThrough, List<Manifest> batches, boolean keepsRows, @Nullable Save saveAfter) {}
+      long confirmedThrough,
+      List<Manifest> batches,
+      boolean keepsRows,
+      @Nullable Save saveAfter,
+      @Added(6) TrialMessages.@Nullable Pass pass) {}
 
   /** A full checkpoint to be taken. */
   public record Save(long batch, int side) {}
 
   /** What some workers made of a round. The rows of the round before are then stored. */
   @Message(tag = 54)
-  public record Outcome(List<Sum> batches, IndexParts chunks) {
+  public record Outcome(
+      List<Sum> batches, IndexParts chunks, @Added(6) TrialMessages.@Nullable Counts counts) {
     static final IndexParts NO_CHUNKS = IndexParts.NONE;
 
     static Outcome merge(List<Outcome> all) {
@@ -97,7 +108,11 @@ public final class RecomputeMessages {
           IntStream.range(0, all.get(0).batches.size())
               .mapToObj(i -> all.stream().map(o -> o.batches.get(i)).reduce(Sum.ZERO, Sum::plus))
               .toList(),
-          IndexParts.merge(all.stream().map(Outcome::chunks).toList()));
+          IndexParts.merge(all.stream().map(Outcome::chunks).toList()),
+          all.stream()
+              .flatMap(one -> Stream.ofNullable(one.counts))
+              .reduce(TrialMessages.Counts::plus)
+              .orElse(null));
     }
   }
 

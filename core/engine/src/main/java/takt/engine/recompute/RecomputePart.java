@@ -82,6 +82,8 @@ final class RecomputePart {
   private @Nullable Scope codeScope;
   private int revision = -1;
   private long round;
+  private int stages;
+  private TrialMessages.@Nullable Counts counts;
   private int chunksMade;
 
   /**
@@ -331,7 +333,16 @@ final class RecomputePart {
           next.batches().get(next.batches().size() - 1).lastBatch(),
           found -> {
             values = found;
-            use(first.revision(), first.batch() - 1, () -> runStage(next, 0, List.of()));
+            Runnable begin = () -> runStage(next, 0, List.of());
+            TrialMessages.Pass pass = next.pass();
+            if (pass == null || pass.isFirst()) {
+              use(first.revision(), first.batch() - 1, begin);
+            } else {
+              thread.run(
+                  List.of(),
+                  lanes -> lanes.undoFirstPass(),
+                  afterBatch -> use(pass.variant().revision(), afterBatch, begin));
+            }
           });
     }
   }
@@ -353,6 +364,7 @@ final class RecomputePart {
         input,
         task,
         made -> {
+          stages = made.stages();
           if (splits) {
             runSecondRound(its, stage, made);
           } else {
@@ -394,7 +406,7 @@ final class RecomputePart {
   }
 
   private void stageDone(Round its, int stage, List<ShuffleBuffer> forNext) {
-    if (stage + 1 < its.batches().get(0).replay().work().length) {
+    if (stage + 1 < stages) {
       shuffle(stage + 1, forNext, input -> runStage(its, stage + 1, input));
     } else if (its.keepsRows()) {
       shuffle(stage + 1, List.copyOf(rows), this::finish);
@@ -416,9 +428,12 @@ final class RecomputePart {
   private void finish(List<ShuffleBuffer> ownRows) {
     thread.run(
         ownRows,
-        lanes -> lanes.finish(ownRows),
-        finished ->
-            LoneLosses.settle(scope, recomputeContext.blocks(), thread, finished, this::settled));
+        lanes -> Map.entry(lanes.finish(ownRows), lanes.endPass()),
+        ended -> {
+          counts = ended.getValue().orElse(null);
+          LoneLosses.settle(
+              scope, recomputeContext.blocks(), thread, ended.getKey(), this::settled);
+        });
   }
 
   private void settled(RecomputeLanes.Finished finished) {
@@ -463,7 +478,8 @@ final class RecomputePart {
                     sums,
                     chunksMade == 0
                         ? Outcome.NO_CHUNKS
-                        : IndexParts.of(puts.chunks(), CheckpointShards.ALL)),
+                        : IndexParts.of(puts.chunks(), CheckpointShards.ALL),
+                    counts),
                 (all, slowest) -> Outcome.merge(all),
                 outcome -> atRoot.accept(outcome)));
   }

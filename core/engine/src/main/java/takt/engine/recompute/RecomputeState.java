@@ -134,6 +134,11 @@ final class RecomputeState {
     keptRows = keepsRows;
   }
 
+  void undoAfter(long batch) {
+    lanes.values().forEach(lane -> lane.undoAfter(batch));
+    isAssigned = false;
+  }
+
   void beginCheckpoint(long batch) {
     lanes.values().forEach(lane -> lane.beginCheckpoint(batch, -1));
   }

@@ -14,6 +14,8 @@ import takt.engine.code.StuckCodeWatchdog;
 import takt.engine.meta.Scope;
 import takt.engine.recompute.RecomputeMessages.Trouble;
 import takt.engine.shuffle.ShuffleBuffers;
+import takt.runtime.BatchHeldException;
+import takt.runtime.JobFailedException;
 import takt.runtime.ShuffleBuffer;
 import takt.runtime.disk.StateLostException;
 
@@ -126,6 +128,10 @@ final class RecomputeThread {
     String why =
         "its replay fails: " + (thrown.getMessage() != null ? thrown.getMessage() : thrown);
     Throwable cause = thrown instanceof UncheckedIOException ? thrown.getCause() : thrown;
+    if (lanes.runsVariant()
+        && (cause instanceof BatchHeldException || cause instanceof JobFailedException)) {
+      return new Trouble(Trouble.Kind.INPUT, String.valueOf(cause.getMessage()), -1, true);
+    }
     boolean mayBeLocal =
         cause instanceof StateLostException
             || (cause instanceof IOException && !(cause instanceof InputLostException));

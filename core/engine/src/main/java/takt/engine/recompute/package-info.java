@@ -1,7 +1,8 @@
 /**
  * Makes lost output and checkpoints again, by a replay that is spread over all workers and commits
  * nothing. One worker leads it ({@link takt.engine.recompute.Recomputation}), and each runs a
- * {@link takt.engine.recompute.RecomputePart} on one thread, beside its live jobs.
+ * {@link takt.engine.recompute.RecomputePart} on one thread, beside its live jobs. A {@link
+ * takt.engine.recompute.TrialRun} uses the same team to try other code or values.
  *
  * <p>A recomputation needs a whole state to start from. docs/lost-copies.md lists those that a job
  * keeps, and these rules protect them:

@@ -59,7 +59,7 @@ final class JobRoutes {
         "POST",
         "/v1/jobs/{name}/accept-replay",
         request -> act(request, name -> once(request).resume(name, true)));
-    routes.add("POST", "/v1/jobs/{name}/upgrade", withJar(this::upgrade));
+    routes.add("POST", "/v1/jobs/{name}/upgrade", withJar(this::upgrade), "try");
     routes.add("POST", "/v1/jobs/{name}/promote", this::promote);
     routes.add("POST", "/v1/jobs/{name}/retain", this::retain);
     routes.add("POST", "/v1/jobs/{name}/reconnect", this::reconnect);
@@ -69,11 +69,12 @@ final class JobRoutes {
         request -> act(request, once(request)::hastenCheckpoint));
     routes.add("POST", "/v1/jobs/{name}/connector-facts", this::connectorFacts);
     routes.add("DELETE", "/v1/jobs/{name}", this::delete, "free_input", "drop_unpublished");
-    routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter);
-    routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}/file", withJar(this::setFile));
-    routes.add("POST", "/v1/jobs/{name}/parameters/{parameter}/result", this::setResult);
+    routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}", this::setParameter, "try");
+    routes.add("PUT", "/v1/jobs/{name}/parameters/{parameter}/file", withJar(this::setFile), "try");
+    routes.add("POST", "/v1/jobs/{name}/parameters/{parameter}/result", this::setResult, "try");
+    routes.add("POST", "/v1/jobs/{name}/parameters/{parameter}/trial", withJar(this::tryValue));
     routes.add("POST", "/v1/jobs/{name}/skip", this::skip);
-    routes.add("POST", "/v1/jobs/{name}/weights", this::weights);
+    routes.add("POST", "/v1/jobs/{name}/weights", this::weights, "try");
     routes.add(
         "POST",
         "/v1/workers/{id}/retire",
@@ -111,7 +112,7 @@ final class JobRoutes {
     MetastoreReads catalog = client.catalog();
     JobRecord before = catalog.jobOrThrow(request.path("name"));
     String name = before.spec().name();
-    Answers.toChange(once(request).upgrade(name, code, jar, Api.checked(body.options())));
+    Answers.toChange(trying(request).upgrade(name, code, jar, Api.checked(body.options())));
     boolean isSafe =
         before.spec().archiving() == null
             || new UpgradeWait(catalog, before, catalog.jobOrThrow(name).latestCode().revision())
@@ -177,7 +178,31 @@ final class JobRoutes {
         200,
         new Api.Applied(
             Answers.toChange(
-                once(request).setFile(existing(request), request.path("parameter"), file))));
+                trying(request).setFile(existing(request), request.path("parameter"), file))));
+  }
+
+  private void tryValue(Request request) throws IOException {
+    Api.Trial body = request.json(Api.Trial.class, MAX_WITH_JAR_BYTES);
+    String parameter = request.path("parameter");
+    if ((body.json() == null) == (body.file() == null)) {
+      throw new HttpError(400, "give either json or file");
+    }
+    request.reply(
+        200,
+        Answers.toChange(
+            body.file() != null
+                ? once(request).tryFile(existing(request), parameter, body.file())
+                : once(request)
+                    .tryParameter(
+                        existing(request), parameter, Api.required(body.json(), "json"))));
+  }
+
+  private Admin trying(Request request) {
+    return switch (request.query("try").orElse("true")) {
+      case "true" -> once(request).trying();
+      case "false" -> once(request);
+      default -> throw new HttpError(400, "try must be true or false");
+    };
   }
 
   private void setResult(Request request) throws IOException {
@@ -202,7 +227,7 @@ final class JobRoutes {
   }
 
   private void set(Request request, String parameter, String json) throws IOException {
-    long batch = Answers.toChange(once(request).setParameter(existing(request), parameter, json));
+    long batch = Answers.toChange(trying(request).setParameter(existing(request), parameter, json));
     request.reply(200, new Api.Applied(batch));
   }
 

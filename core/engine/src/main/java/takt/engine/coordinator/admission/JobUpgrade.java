@@ -34,6 +34,7 @@ import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.recompute.TrialMessages.Variant;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
 import takt.runtime.Programs;
@@ -74,6 +75,7 @@ public final class JobUpgrade {
   private boolean isBeforeBatchZero;
 
   private boolean hasEnded;
+  private boolean triesAllStages;
 
   private Set<String> storedOutputs = Set.of();
   private List<String> earlierFields = List.of();
@@ -109,6 +111,14 @@ public final class JobUpgrade {
   }
 
   public void apply(String name, byte[] jar, Map<String, String> given) {
+    apply(name, jar, given, false);
+  }
+
+  /**
+   * @param tries see {@link takt.engine.coordinator.Admin#trying}
+   */
+  public void apply(String name, byte[] jar, Map<String, String> given, boolean tries) {
+    triesAllStages = tries;
     requireUpgradable(old);
     Map<String, String> options = new TreeMap<>(given);
     String toStore = options.remove(SinkRoute.STORED_OPTION);
@@ -195,11 +205,31 @@ public final class JobUpgrade {
         onInput::activity,
         tried ->
             new SinkTurns(term, done::completeExceptionally)
-                .beforeUpgrade(
-                    old.spec(),
-                    tried.spec(),
-                    () -> maybeArchive(tried.spec().code(), () -> preload(tried))),
+                .beforeUpgrade(old.spec(), tried.spec(), () -> tryAllStages(tried, reached)),
         this::refuse);
+  }
+
+  /**
+   * @param reached empty if there is no input to try the code on, or if the job has had it before
+   */
+  private void tryAllStages(Tried tried, List<Position> reached) {
+    Code code = tried.spec().code();
+    Runnable passed = () -> maybeArchive(code, () -> preload(tried));
+    // Recent batches have no cuts of a new source.
+    if (!triesAllStages
+        || reached.isEmpty()
+        || !tried.spec().source().equals(old.spec().source())) {
+      passed.run();
+      return;
+    }
+    List<Parameter> drops =
+        droppedParameters.stream().map(name -> new Parameter(name, "", 0)).toList();
+    new TrialRequest(term, job)
+        .before(
+            old.withCode(old.spec().code(), code),
+            new Variant(code.revision(), drops),
+            passed,
+            why -> done.completeExceptionally(UpgradeTrial.refusal(why)));
   }
 
   /** A job that is found to misread its input must not go on with its old code either. */

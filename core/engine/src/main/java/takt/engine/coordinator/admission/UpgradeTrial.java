@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -24,11 +25,10 @@ import takt.engine.job.StoredFile;
 import takt.engine.meta.Scope;
 import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.ClusterClock;
+import takt.engine.recompute.TrialVerdict;
 import takt.engine.shuffle.ShuffleBuffers;
 import takt.runtime.Activity;
-import takt.runtime.ErrorBudget;
 import takt.runtime.Errors;
-import takt.runtime.GateBudget;
 import takt.runtime.JobFailedException;
 import takt.runtime.Lane;
 import takt.runtime.Routing;
@@ -42,7 +42,7 @@ import takt.store.Blocks;
  *
  * <p>The code may keep or act on what it sees, so it gets only calls that the job could make too:
  * each record has its batch's own number, parameters and skips. The later stages need state that is
- * not here.
+ * not here, and are left to a {@link TrialRequest}.
  *
  * <p>It takes up to 20,000 records and 3 s. The code is refused if it meets an I/O failure, if its
  * other exceptions pass their budget, or if it rejects over half of the records more than the old
@@ -134,15 +134,9 @@ final class UpgradeTrial {
     } catch (UncheckedIOException e) {
       throw refusal(String.valueOf(requireNonNull(e.getCause()).getMessage()));
     }
-    GateBudget ofSteps = new GateBudget();
-    errors = ofSteps.allowingForFanOut(errors);
-    // Even a few records show code that is broken, if it throws on all of them.
-    if (ErrorBudget.isExceeded(ErrorBudget.debtAfter(0, records, errors))
-        || (errors.records() > 1 && errors.records() >= records && input.rejectedShare() < 0.5)) {
-      throw refusal(ErrorBudget.complaint(errors));
-    }
-    if (ofSteps.isExceededAfter(errors)) {
-      throw refusal(GateBudget.complaint(errors));
+    Optional<String> thrown = TrialVerdict.of(errors, records, input.rejectedShare());
+    if (thrown.isPresent()) {
+      throw refusal(thrown.get());
     }
     if (records >= WarmUpTuning.TRIAL_FEW_RECORDS
         && rejects > (input.rejectedShare() + 0.5) * records) {
@@ -246,7 +240,7 @@ final class UpgradeTrial {
     rejects += result.rejects();
   }
 
-  private static IllegalArgumentException refusal(String why) {
+  static IllegalArgumentException refusal(String why) {
     return new IllegalArgumentException(
         "the new code fails on the job's recent input, so the job keeps its old code: " + why);
   }
