@@ -210,7 +210,7 @@ class SteeringTest {
         .failsWith("define", "OutOfMemoryError");
     takt("submit", "--name", "g", "" + jar, "--source", source).ok();
     takt("set", "--name", "g", "limit", "{\"depth\": -1}").failsWith("StackOverflowError");
-    takt("set", "--name", "g", "limit", "{\"depth\": 1}").ok();
+    takt("set", "--name", "g", "limit", "{\"depth\": 1}", "--no-try").ok();
     Shared.await("the job to fail", () -> Shared.client().job("g").state() == JobState.FAILED);
     assertThat(Shared.client().job("g").failure())
         .contains("ran out of memory", "offset", "UserJob");

@@ -95,8 +95,9 @@ class UserCodeTest {
     Path typo = folder.resolve("typo");
     takt("upgrade", "--name=outage", jar, "--option=model=" + model, "--option=early=" + typo)
         .failsWith("keeps its old code", "NoSuchFileException");
-    // The trial cannot run a keyed step, so there the same mistake holds a batch.
-    takt("upgrade", "--name=outage", jar, "--option=model=" + typo).ok();
+    takt("upgrade", "--name=outage", jar, "--option=model=" + typo)
+        .failsWith("keeps its old code", "Stage 1", "NoSuchFileException");
+    takt("upgrade", "--name=outage", jar, "--option=model=" + typo, "--no-try").ok();
     awaitReason("outage", "NoSuchFileException");
     takt("rollback", "--name=outage").ok();
     Shared.awaitBatches("outage", 2);
@@ -106,7 +107,8 @@ class UserCodeTest {
     Files.createFile(model);
     Shared.awaitBatches("outage", 2);
 
-    takt("set", "--name", "outage", "divisor", "0").ok();
+    takt("set", "--name", "outage", "divisor", "0").failsWith("not set", "ArithmeticException");
+    takt("set", "--name", "outage", "divisor", "0", "--no-try").ok();
     awaitFailure("outage", "ArithmeticException", "UserJob.score");
     takt("set", "--name", "outage", "divisor", "1").ok();
     takt("resume", "--name", "outage").ok();
