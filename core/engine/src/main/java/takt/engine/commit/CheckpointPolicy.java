@@ -34,6 +34,7 @@ final class CheckpointPolicy {
   private final long longestGapMs;
   private final long workMicros;
   private final long lostBaseBatch;
+  private final boolean hasMissedOne;
 
   /** By the loop, since the cluster's clock may be set back. */
   private long lastAtMs;
@@ -74,6 +75,7 @@ final class CheckpointPolicy {
             ? CheckpointTuning.WORK_MICROS
             : CheckpointTuning.MOST_WORK_MICROS;
     lastAtMs = scope.millis() - ageMs(underWay != null ? underWay.atMs() : orderedAtMs(last));
+    hasMissedOne = ageMs(orderedAtMs(last)) > 2 * longestGapMs;
   }
 
   private static long longestGapMs(JobRecord job) {
@@ -122,6 +124,11 @@ final class CheckpointPolicy {
         || lineage.needsCheckpoint();
   }
 
+  /** Whether the checkpoint was twice as old as it should get when this attempt began. */
+  boolean hasMissedOne() {
+    return hasMissedOne;
+  }
+
   /** Replaced values leave the job's record only once a checkpoint has passed them. */
   boolean makesRoomForValues(Head head) {
     return EarlierValues.leavingChars(job, head.committed() - 1)
@@ -163,7 +170,8 @@ final class CheckpointPolicy {
 
   /**
    * Orders a checkpoint after a batch. One that the job waits for, that replaces a lost one, or
-   * that {@linkplain #isUrgent is urgent} is written flat out.
+   * that {@linkplain #isUrgent is urgent} is written flat out. So are those of iterations, which no
+   * clock waits for, and whose every loss would abandon one that is under way.
    */
   CheckpointOrder order(
       long batch, Head head, PossibleLoss doubt, long rosterVersion, boolean awaited) {
@@ -171,7 +179,11 @@ final class CheckpointPolicy {
     lastIsDamaged |= doubt.concerns(last);
     LayerPlanner.Plan plan = plan(head, doubt);
     long spreadMs =
-        awaited || isLost(last) || isUrgent(head) || makesRoomForValues(head)
+        awaited
+                || head.firstIteration() >= 0
+                || isLost(last)
+                || isUrgent(head)
+                || makesRoomForValues(head)
             ? 0
             : Math.min(writingMs(last, plan), (CheckpointTuning.LEADS_A_GAP - 1) * leadMs(job));
     if (lineage.needsCheckpoint()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Grid;
 import takt.engine.job.JobRecord;
@@ -16,6 +17,7 @@ import takt.engine.log.Manifest;
 import takt.engine.log.Published;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.Scope;
+import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.CommitTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
@@ -135,6 +137,10 @@ public final class Committer {
   private long checkpointed;
   private long sequence;
   private long finishedThrough;
+
+  /** When the lineage next gets a point at which a replay may take a checkpoint. */
+  private long savableAtMs = Long.MIN_VALUE;
+
   private long reportedThrough = Long.MIN_VALUE;
 
   /**
@@ -419,6 +425,10 @@ public final class Committer {
     Manifest manifest = entry.manifest();
     precedents.require(manifest);
     long counted = log.head().checkpoint().batch();
+    if (job.mode().iterates() && scope.millis() >= savableAtMs) {
+      savableAtMs = scope.millis() + CheckpointTuning.SAVABLE_MS;
+      owners.checkpointOrdered(manifest.batch() - 1);
+    }
     LogWriter.Entry noted =
         manifest.isSkipped() ? entry : entry.with(owners.maybeNote(manifest, log.role(), counted));
     log.append(isPaired ? noted.withBasis(host.basisAt(manifest.lastBatch())) : noted);
@@ -547,7 +557,22 @@ public final class Committer {
         : Long.MAX_VALUE;
   }
 
+  /**
+   * Where a loss rebuilds everything, losses that come faster than the replay ends would each begin
+   * it anew. So once a checkpoint has been missed, the replay saves how far it has come.
+   */
+  private void maybeOrderInReplay() {
+    if (order == null && !check.isComplete() && policy.hasMissedOne()) {
+      long earliest = check.frontier();
+      LongStream.of(requireNonNull(start.root()).savable())
+          .filter(batch -> batch >= earliest && batch > orderedThrough)
+          .findFirst()
+          .ifPresent(batch -> orderCheckpoint(batch, true));
+    }
+  }
+
   private void announce() {
+    maybeOrderInReplay();
     Head head = log.head();
     if ((start.runsNoBatch() || beginsWithCheckpoint)
         && check.isComplete()

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Digests;
+import takt.engine.policy.RecoveryTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.runtime.ErrorBudget;
@@ -72,6 +73,15 @@ final class ReplayCheck {
       }
     }
     compareWhatHasArrived();
+  }
+
+  /** No worker begins a later batch of the replay before it has heard further news. */
+  long frontier() {
+    return batchRanges.stream()
+        .limit(RecoveryTuning.BATCH_RANGES_OPEN)
+        .mapToLong(AttemptStart.BatchRange::lastBatch)
+        .max()
+        .orElse(point.batch());
   }
 
   long confirmed() {

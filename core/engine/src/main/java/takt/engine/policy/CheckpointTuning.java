@@ -62,6 +62,9 @@ public final class CheckpointTuning {
    */
   public static final int TWIN_ALIGNMENT = 16;
 
+  /** An iterative job's replay can take a checkpoint at points that were run this far apart. */
+  public static final long SAVABLE_MS = 500;
+
   /** The most deltas in a row. A recovery has to load them all. */
   public static final int MAX_DELTAS = 7;
 

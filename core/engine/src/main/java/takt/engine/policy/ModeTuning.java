@@ -14,8 +14,6 @@ import takt.engine.job.JobMode;
  *     batches, since the next group may wait for the last commit of this one
  * @param writesAhead how many writes' worth of batches may run ahead. Iterations cannot overlap, so
  *     the time that they wait for a slow write is never made up.
- * @param batchRangeBatches how many batches a replay runs with one shuffle. An iteration needs the
- *     result of the one before.
  * @param leastGain the least share of the busiest lane's time that a move must win. Lanes' times
  *     are noisy, and a paced job's lanes have time to spare.
  */
@@ -24,12 +22,11 @@ public record ModeTuning(
     long writePauseMs,
     long fixedBatchGroupWritePauseMs,
     int writesAhead,
-    int batchRangeBatches,
     double leastGain) {
-  private static final ModeTuning SCHEDULED = new ModeTuning(20_000, 0, 0, 4, 64, 0.12);
-  private static final ModeTuning UNPACED = new ModeTuning(10_000, 10, 10, 4, 64, 0.05);
-  private static final ModeTuning ITERATIVE = new ModeTuning(5000, 40, 10, 8, 1, 0.05);
-  private static final ModeTuning PACED_LOAD = new ModeTuning(20_000, 40, 10, 8, 1, 0.12);
+  private static final ModeTuning SCHEDULED = new ModeTuning(20_000, 0, 0, 4, 0.12);
+  private static final ModeTuning UNPACED = new ModeTuning(10_000, 10, 10, 4, 0.05);
+  private static final ModeTuning ITERATIVE = new ModeTuning(3000, 40, 10, 8, 0.05);
+  private static final ModeTuning PACED_LOAD = new ModeTuning(20_000, 40, 10, 8, 0.12);
 
   public static ModeTuning of(JobMode mode) {
     return switch (mode) {

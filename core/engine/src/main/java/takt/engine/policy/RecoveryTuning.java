@@ -42,6 +42,11 @@ public final class RecoveryTuning {
    */
   public static final long BATCH_RANGE_RECORDS_A_LANE = 16_000;
 
+  /**
+   * A batch range has at most so many. Iterations share one too, since the lineage has each model.
+   */
+  public static final int BATCH_RANGE_BATCHES = 64;
+
   /** Batch ranges that may be under way, unless they take too much memory. */
   public static final int BATCH_RANGES_OPEN = 8;
 

@@ -114,13 +114,15 @@ public record AttemptStart(
    * @param recordVersion of the {@link JobRecord}, which each commit checks
    * @param expected the digests of the replayed batches, in their order
    * @param checkpointDamaged whether a part of the head's checkpoint is lost
+   * @param savable the replayed batches after which a checkpoint may be taken on the way, rising
    */
   public record Root(
       Head head,
       int headVersion,
       int recordVersion,
       List<Digests> expected,
-      boolean checkpointDamaged) {}
+      boolean checkpointDamaged,
+      @Added(6) long[] savable) {}
 
   /**
    * The start of a worker that joins a running attempt.

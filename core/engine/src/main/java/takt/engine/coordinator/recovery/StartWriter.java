@@ -20,7 +20,6 @@ import takt.engine.job.Parameter;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
-import takt.engine.policy.ModeTuning;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptLayout;
@@ -66,6 +65,9 @@ final class StartWriter {
    * otherwise take seconds to write.
    */
   private final Map<Boolean, byte[]> sharedBatchRanges = new HashMap<>();
+
+  /** See {@link AttemptStart.Root#savable}. */
+  private final List<Long> savable = new ArrayList<>();
 
   private @Nullable Rebuilding rebuilding;
   private JobRecord job;
@@ -114,15 +116,33 @@ final class StartWriter {
     int mostBatches =
         fenced.singlyBefore() > fenced.resume().batch() + 1
             ? 1
-            : ModeTuning.of(fenced.job().mode()).batchRangeBatches();
+            : RecoveryTuning.BATCH_RANGE_BATCHES;
     List<List<Lineage>> batchRanges = new ArrayList<>();
     List<Lineage> open = new ArrayList<>();
     double records = 0;
     double bytes = 0;
     int revision = -1;
+    long firstIteration = fenced.head().firstIteration();
+    boolean maySave =
+        job.mode().iterates()
+            && rebuiltShare == 1
+            && roster.hasLevel(6)
+            && !job.acceptsReplay()
+            && fenced.base().equals(fenced.head().checkpoint());
     for (Manifest m : manifests.stream().filter(m -> m.batch() > from && !m.isSkipped()).toList()) {
       double itsBytes = m.bytesOfAWorker(workersShare) * recordScale;
+      // A checkpoint may end only before a manifest that names the owners.
+      boolean followsHalt =
+          maySave
+              && m.owners().length > 0
+              && !open.isEmpty()
+              && open.get(open.size() - 1).batch() == m.batch() - 1;
+      if (followsHalt) {
+        savable.add(m.batch() - 1);
+      }
       if (batchRanges.isEmpty()
+          || followsHalt
+          || (open.get(0).batch() < firstIteration && m.batch() >= firstIteration)
           || m.revision() != revision
           || bytes + itsBytes > ShuffleTuning.JOINED_BYTES_A_WORKER
           || open.size() == mostBatches
@@ -192,7 +212,8 @@ final class StartWriter {
                 fenced.headVersion(),
                 fenced.recordVersion(),
                 expected,
-                fenced.fallback().isDamaged(fenced.head().checkpoint()))
+                fenced.fallback().isDamaged(fenced.head().checkpoint()),
+                savable.stream().mapToLong(batch -> batch).toArray())
             : null,
         true,
         fenced.singlyBefore(),

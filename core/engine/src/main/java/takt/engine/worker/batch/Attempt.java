@@ -610,6 +610,14 @@ public final class Attempt implements Committer.Host {
     } else if (news.twin().isFirst()) {
       followers.update(true);
     }
+    if (replay != null && !schedule.hasBegun() && context.job.mode().iterates()) {
+      // Before the replay goes on. Such a job rebuilds all key groups, so all can be saved on the
+      // way.
+      CheckpointOrder order = news.order();
+      if (order != null && order.batch() < base) {
+        checkpoints.heard(order, replay.computedThrough());
+      }
+    }
     if (verification.verified() > done) {
       done = verification.verified();
       context.transport.forgetThrough(FrameKeys.receipt(done));

@@ -21,7 +21,8 @@ final class RootReading {
         found -> {
           if (found != null) {
             Head head = Head.FORMAT.decode(found.data());
-            then.accept(new AttemptStart.Root(head, found.version(), 0, List.of(), false));
+            then.accept(
+                new AttemptStart.Root(head, found.version(), 0, List.of(), false, new long[0]));
           }
         });
   }

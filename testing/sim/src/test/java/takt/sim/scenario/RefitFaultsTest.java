@@ -1,0 +1,51 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.sim.cluster.SimNode;
+import takt.sim.input.SimLog;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Refit;
+import takt.simworld.Simulation;
+
+/** An iterative job, all of whose key groups each loss rebuilds. The judge checks every model. */
+class RefitFaultsTest {
+  private final Trial trial = Runs.cluster(1, 4);
+
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 5000})
+  void lossesThatComeFasterThanItsReplayDoNotStopIt(int gapMs) {
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("run")) {
+            Simulation.spend(50_000_000);
+          }
+          return true;
+        });
+    Run run =
+        Runs.submit(
+                trial,
+                new Refit(5000, 5),
+                SimLog.Kind.UNPACED,
+                Runs.uneven(5),
+                Runs.ONE_ATTEMPT.withSpread(4))
+            .until(50);
+    long before = run.ledger().head().committed();
+    List<SimNode> workers = trial.cluster().workers();
+    for (int turn = 0; turn < 30_000 / gapMs; turn++) {
+      SimNode victim = workers.get(turn % workers.size());
+      victim.machine().kill();
+      trial.sim().runFor(100);
+      victim.start();
+      trial.sim().runFor(gapMs - 100);
+    }
+
+    assertThat(run.ledger().head().checkpoint().batch()).isGreaterThan(before + 30);
+    assertThat(run.ledger().head().committed() - run.ledger().head().checkpoint().batch())
+        .isLessThan(50);
+  }
+}
