@@ -79,6 +79,8 @@ how things stood when it was written, in the words and with the folders of that 
 - [Six folders, and the field's words](decisions/folders-and-words.md)
 - [Small parcels](decisions/small-parcels.md)
 - [Stage 0 without the watermark](decisions/running-ahead.md)
+- [Backtests, seeds and sparse history](decisions/sparse-backtests.md)
+- [Parquet as a sink and a source](decisions/parquet.md)
 - [Starting nodes](decisions/start-up.md)
 - [State layout](decisions/state-layout.md)
 - [State on disk](decisions/state-on-disk.md)
