@@ -300,6 +300,30 @@ class ParquetSinkTest {
   }
 
   @Test
+  void aPinAndALedgerOfVersion1StillOpen() throws IOException {
+    String pinned =
+        """
+        {"version":1,"place":"%s","job":1,"roll_ms":1000,"roll_bytes":4096,"compression":"zstd",
+         "precision":{"decimal_scale":2,"time_unit":"micros"},
+         "tables":[{"name":"out","kind":"RECORD","parts":[{"name":"id","kind":"LONG","parts":[]}]}]}
+        """
+            .formatted(folder);
+    Path ledger = Files.createDirectories(folder.resolve("_takt/0000000000000001"));
+    Files.writeString(ledger.resolve("staged-6-0"), "committed");
+    Files.writeString(
+        ledger.resolve("000000000007.json"),
+        """
+        {"version":1,"nonce":"a","progress":{"next_batch":9,"next_whole":9},"writer":4,
+         "files":[{"from":"_takt/0000000000000001/staged-6-0","to":"out/a"}],"outputs":["out"]}
+        """);
+    try (ShardWriter writer = open(Id.class, pinned, Place::open).claim(0)) {
+      assertThat(writer.claimedAt()).isEqualTo(new ShardProgress(9, 9));
+      assertThat(writer.lastWriter()).hasValue(4);
+    }
+    assertThat(folder.resolve("out/a")).hasContent("committed");
+  }
+
+  @Test
   void anUpgradeMayAddColumnsAndChangeNoType() throws IOException {
     record Before(String at) {}
     record Retyped(Instant at) {}

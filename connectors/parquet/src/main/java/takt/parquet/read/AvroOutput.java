@@ -12,7 +12,7 @@ final class AvroOutput {
 
   void putWhole(long value) {
     reserve(10);
-    long left = value << 1 ^ value >> 63;
+    long left = (value << 1) ^ (value >> 63);
     for (; left >>> 7 != 0; left >>>= 7) {
       bytes[size++] = (byte) (left | 0x80);
     }
