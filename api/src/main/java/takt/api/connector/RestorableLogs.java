@@ -21,6 +21,12 @@ public interface RestorableLogs extends Logs {
      */
     Opening tiedToItsSystem(Opening opening) throws IOException;
 
+    /**
+     * Adds to such a plan whether the logs are {@linkplain GatedLogs gated}. Nodes of 0.5.0 cannot
+     * read the result. Blocks.
+     */
+    Opening withItsGate(Opening opening) throws IOException;
+
     /** What a plan lacks of the outputs that upgrades have added since. It must not block. */
     Optional<Extension> extensionOf(String plan) throws IOException;
   }

@@ -54,7 +54,8 @@ record AddedTopic(SinkPlan.Topic plan, long identity, PackedNumbers starts) {
         topic.starts.values().forEach(start -> tips.add(new Tip(0, start, topic.identity)));
       }
     }
-    SinkPlan next = new SinkPlan(plan.producerId(), topics, plan.oldShards(), plan.cluster());
+    SinkPlan next =
+        new SinkPlan(plan.producerId(), topics, plan.oldShards(), plan.cluster(), plan.gated());
     return tips.isEmpty()
         ? Optional.empty()
         : Optional.of(new Extension(next.write(), firstLog, tips));

@@ -22,7 +22,7 @@ public final class HeldRows {
     }
     int partitions = found.partitions().size();
     KafkaConnection connection = topics.connection();
-    try (TopicGate gate = new TopicGate(connection, SinkHome.ANY, topic, partitions)) {
+    try (TopicGate gate = new TopicGate(connection, SinkHome.ANY, topic, partitions, List.of())) {
       return connection.await(
           "ask for held rows in topic '" + topic + "'",
           Tries.of(() -> gate.holders(0, partitions)));

@@ -85,7 +85,14 @@ final class KafkaLogs implements RestorableLogs, AuditedLogs, GatedLogs {
               stay == null ? 0 : stay.copiedBefore());
       GapWatch gaps = new GapWatch(pinned, home, planned, writers, earlier, found -> gap = found);
       SinkTopic topic =
-          new SinkTopic(pinned.connection(), home, planned, topicOfLog.size(), writers, gaps);
+          new SinkTopic(
+              pinned.connection(),
+              home,
+              planned,
+              topicOfLog.size(),
+              writers,
+              gaps,
+              plan.gatedAt(home));
       topics.add(topic);
       topicOfLog.addAll(Collections.nCopies(planned.partitions(), topic));
     }

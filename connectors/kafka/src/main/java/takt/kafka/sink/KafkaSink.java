@@ -114,6 +114,24 @@ record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)
     }
   }
 
+  /** Publishers ask the brokers that do not answer now. */
+  @Override
+  public Opening withItsGate(Opening opening) throws IOException {
+    SinkPlan plan = SinkPlan.read(opening.plan());
+    SinkPlan.Topic first = plan.topics().get(0);
+    SinkHome home = SinkHome.of(pinned, plan);
+    try (var gate =
+        new TopicGate(pinned.connection(), home, first.name(), first.partitions(), List.of())) {
+      List<Integer> brokers =
+          pinned.connection().await("ask for the brokers' gate", gate.brokersThatKnow());
+      return new Opening(
+          plan.gatedBy(brokers).write(),
+          opening.firstBatch(),
+          opening.tips(),
+          opening.firstUnwritten());
+    }
+  }
+
   @Override
   public Logs open(String plan) throws IOException {
     SinkPlan whole = SinkPlan.read(extensionOf(plan).map(Extension::plan).orElse(plan));

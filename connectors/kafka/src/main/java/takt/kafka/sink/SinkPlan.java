@@ -14,20 +14,32 @@ import takt.connectors.Pins;
  * @param topics one for each output, and then the one that lists whole batches
  * @param oldShards the first batch that each shard of version 1 had not published
  * @param cluster see {@link SinkHome}; null if nodes of 0.4.0 had to read the plan
+ * @param gated the brokers of that cluster that said at the opening that they know the gate, so
+ *     that a publisher need not ask one that is down; null if none did
  */
 record SinkPlan(
     long producerId,
     List<Topic> topics,
     List<Long> oldShards,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster) {
-  private static final int VERSION = 3;
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cluster,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> gated) {
+  private static final int VERSION = 4;
 
   SinkPlan(long producerId, List<Topic> topics, List<Long> oldShards) {
-    this(producerId, topics, oldShards, null);
+    this(producerId, topics, oldShards, null, null);
   }
 
   SinkPlan in(String clusterId) {
-    return new SinkPlan(producerId, topics, oldShards, clusterId);
+    return new SinkPlan(producerId, topics, oldShards, clusterId, gated);
+  }
+
+  SinkPlan gatedBy(List<Integer> brokers) {
+    return new SinkPlan(producerId, topics, oldShards, cluster, brokers.isEmpty() ? null : brokers);
+  }
+
+  /** None once the job has moved to another cluster. */
+  List<Integer> gatedAt(SinkHome home) {
+    return gated != null && cluster != null && cluster.equals(home.cluster()) ? gated : List.of();
   }
 
   /**
@@ -49,9 +61,9 @@ record SinkPlan(
     return Pins.read(text, VERSION, SinkPlan.class);
   }
 
-  /** Version 2 only adds what is inherited, and 3 the cluster. */
+  /** Version 2 only adds what is inherited, 3 the cluster, and 4 the gate. */
   String write() throws IOException {
     boolean inherits = topics.stream().anyMatch(topic -> topic.inherited() != null);
-    return Pins.write(cluster != null ? VERSION : inherits ? 2 : 1, this);
+    return Pins.write(gated != null ? VERSION : cluster != null ? 3 : inherits ? 2 : 1, this);
   }
 }

@@ -55,13 +55,14 @@ final class SinkTopic implements AutoCloseable {
       SinkPlan.Topic plan,
       int firstLog,
       Writers writers,
-      GapWatch gaps) {
+      GapWatch gaps,
+      List<Integer> gatedBrokers) {
     this.gaps = gaps;
     this.plan = plan;
     this.firstLog = firstLog;
     this.writers = writers;
     link = new TopicLink(connection, home, plan.name(), plan.partitions());
-    gate = new TopicGate(connection, home, plan.name(), plan.partitions());
+    gate = new TopicGate(connection, home, plan.name(), plan.partitions(), gatedBrokers);
     untouched = new UntouchedPartitions(connection, plan);
     packer = new RecordBatchPacker(plan, writers.marker());
   }

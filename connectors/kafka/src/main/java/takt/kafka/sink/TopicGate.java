@@ -44,7 +44,16 @@ final class TopicGate implements AutoCloseable {
   private volatile boolean isAbsent;
   private volatile boolean closed;
 
-  TopicGate(KafkaConnection connection, SinkHome home, String topic, int partitions) {
+  /**
+   * @param knowing brokers that need not be asked
+   */
+  TopicGate(
+      KafkaConnection connection,
+      SinkHome home,
+      String topic,
+      int partitions,
+      List<Integer> knowing) {
+    knowing.forEach(broker -> brokers.put(broker, completedFuture(true)));
     this.topic = topic;
     link = new TopicLink(connection, home, topic, partitions);
     String cluster = home.cluster();
@@ -94,6 +103,31 @@ final class TopicGate implements AutoCloseable {
     return SinkPartition.copiesIn(answer, partition).stream()
         .map(broker -> knows(partition, broker))
         .reduce(completedFuture(true), (one, other) -> one.thenCombine(other, Boolean::logicalAnd));
+  }
+
+  /** Asks all brokers with a copy once. It does not fail. */
+  CompletableFuture<List<Integer>> brokersThatKnow() {
+    if (isAbsent) {
+      return completedFuture(List.of());
+    }
+    return new SinkPartition(link, topic, 0)
+        .describe()
+        .thenCompose(
+            answer -> {
+              for (var each : answer.data().topics().iterator().next().partitions()) {
+                for (int broker : each.replicaNodes()) {
+                  var unused = knows(each.partitionIndex(), broker);
+                }
+              }
+              return CompletableFuture.allOf(brokers.values().toArray(CompletableFuture<?>[]::new));
+            })
+        .handle(
+            (asked, failure) ->
+                brokers.entrySet().stream()
+                    .filter(each -> each.getValue().getNow(false))
+                    .map(Map.Entry::getKey)
+                    .sorted()
+                    .toList());
   }
 
   /** Returns whether Takt runs the brokers. */

@@ -101,6 +101,21 @@ class SinkGateTest {
     awaitServed(2);
   }
 
+  @Test
+  void aPlanNamesTheBrokersThatKnowItInTheirClusterAlone() throws IOException {
+    var origin = new KafkaSink(PinnedSink.read(sink.pinned()), OpenSink.JOB);
+    SinkPlan plan =
+        SinkPlan.read(origin.withItsGate(origin.tiedToItsSystem(sink.opening())).plan());
+
+    assertThat(plan.gatedAt(new SinkHome(plan.cluster()))).containsExactly(0);
+    assertThat(plan.gatedAt(new SinkHome("a mirror"))).isEmpty();
+    assertThat(new SinkPlan(9, List.of(), List.of()).in("a").gatedBy(List.of(0, 2)).write())
+        .isEqualTo(
+            """
+            {"version":4,"producer_id":9,"topics":[],"old_shards":[],"cluster":"a","gated":[0,2]}\
+            """);
+  }
+
   private GatedLogs reopened() throws IOException {
     return (GatedLogs)
         new KafkaSinkProvider().open(sink.pinned(), OpenSink.JOB).open(sink.opening().plan());

@@ -62,6 +62,7 @@ record SinkOpening(
     }
     if (job.spec().code().semantics().atLeastV5() && sink instanceof RestorableLogs.Origin own) {
       opening = own.tiedToItsSystem(opening);
+      opening = job.spec().code().semantics().atLeastV6() ? own.withItsGate(opening) : opening;
     }
     long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
     return new Begun(
