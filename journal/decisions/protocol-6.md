@@ -78,7 +78,7 @@ A leader serves consumers only up to the point that is open. The question for th
 - A job that is cancelled or has failed goes on publishing until nothing is held. A restored job has the same producer id. Held rows outrun `TOPIC._batches`, so it takes no change, and opens nothing, until it has made them again and compared them with the log's.
 - `delete` with consent to drop batches, or a command where the job is lost, stores the producer as released in Kafka's metadata. An opening in memory would close again with the next leader.
 - Only the holder's own rows open anything. Another producer's rows wait behind held ones. A topic that two jobs share has no gate.
-- The plan says `gated` once every assigned replica has answered that it knows the gate, also one that was down. Only the sink's own audits pass it.
+- A partition is gated once every assigned replica has answered that it knows the gate, also one that was down. The plan's `gated` lists those that did at the opening. Only the sink's own audits and Takt's source pass it ([as built](gate-publishing.md)).
 
 Copies that sit out need no format: the in-sync set and the order of replicas are Kafka's own metadata.
 
