@@ -17,6 +17,9 @@ public final class PairTuning {
   /** A member that has met a failure of its own takes no place for this long. */
   public static final long TROUBLED_MS = 10_000;
 
+  /** A dropped member that is back is told to leave once it has not got its side for this long. */
+  public static final long OUTSIDE_MS = 1_000;
+
   /** Key groups are not moved while a member joins, unless that takes longer than this. */
   public static final long JOINING_MS = 60_000;
 

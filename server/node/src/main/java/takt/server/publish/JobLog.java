@@ -62,9 +62,15 @@ final class JobLog {
     job = attempt;
   }
 
-  /** Whether no attempt has begun since this worker's. */
+  /**
+   * Whether no attempt has begun since this worker's, and it is not taken for lost. A paired attempt
+   * goes on without a lost member, which may be cut off from all who could tell it so.
+   */
   boolean isCurrent() {
-    return catalog.latestJob(job.spec().name()).filter(this::isOurAttempt).isPresent();
+    String address = world.network().address();
+    return catalog.latestJob(job.spec().name()).filter(this::isOurAttempt).isPresent()
+        && catalog.roster().members().stream()
+            .anyMatch(member -> member.address().equals(address) && member.standing().answers());
   }
 
   boolean isActive() {

@@ -47,6 +47,9 @@ final class PairKeeper {
   private final Map<Integer, Invitation> invitations = new TreeMap<>();
   private final Map<Integer, Long> troubledUntilMs = new HashMap<>();
 
+  /** When each worker was first heard of again that was dropped, and still runs the attempt. */
+  private final Map<Integer, Long> outsideSinceMs = new HashMap<>();
+
   private long invitedAtMs;
   private boolean isAnnouncing;
 
@@ -114,7 +117,10 @@ final class PairKeeper {
     Members members = crew.members();
     if (!crew.has(seat)) {
       // While its side is free it may get that back, and then has only to catch up.
-      if (members.seats()[state.slot()] != Members.NONE || isTroubled(seat)) {
+      long sinceMs = outsideSinceMs.computeIfAbsent(seat, unused -> scope.millis());
+      if (members.seats()[state.slot()] != Members.NONE
+          || isTroubled(seat)
+          || scope.millis() - sinceMs >= PairTuning.OUTSIDE_MS) {
         tell(seat);
       }
       return;
@@ -201,6 +207,7 @@ final class PairKeeper {
 
   private void admit(int seat, int slot) {
     sessions.put(seat, readyWorkers.sessionOn(seat));
+    outsideSinceMs.remove(seat);
     change(crew.members().with(slot, seat, true));
     event(idOf(seat) + " joins " + idOf(crew.members().partnerOf(seat)));
     invitedAtMs = scope.millis();

@@ -436,6 +436,8 @@ public final class JobHost {
     stopped = null;
     trouble = null;
     endAttempt();
+    // Its partner may have named any block that is durable.
+    puts.cancelAfter(Long.MAX_VALUE);
     requireNonNull(watch).nextAttempt(false, false);
     node.followers().unfollow(held.code(), () -> {});
     held.dropAll(confirmed, done);
