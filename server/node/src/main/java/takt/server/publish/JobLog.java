@@ -63,8 +63,8 @@ final class JobLog {
   }
 
   /**
-   * Whether no attempt has begun since this worker's, and it is not taken for lost. A paired attempt
-   * goes on without a lost member, which may be cut off from all who could tell it so.
+   * Whether no attempt has begun since this worker's, and it is not taken for lost. A paired
+   * attempt goes on without a lost member, which may be cut off from all who could tell it so.
    */
   boolean isCurrent() {
     String address = world.network().address();
