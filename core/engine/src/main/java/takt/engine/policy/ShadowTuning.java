@@ -8,6 +8,17 @@ public final class ShadowTuning {
   /** A shadow that is no further behind catches up within the pause of its promotion. */
   public static final long LEVEL_MS = 1000;
 
+  /**
+   * A shadow that is further behind runs in bursts of about this long: a few looks, and a few of a
+   * lane's tasks.
+   */
+  public static final long BURST_MS = 400;
+
+  /**
+   * It rests no longer than this, so that it catches up even with a live job that is always late.
+   */
+  public static final long LONGEST_REST_MS = 2000;
+
   /** A promotion waits this long for a shadow that is behind, as after a recovery. */
   public static final long CATCH_UP_MS = 20_000;
 

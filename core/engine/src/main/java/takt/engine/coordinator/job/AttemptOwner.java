@@ -26,7 +26,9 @@ public interface AttemptOwner {
   /** Whether the attempts are to run no batch, since the job's archive lacks a change. */
   boolean onlyPublishes();
 
-  /** The last batch that may be planned. Only a shadow has one, which rises. */
+  /**
+   * The last batch that may be planned. Only a shadow has one, which rises while an attempt runs.
+   */
   long allowedThrough();
 
   HeldBatch held();

@@ -259,6 +259,26 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     attempts.forEach(AttemptSupervisor::allowMore);
   }
 
+  /** Has a shadow begin anew, with no batch allowed yet. */
+  public void takeAllowanceBack(RestartRequest why) {
+    shadowLimits.allowNothing();
+    scope.run(() -> restart(why));
+  }
+
+  /** The last batch that its attempt is known to have committed; empty if it has no attempt. */
+  public OptionalLong attemptsLastBatch() {
+    AttemptSupervisor attempt = attempts.first();
+    return attempt == null || !attempt.knowsItsStart()
+        ? OptionalLong.empty()
+        : OptionalLong.of(attempt.committed());
+  }
+
+  /** Whether it is late, and would gain from more of the cores. A held batch would not. */
+  public boolean runsLate() {
+    return held.cause().isEmpty()
+        && attempts.running().stream().mapToLong(AttemptSupervisor::lagMs).min().orElse(0) > 0;
+  }
+
   @Override
   public long allowedThrough() {
     return shadowLimits.allowedThrough();

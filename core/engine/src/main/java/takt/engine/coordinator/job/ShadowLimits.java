@@ -34,6 +34,10 @@ public final class ShadowLimits {
     allowedThrough = Math.max(allowedThrough, batch);
   }
 
+  void allowNothing() {
+    allowedThrough = -1;
+  }
+
   public void setPledged(boolean pledged) {
     isPledged = pledged;
   }
@@ -58,7 +62,8 @@ public final class ShadowLimits {
         ? Optional.empty()
         : Optional.of(
             new WaitCause(
-                "job %s to commit batch %d".formatted(shadowOf.liveName(), committed + 1),
+                "job %s to have committed batch %d, and to be on time"
+                    .formatted(shadowOf.liveName(), committed + 1),
                 "A shadow follows its live job, so look at that."));
   }
 

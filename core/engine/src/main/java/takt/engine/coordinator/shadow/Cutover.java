@@ -145,7 +145,7 @@ final class Cutover {
     }
     awaited = "the shadow to run batch " + lastBatch();
     JobStates.requireState(shadow.record(), JobState.RUNNING);
-    var unused = ShadowUpkeep.allow(shadow, live.record(), lastBatch());
+    shadow.allowThrough(ShadowUpkeep.reachable(shadow.record(), live.record(), lastBatch()));
     logs.head(
         logs.shadowId(),
         its -> {

@@ -12,6 +12,7 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.FollowedValues;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Jobs;
+import takt.engine.coordinator.job.RestartRequest;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
@@ -33,27 +34,30 @@ final class ShadowUpkeep {
   private final LeaderTerm term;
   private final Jobs jobs;
   private final JobSupervisor shadow;
+  private final HistoryPace pace;
   private CompletableFuture<?> storing = CompletableFuture.allOf();
 
   ShadowUpkeep(LeaderTerm term, Jobs jobs, JobSupervisor shadow) {
     this.term = term;
     this.jobs = jobs;
     this.shadow = shadow;
+    pace = new HistoryPace(shadow.record().spec().settings().intervalMs());
   }
 
-  /**
-   * Lets a shadow run as far as its record has the live job's values, and gives those that it
-   * lacks. Only values that a batch was committed with count, since others can still be taken back.
-   */
-  static List<Parameter> allow(JobSupervisor shadow, JobRecord live, long committed) {
-    long followed = Shadowing.of(shadow.record().spec()).followedThrough();
-    List<Parameter> lacking =
-        live.parameters().stream()
-            .filter(value -> value.fromBatch() > followed && value.fromBatch() <= committed)
-            .toList();
-    shadow.allowThrough(
-        lacking.stream().mapToLong(value -> value.fromBatch() - 1).min().orElse(committed));
-    return lacking;
+  /** The last batch that the live job has committed, and whose values the shadow's record has. */
+  static long reachable(JobRecord shadow, JobRecord live, long committed) {
+    return lacking(shadow, live, committed).stream()
+        .mapToLong(value -> value.fromBatch() - 1)
+        .min()
+        .orElse(committed);
+  }
+
+  /** Only values that a batch was committed with count, since others can still be taken back. */
+  private static List<Parameter> lacking(JobRecord shadow, JobRecord live, long committed) {
+    long followed = Shadowing.of(shadow.spec()).followedThrough();
+    return live.parameters().stream()
+        .filter(value -> value.fromBatch() > followed && value.fromBatch() <= committed)
+        .toList();
   }
 
   void begin() {
@@ -94,7 +98,18 @@ final class ShadowUpkeep {
 
   /** The record is taken after the head, and so has the values of all its batches. */
   private void follow(JobSupervisor live, Head head) {
-    List<Parameter> lacking = allow(shadow, live.record(), head.committed());
+    long nowMs = term.scope().millis();
+    boolean isLate = live.runsLate();
+    if (pace.maybeCutShort(nowMs, isLate)) {
+      shadow.takeAllowanceBack(
+          new RestartRequest("its history makes its live job late, so it reads less at a time"));
+    }
+    long reachable = reachable(shadow.record(), live.record(), head.committed());
+    shadow
+        .attemptsLastBatch()
+        .ifPresent(
+            committed -> shadow.allowThrough(pace.allowed(nowMs, committed, reachable, isLate)));
+    List<Parameter> lacking = lacking(shadow.record(), live.record(), head.committed());
     if (!lacking.isEmpty()) {
       CompletableFuture<Long> done = new CompletableFuture<>();
       storing =
