@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.request
 
 TAKT, DIR, MODE, *ARGS = sys.argv[1:]
 CLUSTER = DIR + "/cluster"
@@ -56,6 +57,19 @@ def first_batch(said):
     return int(re.search(r"from batch (\d+)", said).group(1))
 
 
+def outcome(said):
+    """Without the notices of a long wait, and the line about the shadow."""
+    lines = said.strip().splitlines()
+    return next((line for line in lines if line.startswith("pay:")), lines[-1])
+
+
+def state_bytes():
+    with open(CLUSTER + "/secret") as secret:
+        headers = {"Authorization": "Bearer " + secret.read().strip()}
+    with urllib.request.urlopen(urllib.request.Request(status()["http"] + "/v1/overview", headers=headers)) as answer:
+        return sum(worker["state_bytes"] for worker in json.load(answer)["workers"])
+
+
 def pause():
     cards, rate, fill = argument(0, 1_300_000), argument(1, 5_000), 50_000
     os.environ["TAKT_JAVA_OPTS"] = "-Xmx" + os.environ.get("HEAP", "4g")
@@ -68,6 +82,7 @@ def pause():
     must("submit", "--name", "pay2", JAR, "--source", source, "--shadow-of", "pay",
          "--option", "release=2", "--option", "words=200")
     wait_until("state", lambda: jobs()["pay2"]["records"] > cards + 20 * rate and is_level("pay2"), 600)
+    state = state_bytes()
     began = time.time()
     first = first_batch(takt("promote", "--name", "pay2").stderr)
     took = time.time() - began
@@ -77,7 +92,7 @@ def pause():
     times = [(int(one["closed_at_ms"]) - 100, int(one["committed_at_ms"])) for one in batches]
     late = [(due, done) for due, done in times if done - due >= 400]
     span = late[-1][1] - late[0][0] - 400 if late else 0
-    print(f"the command took {took:.1f} s; the worst row took {max(done - due for due, done in times)} ms;"
+    print(f"with {state / 1e9:.2f} GB of state in both jobs, the command took {took:.1f} s; the worst row took {max(done - due for due, done in times)} ms;"
           f" {len(late)} batches were late, over {span} ms")
 
 
@@ -156,7 +171,7 @@ def faults():
             wait_until("level shadow", lambda: is_level(shadow))
             nodes = status()["nodes"]
             promoting = subprocess.Popen([TAKT, "promote", "--name", shadow], stderr=subprocess.PIPE, text=True)
-            aimed = chance.random() < 0.8
+            aimed = release % 4 != 1
             if aimed:
                 await_pause(shadow, promoting, nodes)
             delay = chance.uniform(0, 0.6 if aimed else 6)
@@ -165,10 +180,10 @@ def faults():
             time.sleep(chance.uniform(0.5, 3))
             must(*up)
             said = promoting.communicate()[1]
-            print(f"{shadow}: killed {victims} {delay:.2f} s into the {'pause' if aimed else 'command'}: {said.strip().splitlines()[0]}", flush=True)
+            print(f"{shadow}: killed {victims} {delay:.2f} s into the {'pause' if aimed else 'command'}: {outcome(said)}", flush=True)
             if promoting.returncode != 0:
                 said = takt("promote", "--name", shadow).stderr
-                print(f"{shadow}: again: {said.strip().splitlines()[0]}", flush=True)
+                print(f"{shadow}: again: {outcome(said)}", flush=True)
             first_batches.append(first_batch(said))
         if load.poll() is not None:
             sys.exit("FAILED: the load has ended early")

@@ -96,6 +96,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [The time of one iteration](decisions/iteration-latency.md)
 - [Tokens with less power than the secret](decisions/tokens.md)
 - [Upgrades without a pause](decisions/live-upgrades.md)
+- [Shadows and their promotion](decisions/shadows.md)
 - [Warming up](decisions/warm-up.md)
 - [Watermarks, timers and windows](decisions/watermarks.md)
 - [What we assume of ZooKeeper, Kafka and Netty](decisions/libraries.md)

@@ -679,3 +679,4 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | a test of S3 failed by chance | [s3 test failed by chance](bugs/R5-s3-test-failed-by-chance.md) | fixed |
 | R4-A18 | a lagging registry brought a reused id's old schema back | [lagging registry](bugs/R5-lagging-registry-and-reused-id.md) | fixed; behind a balancer the job waits |
 | U14 | Kafka clients held a node's key | [client certificates](decisions/client-certificates.md) | fixed; rotation still stops all nodes |
+|  | a job whose watermark came of an upgrade took no other code | [trial of a later watermark](bugs/R5-trial-of-a-later-watermark.md) | fixed |

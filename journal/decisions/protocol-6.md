@@ -84,6 +84,8 @@ Copies that sit out need no format: the in-sync set and the order of replicas ar
 
 ## Promotion
 
+[What was built](shadows.md) differs from this section, and needs only the job record's `shadowOf` and `promotions`.
+
 A shadow runs a batch only once the live job has committed it, with that manifest's cuts and parameters. So it cannot delay the live job.
 History has no manifests, so before the batch `joinsAt` it cuts for itself, and ends exactly at that manifest's positions. It holds the input but not the live log, and fails if that overtakes it.
 State keeps times as batches since batch 0, and history can begin before the live job did. So a shadow has its own numbers, and a revision's `clockShift` is added to a batch's number wherever state reads the clock. Rows and users' functions see the live job's numbers.
