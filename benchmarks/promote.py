@@ -92,7 +92,8 @@ def pause():
     times = [(int(one["closed_at_ms"]) - 100, int(one["committed_at_ms"])) for one in batches]
     late = [(due, done) for due, done in times if done - due >= 400]
     span = late[-1][1] - late[0][0] - 400 if late else 0
-    print(f"with {state / 1e9:.2f} GB of state in both jobs, the command took {took:.1f} s; the worst row took {max(done - due for due, done in times)} ms;"
+    print(f"with {state / 1e9:.2f} GB of state in both jobs, the command took {took:.1f} s;"
+          f" the worst row took {max(done - due for due, done in times)} ms;"
           f" {len(late)} batches were late, over {span} ms")
 
 
