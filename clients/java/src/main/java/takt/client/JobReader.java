@@ -41,7 +41,6 @@ public final class JobReader implements AutoCloseable {
   private static final int COPIES_OF_ROWS = 3;
 
   private final World world;
-  private final ReadBounds bounds;
   private final Room.Part roomOfRows;
   private final Blocks blocks;
   private final boolean follows;
@@ -77,7 +76,6 @@ public final class JobReader implements AutoCloseable {
   }
 
   JobReader(World world, Blocks blocks, JobRecord job, Reading reading, ReadBounds bounds) {
-    this.bounds = bounds;
     roomOfRows = bounds.room().part();
     this.world = world;
     this.blocks = blocks;

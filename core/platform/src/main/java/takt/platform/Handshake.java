@@ -67,7 +67,6 @@ final class Handshake extends ByteToMessageDecoder {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Secret secret;
-  private final Protocol own;
   private final ClusterId cluster;
   private final LinkNames names;
   private final @Nullable String dialed;
@@ -84,7 +83,6 @@ final class Handshake extends ByteToMessageDecoder {
       @Nullable String dialed,
       Listener listener) {
     this.secret = secret;
-    this.own = own;
     this.cluster = cluster;
     this.names = names;
     this.dialed = dialed;

@@ -23,7 +23,7 @@ final class AvroOutput {
   void putFixed(long bits, int count) {
     reserve(count);
     for (int i = 0; i < count; i++) {
-      bytes[size++] = (byte) (bits >>> Byte.SIZE * i);
+      bytes[size++] = (byte) (bits >>> (Byte.SIZE * i));
     }
   }
 

@@ -69,7 +69,6 @@ final class Drafter {
   /** The connectors' facts are asked for again when any of this changes. */
   private record Occasion(int revision, int loginHash, int openedSinks, long stoppedAt) {}
 
-  private final LeaderTerm term;
   private final Probation probation;
   private final Blocks blocks;
   private final JobLoader loader;
@@ -100,7 +99,6 @@ final class Drafter {
       ArchiveOwner owner,
       Probation probation,
       Runnable changed) {
-    this.term = term;
     blocks = term.context().blocks();
     loader = term.context().loader();
     this.probation = probation;
