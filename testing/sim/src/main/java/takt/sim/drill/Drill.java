@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import takt.base.Roster;
 import takt.engine.job.Settings;
 import takt.runtime.Splitting;
@@ -73,6 +74,8 @@ public final class Drill {
     PAUSE,
     /** One machine stands still for 400 ms in every 500, and 10 s pass. */
     STUTTER,
+    /** For 10 s, ten machines stand still for 350 ms in every 2 s. */
+    PAUSE_TEN,
     CUT_OFF,
     KILL_TEN,
     FREEZE_TEN,
@@ -129,7 +132,7 @@ public final class Drill {
 
     sim.setScale(scale);
     Hardware.equip(sim, options);
-    trial = new Trial(sim, Shape.of(0));
+    trial = new Trial(sim, Shape.of(0).withPairs(options.sending));
     cluster = trial.cluster();
     cluster.loader().wrapPrograms((spec, program) -> ChargedLane.inAllLanesOf(program, scale));
     start(workers, scale.factor());
@@ -260,6 +263,12 @@ public final class Drill {
       case STUTTER -> {
         strike(1, machine -> stutters.add(machine.stutter(400, 100)));
         sim.runFor(10_000);
+      }
+      case PAUSE_TEN -> {
+        for (int round = 0; round < 5; round++) {
+          IntStream.range(0, 10).forEach(each -> pause(350));
+          sim.runFor(2_000);
+        }
       }
       case CUT_OFF -> strike(1, machine -> sim.network().isolate(List.of(machine)));
       case KILL_TEN -> strike(10, SimMachine::kill);
