@@ -187,6 +187,12 @@ public interface Lane extends AutoCloseable {
   /** Adds to each key group's entry the estimated nanoseconds spent on it since the last call. */
   void takeLoad(long[] nanosByGroup);
 
+  /**
+   * How many records it could take in a millisecond in its slowest stage that can split keys, as of
+   * the last {@link #takeLoad}. It is 0 until enough have come to tell.
+   */
+  double scannedPerMs();
+
   /** What a key group's state takes, in memory and on disk. */
   long stateBytes(int group);
 

@@ -16,7 +16,8 @@ import takt.runtime.input.PartitionSet;
  */
 public record Splitting(int[] helpers, PartitionSet partitions, int hotRecordsPerMs, long[] given) {
   /**
-   * About a quarter of what a core can do. Below it, the second shuffle costs more than it saves.
+   * About a quarter of what a core can do with a light scan. Below it, the second shuffle then
+   * costs more than it saves. A worker whose scans are slower splits sooner.
    */
   public static final int USUAL_RECORDS_PER_MS = 800;
 

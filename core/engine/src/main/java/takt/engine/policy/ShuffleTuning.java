@@ -67,7 +67,7 @@ public final class ShuffleTuning {
    * A worker has at most this many ranges of one hop beyond what has been delivered to itself. With
    * one, a late frame also delays the next batch. With many, a backlog would not fuse.
    */
-  public static final int RANGES_UNDER_WAY = 1;
+  public static final int RANGES_UNDER_WAY = 3;
 
   /** Partners compare digests unless one is more than this many batch ranges ahead. */
   public static final int UNCOMPARED_REPORTS = 1024;
@@ -136,10 +136,15 @@ public final class ShuffleTuning {
   public static final long ROSTER_SETTLED_MS = 2000;
 
   /**
-   * Where shuffles are routed, a key must be this many times hotter to be split. The next batch's
-   * stage waits for the second shuffle, which there takes much of a batch interval.
+   * A key is hot once it would take this share of its lane's time. Receiving its records takes
+   * nearly half as much again, and its owner's other keys about a fifth of a core.
    */
-  public static final double ROUTED_HOT_FACTOR = 2.5;
+  public static final double HOT_SHARE_OF_A_LANE = 0.5;
+
+  /**
+   * A paired attempt keeps its threshold, so it takes none from code that has run less than this.
+   */
+  public static final long WARM_PACE_MS = 60_000;
 
   private ShuffleTuning() {}
 }

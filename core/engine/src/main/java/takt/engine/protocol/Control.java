@@ -97,7 +97,7 @@ public final class Control {
    * @param groups the key groups whose state it holds at the batch that it returned to
    * @param lanes its lane for each of them
    * @param copies those that were copied ahead to it
-   * @param hotRecordsPerMs its own setting, of which a {@link Pairing} takes one for all
+   * @param hotRecordsPerMs its own, of which a {@link Pairing} takes the median for all
    */
   @Message(tag = 106)
   public record Stopped(

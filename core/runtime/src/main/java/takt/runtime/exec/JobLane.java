@@ -508,6 +508,15 @@ public final class JobLane implements Lane {
   }
 
   @Override
+  public double scannedPerMs() {
+    return secondRounds.keySet().stream()
+        .mapToDouble(depth -> phases.get(Feedback.SOURCE_PHASE).get(depth).pace.recordsPerMs())
+        .filter(pace -> pace > 0)
+        .min()
+        .orElse(0);
+  }
+
+  @Override
   public long stateBytes(int group) {
     return state.bytes(group);
   }

@@ -56,6 +56,7 @@ public final class Stage {
   public final Counters counters;
   final ClassLoader classes;
   final FailedRecords failed;
+  final Pace pace = new Pace();
 
   /** In stage 0, those that had any record in the batch, even one that was dropped. */
   public final BitSet partitionsWithInput = new BitSet();
@@ -511,6 +512,7 @@ public final class Stage {
       nanosByGroup[group] += (long) (each * recordsByGroup[group]);
       recordsByGroup[group] = 0;
     }
+    pace.add(total, busyNanos);
     busyNanos = 0;
   }
 }

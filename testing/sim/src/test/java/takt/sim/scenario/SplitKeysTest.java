@@ -7,7 +7,12 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.Job;
+import takt.api.StateSpec;
+import takt.api.Tally;
+import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
@@ -80,6 +85,38 @@ class SplitKeysTest {
     workers.forEach(SimNode::start);
     trial.readAll(run.owner());
     assertThat(run.manifests()).anyMatch(manifest -> manifest.splitKeys().length > 1);
+  }
+
+  /** Half of 12,000 records a second have one key, which is far below the usual rate. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "200000, true"})
+  void aKeyIsSplitSoonerWhereItsRecordsAreSlow(long recordNanos, boolean isSplit) {
+    Trial trial = Runs.cluster(1, 8);
+    List<String> calls = new ArrayList<>();
+    Spy.onLanes(trial, (call, args) -> calls.add(call));
+    Settings settings = Runs.settings(50, 3_000, Shuffling.DIRECT);
+    Runs.paced(trial, new SlowScan(recordNanos), Traffic.steady(8, 50, 150), settings).finish();
+    assertThat(calls.contains("runSplit")).isEqualTo(isSplit);
+  }
+
+  private record SlowScan(long recordNanos) implements Mute {
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Key.class)
+              .keyBy(key -> key.value() % 2 == 0 ? 0 : key.value() % 1000)
+              .scan(
+                  StateSpec.of("counts", Long.class),
+                  new Tally<Key, Long>(0L, (key, context) -> 1L, Long::sum),
+                  Key.class,
+                  (key, count) -> {
+                    Simulation.spend(recordNanos);
+                    return key;
+                  })
+              .filter(key -> false)
+              .output("nothing");
+    }
   }
 
   @Test

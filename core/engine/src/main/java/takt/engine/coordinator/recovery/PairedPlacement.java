@@ -72,8 +72,9 @@ final class PairedPlacement {
       lanes[rank] = lanesOf(members.first(rank));
     }
     int stride = layout.laneStride();
-    int hotRecordsPerMs =
-        holders.answers().stream().mapToInt(Control.Stopped::hotRecordsPerMs).max().orElseThrow();
+    int[] rates =
+        holders.answers().stream().mapToInt(Control.Stopped::hotRecordsPerMs).sorted().toArray();
+    int hotRecordsPerMs = rates[rates.length / 2];
     return new Placement(
         AttemptLayout.paired(
             new Pairing(Pairing.sidesOf(places, shuffling), lanes, sending, hotRecordsPerMs),

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import takt.base.Grid;
 import takt.engine.commit.Level;
 import takt.engine.commit.PendingPuts;
 import takt.engine.job.JobRecord;
@@ -15,7 +14,6 @@ import takt.engine.log.Holdup;
 import takt.engine.meta.Scope;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.FailureTuning;
-import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Members;
@@ -73,6 +71,7 @@ public final class AttemptContext {
 
   public final LaneInput[] laneInputs;
   private final LongConsumer disagreements;
+  private int splitsFrom;
   private volatile Map<String, String> parameters = Map.of();
 
   /**
@@ -184,7 +183,7 @@ public final class AttemptContext {
 
   /** See {@link takt.runtime.Lane#assign}. */
   public void assign(BitSet[] groupsByLane, Routing by, boolean replaying) {
-    Splitting splitting = Splitting.over(routing, job.partitionSet(), hotRecordsPerMs());
+    Splitting splitting = splitting();
     for (int index = 0; index < groupsByLane.length; index++) {
       BitSet its = groupsByLane[index];
       lanes.change(
@@ -194,6 +193,19 @@ public final class AttemptContext {
             lane.allow(splitting);
           });
     }
+  }
+
+  /** Has the lanes split keys by how quick they are now. */
+  void reviewSplitting() {
+    if (hotRecordsPerMs() != splitsFrom) {
+      Splitting splitting = splitting();
+      lanes.changeAll(lane -> lane.allow(splitting));
+    }
+  }
+
+  private Splitting splitting() {
+    splitsFrom = hotRecordsPerMs();
+    return Splitting.over(routing, job.partitionSet(), splitsFrom);
   }
 
   /**
@@ -317,11 +329,9 @@ public final class AttemptContext {
     return new BlockId(job.id(), job.fence(), kind, batch, shelf, index);
   }
 
+  /** Partners must agree on it, so a paired attempt keeps the one that it began with. */
   private int hotRecordsPerMs() {
     Pairing pairing = layout.pairing();
-    double factor =
-        layout.places().length > Grid.DIRECT_LIMIT ? ShuffleTuning.ROUTED_HOT_FACTOR : 1;
-    return (int)
-        (factor * (pairing == null ? node.config().hotRecordsPerMs() : pairing.hotRecordsPerMs()));
+    return pairing == null ? localState.hotRecordsPerMs() : pairing.hotRecordsPerMs();
   }
 }

@@ -1,6 +1,7 @@
 package takt.engine.worker.batch;
 
 import java.util.stream.IntStream;
+import takt.engine.policy.Intervals;
 import takt.engine.worker.replay.ShuffleBackup;
 
 /**
@@ -16,6 +17,7 @@ record LiveBatches(int[] lanes, ShuffleBackup.Run kept) {
     if (context.layout.isPaired()) {
       context.lanes.changeAll(lane -> lane.distrustCarriesAfter(context.start.committed().batch()));
     }
+    context.scope.every(Intervals.UPKEEP_MS, context::reviewSplitting);
     return new LiveBatches(
         IntStream.range(0, context.groups.length)
             .filter(lane -> !context.groups[lane].isEmpty())

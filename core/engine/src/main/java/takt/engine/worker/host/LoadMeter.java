@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import takt.engine.meta.Scope;
+import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.Heartbeat;
 import takt.runtime.Lane;
 
@@ -19,14 +20,17 @@ final class LoadMeter {
   private final long[][] nanosByGroup;
 
   private final Heartbeat.Load[] latest;
+  private final double[] scannedPerMs;
   private final long[] measuredAtMs;
   private final boolean[] measuring;
+  private long knownSinceMs = Long.MAX_VALUE;
 
   LoadMeter(Scope scope, Lanes lanes, int keyGroups) {
     this.scope = scope;
     this.lanes = lanes;
     nanosByGroup = new long[lanes.count()][keyGroups];
     latest = new Heartbeat.Load[lanes.count()];
+    scannedPerMs = new double[lanes.count()];
     measuredAtMs = new long[lanes.count()];
     measuring = new boolean[lanes.count()];
     Arrays.fill(latest, Heartbeat.Load.NONE);
@@ -61,7 +65,19 @@ final class LoadMeter {
         Arrays.stream(latest).mapToLong(Heartbeat.Load::tableBytes).sum());
   }
 
-  private record Taken(int[] groups, long[] nanos, long[] stateBytes, long tableBytes) {}
+  /** See {@link Lane#scannedPerMs}. It is the quickest lane's, or infinite until one knows. */
+  double scannedPerMs() {
+    double quickest = Arrays.stream(scannedPerMs).max().orElse(0);
+    return quickest > 0 ? quickest : Double.POSITIVE_INFINITY;
+  }
+
+  /** Whether that has been known for so long that it will do for a whole attempt. */
+  boolean isWarm() {
+    return knownSinceMs <= scope.millis() - ShuffleTuning.WARM_PACE_MS;
+  }
+
+  private record Taken(
+      int[] groups, long[] nanos, long[] stateBytes, long tableBytes, double scannedPerMs) {}
 
   private static Taken take(Lane lane, long[] nanosByGroup, int[] groups) {
     lane.takeLoad(nanosByGroup);
@@ -71,7 +87,8 @@ final class LoadMeter {
         groups,
         nanos,
         Arrays.stream(groups).mapToLong(lane::stateBytes).toArray(),
-        lane.tableBytes());
+        lane.tableBytes(),
+        lane.scannedPerMs());
   }
 
   private void smooth(int index, Taken taken) {
@@ -85,6 +102,8 @@ final class LoadMeter {
     }
     latest[index] =
         new Heartbeat.Load(taken.groups(), rates, taken.stateBytes(), 0, taken.tableBytes());
+    scannedPerMs[index] = taken.scannedPerMs();
+    knownSinceMs = taken.scannedPerMs() > 0 ? Math.min(knownSinceMs, scope.millis()) : knownSinceMs;
     measuredAtMs[index] = scope.millis();
     measuring[index] = false;
   }

@@ -13,6 +13,7 @@ import takt.engine.job.JobSpec;
 import takt.engine.job.LoadedJob;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
+import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
@@ -35,7 +36,7 @@ public final class LocalJobState {
   private final Revisions revisions;
   private final Lanes lanes;
   private final StateRoom room;
-  private final int hotRecordsPerMs;
+  private final int mostHotRecordsPerMs;
   private final ShuffleBackup shuffleBackup;
   private final LoadMeter meter;
   private final StateCopies copies;
@@ -62,7 +63,7 @@ public final class LocalJobState {
     this.revisions = revisions;
     lanes = new Lanes(node, spec, code(), node.config().lanes(), onFailure);
     room = node.stateRoom();
-    hotRecordsPerMs = node.config().hotRecordsPerMs();
+    mostHotRecordsPerMs = node.config().hotRecordsPerMs();
     revisions.all().stream().skip(1).forEach(lanes::switchTo);
     shuffleBackup =
         new ShuffleBackup(
@@ -111,6 +112,12 @@ public final class LocalJobState {
 
   public Heartbeat.Load load() {
     return meter.load(shuffleBackup.sizeBytes());
+  }
+
+  /** The rate from which a key is split. It is lower where the job's scans have been slow here. */
+  public int hotRecordsPerMs() {
+    double taken = Math.max(1, ShuffleTuning.HOT_SHARE_OF_A_LANE * meter.scannedPerMs());
+    return (int) Math.min(mostHotRecordsPerMs, taken);
   }
 
   /** The state of some key groups, as last measured. */
@@ -353,7 +360,7 @@ public final class LocalJobState {
         shuffleBackup.describe(),
         copies.report(),
         checkpoint == null ? null : checkpoint.describe(),
-        hotRecordsPerMs);
+        meter.isWarm() ? hotRecordsPerMs() : mostHotRecordsPerMs);
   }
 
   void close(Runnable done) {
