@@ -92,6 +92,9 @@ public final class BalanceTuning {
   /** It sends its snapshot again if asks still come this much later. */
   public static final long SNAPSHOT_REPEAT_MS = 1000;
 
+  /** A planned change waits this long at most for a commit: two of the usual intervals. */
+  public static final long NEXT_COMMIT_MS = 200;
+
   /** A giver starts anew when none of its pieces has been loaded for this long. */
   public static final long COPY_STALL_MS = 3000;
 

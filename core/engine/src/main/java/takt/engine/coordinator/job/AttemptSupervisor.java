@@ -120,7 +120,9 @@ public final class AttemptSupervisor {
     crew = previous == null ? null : previous.crew;
     balancer = previous == null ? new Balancer(term, readyWorkers, job) : previous.balancer;
     balancer.reads(job.partitionSet());
-    placement = new PlacementReview(term, owner, readyWorkers, job, balancer);
+    placement =
+        new PlacementReview(
+            term, owner, readyWorkers, job, balancer, new NextCommit(scope, job, this::review));
     scope.every(Intervals.REVIEW_MS, this::review);
   }
 

@@ -18,6 +18,7 @@ final class PlacementReview {
   private final ReadyWorkers readyWorkers;
   private final JobRecord job;
   private final Balancer balancer;
+  private final NextCommit nextCommit;
   private @Nullable PlannedMove move;
 
   PlacementReview(
@@ -25,7 +26,9 @@ final class PlacementReview {
       AttemptOwner owner,
       ReadyWorkers readyWorkers,
       JobRecord job,
-      Balancer balancer) {
+      Balancer balancer,
+      NextCommit nextCommit) {
+    this.nextCommit = nextCommit;
     this.term = term;
     this.owner = owner;
     this.readyWorkers = readyWorkers;
@@ -92,11 +95,11 @@ final class PlacementReview {
     if (move == null) {
       move = new PlannedMove(term, job, layout, request);
     }
-    if (move.isDue() || owner.hasTwin() || !balancer.copiesAhead()) {
+    if (!move.isDue() && !owner.hasTwin() && balancer.copiesAhead()) {
+      move.sendOrders(readyWorkers);
+    } else if (owner.hasTwin() || nextCommit.isNow()) {
       balancer.pauseBegins();
       owner.replace(job.fence(), request);
-    } else {
-      move.sendOrders(readyWorkers);
     }
   }
 
