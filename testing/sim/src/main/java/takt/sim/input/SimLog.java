@@ -1,5 +1,7 @@
 package takt.sim.input;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Metadata;
@@ -67,6 +70,7 @@ public final class SimLog {
   private boolean alwaysReady;
   private boolean patient;
   private @Nullable SimCuts cuts;
+  private @Nullable Consumer<SimMachine> wrongGuess;
   private LongFunction<@Nullable Metadata> metadata = bits -> null;
 
   /** A live log starts with about half of its partitions. */
@@ -97,6 +101,25 @@ public final class SimLog {
    */
   public void setEarlyCuts(int wrongOneIn) {
     wrongCutOneIn = wrongOneIn;
+  }
+
+  /**
+   * Has the next cut with any records lack one, and never be settled.
+   *
+   * @param then gets the machine that has guessed so
+   */
+  public void guessWrongOnce(Consumer<SimMachine> then) {
+    wrongGuess = then;
+  }
+
+  /** Whether the cut that is being made is that one. */
+  boolean takeWrongGuess() {
+    Consumer<SimMachine> then = wrongGuess;
+    wrongGuess = null;
+    if (then != null) {
+      then.accept(requireNonNull(sim.currentMachine()));
+    }
+    return then != null;
   }
 
   /** From now on, its readers give batches whose cuts are never confirmed. */

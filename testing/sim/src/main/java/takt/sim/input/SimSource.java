@@ -167,6 +167,14 @@ record SimSource(
         late += log.traffic.batchOf(partition, end++) < batch ? 1 : 0;
       }
       long next = Math.max(batch + 1, promise(log.traffic.batchOf(partition, end)));
+      if (end > from.offset() && log.takeWrongGuess()) {
+        hand(from, end - 1, into);
+        return new Cut(
+            source.endOf(batch, from.partition(), end - 1),
+            batch + 1,
+            0,
+            new CompletableFuture<>());
+      }
       if (log.wrongCutOneIn() > 0 && end > from.offset()) {
         return cutEarly(from, end, next, into);
       }

@@ -533,7 +533,7 @@ public final class Attempt implements Committer.Host {
 
   /** A member that is late hears of a commit before it has run the batch. */
   private void maybeVerify() {
-    if (!willVerify && verification.awaits(settledThrough())) {
+    if (!willVerify && verification.awaits(schedule.computedThrough(), settledThrough())) {
       willVerify = true;
       context.scope.execute(
           () -> {
@@ -597,7 +597,7 @@ public final class Attempt implements Committer.Host {
   private void actOn(CommitNews news) {
     actedOn = news;
     verification.heard(news.done(), news.basis());
-    verification.advance(settledThrough());
+    verification.advance(schedule.computedThrough(), settledThrough());
     if (verification.isMisled()) {
       goAstray("a batch was committed from other cuts or code than it ran here");
       return;

@@ -130,6 +130,10 @@ final class BatchSchedule implements StationChain.Listener {
     return pipeline == null ? committed : pipeline.readThrough();
   }
 
+  long computedThrough() {
+    return handedOn;
+  }
+
   /** With pairs, the last batch that this member has computed, from cuts that are confirmed. */
   long confirmedThrough() {
     return confirmations.through();

@@ -63,17 +63,26 @@ final class Verification {
   }
 
   /** Whether {@link #advance} would get anywhere. */
-  boolean awaits(long computed) {
-    return !bases.isEmpty() && bases.firstKey() <= computed;
+  boolean awaits(long computed, long settled) {
+    Map.Entry<Long, Long> next = bases.firstEntry();
+    return next != null && (next.getKey() <= settled || differs(next, computed));
   }
 
-  /** Goes on as far as the member has computed. */
-  void advance(long computed) {
-    while (!bases.isEmpty() && !isMisled && (!isPaired || bases.firstKey() <= computed)) {
+  /**
+   * Goes on as far as the member has come.
+   *
+   * @param settled the last batch that it has computed from confirmed cuts, and needs no frames for
+   */
+  void advance(long computed, long settled) {
+    while (!bases.isEmpty() && !isMisled && (!isPaired || awaits(computed, settled))) {
       Map.Entry<Long, Long> next = bases.pollFirstEntry();
-      isMisled = !agrees(next.getKey(), next.getValue());
+      isMisled = differs(next, computed);
       verified = isMisled ? verified : next.getKey();
     }
+  }
+
+  private boolean differs(Map.Entry<Long, Long> basis, long computed) {
+    return basis.getKey() <= computed && !agrees(basis.getKey(), basis.getValue());
   }
 
   /** Whether the member's state is right at a batch that is committed with this basis. */

@@ -1,0 +1,264 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.Job;
+import takt.api.StateSpec;
+import takt.base.Fence;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.job.Settings;
+import takt.engine.job.Settings.Shuffling;
+import takt.engine.protocol.Pairing.Sending;
+import takt.sim.check.MemberJudge;
+import takt.sim.input.SimLog;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Enriched;
+import takt.sim.workload.Row;
+import takt.sim.workload.Tallies;
+import takt.sim.workload.Timed;
+import takt.sim.workload.Workload;
+import takt.simworld.SimMachine;
+import takt.simworld.Simulation;
+
+/** How the members of pairs compute. Each commit and each member's state is judged all along. */
+class PairedBatchesTest {
+  private static final String COPIED = "has its partner's state";
+
+  private final List<String> logged = new ArrayList<>();
+  private Simulation sim;
+  private Trial trial;
+  private Run run;
+  private MemberJudge judge;
+  private Fence attempt;
+  private long sinceMs;
+  private long heapBytes = 8L << 30;
+
+  /** A job of one stage, with or without a carry. */
+  private record Passing(boolean hasWatermarks) implements Workload {
+    record Bits(long bits) {}
+
+    @Override
+    public Job job() {
+      return (pipeline, options) -> {
+        var records = pipeline.source(Bits.class);
+        (hasWatermarks
+                ? records.watermarks(each -> each.bits() >>> 50, Duration.ofMillis(100))
+                : records)
+            .output("bits");
+      };
+    }
+
+    @Override
+    public Record decode(long bits) {
+      return new Bits(bits);
+    }
+
+    @Override
+    public PlainLoop newLoop(long intervalMs) {
+      return (batch, records, parameters) ->
+          records.stream().map(each -> Row.of("bits", each.bits())).toList();
+    }
+  }
+
+  /** Each record takes 4 kB in the shuffle. */
+  private record Wide() implements Mute {
+    record Padded(long key, String text) {}
+
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Key.class)
+              .map(Padded.class, key -> new Padded(key.value() % 50, "x".repeat(4000)))
+              .keyBy(Padded::key)
+              .flatMap(
+                  StateSpec.of("counts", Long.class),
+                  Key.class,
+                  (padded, state, out) -> state.set(state.orElse(0L) + 1))
+              .output("nothing");
+    }
+  }
+
+  @Test
+  void everyPromiseHoldsThroughStorms() {
+    long agreements =
+        LongStream.range(1000, 1024).parallel().map(seed -> storm(seed, 4 + (int) seed % 6)).sum();
+    assertThat(agreements).isGreaterThan(2000);
+  }
+
+  @Test
+  void andOnAGridOfFourHops() {
+    assertThat(storm(5, 33)).isGreaterThan(200);
+  }
+
+  /** Eager partners race at every hop, and take turns to win. */
+  @ParameterizedTest
+  @EnumSource
+  void hotKeysAreSplitAlikeWhileFramesMixOverFourHops(Sending sending) {
+    start(1, Shape.of(32).splittingEagerly().withPairs(sending), new Tallies(3), 32, 45);
+    Hiccups.begin(trial);
+    sim.network().setStraggling(0.01);
+    run.finish();
+    assertThat(run.manifests()).filteredOn(each -> each.splitKeys().length > 0).hasSize(45);
+    assertThat(judge.wholeBatches()).isGreaterThan(40);
+  }
+
+  /**
+   * The guess is never settled, so only the basis can tell. Some members take the wrong batch, and
+   * some only the next, which begins at the wrong cut and ends at the right one.
+   */
+  @ParameterizedTest
+  @CsvSource({"EAGER, false", "EAGER, true", "HEDGED, false", "HEDGED, true"})
+  void aWrongGuessOfACutIsNeitherCommittedNorVerified(Sending sending, boolean guesserDies) {
+    start(2, Shape.of(9).splittingEagerly().withPairs(sending), new Timed(30, 2000), 4, 110);
+    for (int turn = 0; turn < 6; turn++) {
+      long pauseMs = 20 * (turn % 3);
+      log().guessWrongOnce(machine -> sim.after(0, () -> after(machine, pauseMs, guesserDies)));
+      sim.runFor(1000);
+      trial.cluster().workers().forEach(worker -> worker.start());
+      sim.runFor(500);
+    }
+    run.finish();
+    assertThat(logged)
+        .anyMatch(line -> line.contains("other cuts") || line.contains("different cuts"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobOfOneStageOutlastsAWrongGuessAndALoss(boolean hasWatermarks) {
+    start(3, hedged(7), new Passing(hasWatermarks), 6, 150);
+    log().guessWrongOnce(machine -> sim.after(250, machine::kill));
+    sim.runFor(1000);
+    awaitPairs();
+    finishesOnTimeInOneAttempt();
+    assertThat(logged).anyMatch(line -> line.contains(COPIED));
+  }
+
+  @Test
+  void aLateMemberCatchesUpFromTheFramesThatOthersHaveKept() {
+    start(4, hedged(8), new Timed(30, 2000), 8, 100);
+    loseMessagesOf(member(1, 0));
+    sim.runFor(1000);
+    member(1, 1).kill();
+    finishesOnTimeInOneAttempt();
+    assertThat(logged).noneMatch(line -> line.contains(COPIED));
+  }
+
+  /** Its partner is then lost, so that all further rows of the place come from the copy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberJoinsWithoutAPauseAndGoesOnAlone(boolean hasTable) {
+    start(5, hedged(10), hasTable ? new Enriched(300, 0) : new Timed(300, 2000), 12, 200);
+    for (int side = 0; side < 2; side++) {
+      SimMachine lost = member(2, side);
+      lost.kill();
+      sim.runFor(500);
+      trial.cluster().workers().forEach(worker -> worker.start());
+      awaitPairs();
+    }
+    finishesOnTimeInOneAttempt();
+    assertThat(logged).filteredOn(line -> line.contains(COPIED)).hasSize(2);
+  }
+
+  @Test
+  void oneThatTheRingsHaveLeftBehindJoinsAnew() {
+    heapBytes = 32 << 20;
+    start(6, hedged(4), new Wide(), 100, 80);
+    SimMachine late = member(0, 1);
+    SimMachine partner = member(0, 0);
+    loseMessagesOf(late);
+    sim.runFor(3000);
+    awaitPairs();
+    partner.kill();
+    finishesOnTimeInOneAttempt();
+    assertThat(logged).anyMatch(line -> line.contains("too far behind to catch up"));
+  }
+
+  @Test
+  void impureCodeFailsByName() {
+    assertThatThrownBy(() -> start(7, hedged(4), new Moody(), 4, 100))
+        .hasMessageContaining("stage 1 (moods) is not deterministic: partners");
+  }
+
+  /** For too short a time to be taken for lost. */
+  private void loseMessagesOf(SimMachine machine) {
+    Runnable heal = sim.network().isolate(List.of(machine))::heal;
+    sim.runFor(450);
+    sim.machines().forEach(other -> sim.network().reset(machine, other));
+    heal.run();
+  }
+
+  /** A pause makes its frames of the wrong batch lose the race. */
+  private void after(SimMachine guesser, long pauseMs, boolean dies) {
+    if (pauseMs > 0) {
+      guesser.freeze();
+      sim.after(pauseMs, guesser::thaw);
+    }
+    if (dies) {
+      sim.after(150, guesser::kill);
+    }
+  }
+
+  /** Returns how often partners' verified batches were compared. */
+  private static long storm(long seed, int workers) {
+    Scenario scenario = new Scenario(new Simulation(seed), workers, true);
+    assertThat(scenario).as("seed %d on %d workers", seed, workers).satisfies(Scenario::run);
+    return scenario.judges().stream().mapToLong(MemberJudge::agreements).sum();
+  }
+
+  private static Shape hedged(int workers) {
+    return Shape.of(workers).withPairs(Sending.HEDGED);
+  }
+
+  private void start(long seed, Shape shape, Workload workload, int partitions, int batches) {
+    sim = new Simulation(seed);
+    sim.setHeapBytes(heapBytes);
+    sim.logTo(Boolean.getBoolean("sim.log") ? System.out::println : logged::add);
+    trial = new Trial(sim, shape);
+    trial.cluster().loader().wrapPrograms((spec, program) -> judge.watch(program));
+    Settings settings = Runs.settings(50, 3_000, Shuffling.GRID).withTwin(Settings.Twin.ON);
+    run = Runs.paced(trial, workload, Traffic.steady(partitions, batches, 4), settings);
+    judge = new MemberJudge(run.ledger());
+    run.until(10);
+    awaitPairs();
+    sinceMs = sim.unixMs();
+    attempt = run.ledger().record().fence();
+  }
+
+  private void awaitPairs() {
+    trial.await(() -> job().twinInStep(), 30_000, () -> "not all are paired: " + job().pairs());
+  }
+
+  private void finishesOnTimeInOneAttempt() {
+    assertThat(run.finish().catchUpMs(sinceMs)).isZero();
+    assertThat(run.ledger().head().writtenBy()).isEqualTo(attempt);
+  }
+
+  private SimLog log() {
+    return run.owner().job().log();
+  }
+
+  private ClusterView.Job job() {
+    return Runs.clusterView(trial).jobs().get(0);
+  }
+
+  private SimMachine member(int rank, int side) {
+    String id = job().pairs().get(rank).get(side);
+    return trial.cluster().workers().stream()
+        .filter(worker -> worker.id().equals(id))
+        .findFirst()
+        .orElseThrow()
+        .machine();
+  }
+}
