@@ -43,6 +43,7 @@ final class CheckpointPolicy {
   private long batchMicros;
   private int measured;
   private long ranThrough;
+  private long keptAfter = -1;
   private boolean keptHalfFull;
   private boolean lastIsDamaged;
   private boolean hasOrdered;
@@ -102,7 +103,8 @@ final class CheckpointPolicy {
     wantedBatch = batch;
   }
 
-  void ran(RangeReceipt batchRange) {
+  void ran(RangeReceipt batchRange, long itsKeptAfter) {
+    keptAfter = itsKeptAfter == Long.MAX_VALUE ? -1 : itsKeptAfter;
     for (Receipt receipt : batchRange.batches()) {
       measured = Math.min(measured + 1, CheckpointTuning.SMOOTHED_BATCHES);
       batchMicros += (receipt.busyMicros() - batchMicros) / measured;
@@ -282,10 +284,11 @@ final class CheckpointPolicy {
     long byWorkMs =
         Math.max(CheckpointTuning.MIN_LIFE_MS, workMicros / Math.max(1, batchMicros) * intervalMs);
     // The other half of the room for shuffle buffers lasts as long as the first did. Once it is
-    // full, any loss rebuilds all state.
+    // full, any loss rebuilds all state, and only the batches that it holds tell how long it lasts.
     long byRoomMs =
         Math.max(
-            CheckpointTuning.MIN_LIFE_WITHOUT_ROOM_MS, (ranThrough - last.batch()) * intervalMs);
+            CheckpointTuning.MIN_LIFE_WITHOUT_ROOM_MS,
+            (ranThrough - Math.max(last.batch(), keptAfter)) * intervalMs);
     return keptHalfFull ? Math.min(byWorkMs, byRoomMs) : byWorkMs;
   }
 

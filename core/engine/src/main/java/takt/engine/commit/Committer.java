@@ -85,6 +85,11 @@ public final class Committer {
     /** The revision of the code that runs a batch. */
     int revisionAt(long batch);
 
+    /**
+     * See {@link takt.engine.worker.replay.ShuffleBackup#keptAfter}. This worker stands for all.
+     */
+    long keptAfter();
+
     /** The oldest revision that is known to keep its state as the latest does. */
     int firstRevision();
 
@@ -415,7 +420,7 @@ public final class Committer {
       RangeReceipt batchRange = finished.remove();
       window.finished(finishedThrough + 1, batchRange, lineage.latestBytes());
       finishedThrough = batchRange.progress().through();
-      policy.ran(batchRange);
+      policy.ran(batchRange, host.keptAfter());
       maker.take(batchRange);
     }
     log.flush();

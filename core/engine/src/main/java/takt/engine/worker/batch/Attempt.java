@@ -361,6 +361,11 @@ public final class Attempt implements Committer.Host {
   }
 
   @Override
+  public long keptAfter() {
+    return context.localState.shuffleBackup().keptAfter();
+  }
+
+  @Override
   public int firstRevision() {
     return context.localState.revisions().firstNumber();
   }
