@@ -14,12 +14,13 @@ import java.util.function.Supplier;
 final class FollowerRace {
   /** Hears how far a follower has trailed the first. */
   interface Results {
-    void add(int follower, long behindNanos);
+    void add(int first, int follower, long behindNanos);
   }
 
   private final Set<Integer> trailing = new HashSet<>();
   private int leaderEpoch = -1;
   private long furthest;
+  private int first;
   private long goal;
   private long wonNanos;
 
@@ -42,15 +43,15 @@ final class FollowerRace {
     }
     if (!trailing.isEmpty()) {
       if (end >= goal && trailing.remove(follower)) {
-        results.add(follower, nowNanos - wonNanos);
+        results.add(first, follower, nowNanos - wonNanos);
       }
     } else if (end > furthest) {
       Collection<Integer> all = runners.get();
-      if (all.size() > 1 && all.contains(follower)) {
+      if (all.contains(follower)) {
         trailing.addAll(all);
         trailing.remove(follower);
-        results.add(follower, 0);
       }
+      first = follower;
       goal = end;
       wonNanos = nowNanos;
     }
@@ -62,7 +63,7 @@ final class FollowerRace {
       int epoch, long nowNanos, long longNanos, IntPredicate stillRuns, Results results) {
     trailing.removeIf(follower -> epoch != leaderEpoch || !stillRuns.test(follower));
     if (nowNanos - wonNanos >= longNanos) {
-      trailing.forEach(follower -> results.add(follower, nowNanos - wonNanos));
+      trailing.forEach(follower -> results.add(first, follower, nowNanos - wonNanos));
     }
   }
 }

@@ -4,21 +4,24 @@ import java.time.Duration;
 
 /**
  * A leader's opinion of one follower, from its {@link FollowerRace}s in all partitions. They are
- * counted in rounds. Of two followers that are alike, each loses at most half of its races, however
- * busy both are. Thread-safe.
+ * counted in rounds. A race that it wins clearly makes up for one that it loses, so followers that
+ * are alike come out even, however busy both are. Thread-safe.
  */
 final class Pace {
   static final Duration ROUND = Duration.ofMillis(250);
 
-  /** In so many rounds in a row, a slow follower is late in this share of its races. */
+  /** In so many rounds in a row, a slow follower loses this share of its races. */
   private static final int SLOW_ROUNDS = 4;
 
-  private static final double SLOW_SHARE = 0.6;
+  private static final double SLOW_SHARE = 0.5;
 
   /** Less keeps it slow, so that one near the limit does not come and go. */
   private static final int STILL_SLOW_ROUNDS = 2;
 
-  private static final double STILL_SLOW_SHARE = 0.3;
+  private static final double STILL_SLOW_SHARE = 0.25;
+
+  /** Those rounds must have so many races together, or chance would decide under light traffic. */
+  private static final int LEAST_RACES = 8;
 
   /** It must keep up for this long to return, and twice as long after each relapse. */
   private static final Duration FIRST_TRIAL = Duration.ofSeconds(5);
@@ -26,9 +29,16 @@ final class Pace {
   private static final int MOST_DOUBLINGS = 6;
   private static final Duration RELAPSE_WITHIN = Duration.ofMinutes(10);
 
+  enum Race {
+    WON,
+    CLOSE,
+    LOST
+  }
+
   private int races;
   private int lateRaces;
-  private int lateRounds;
+  private long lateRounds;
+  private long racesInLateRounds;
   private boolean isSlow;
   private int doublings;
 
@@ -43,9 +53,14 @@ final class Pace {
     doublings = isSlow ? 0 : -1;
   }
 
-  synchronized void addRace(boolean isLate) {
+  synchronized void addRace(Race race) {
     races++;
-    lateRaces += isLate ? 1 : 0;
+    lateRaces +=
+        switch (race) {
+          case WON -> -1;
+          case CLOSE -> 0;
+          case LOST -> 1;
+        };
   }
 
   /** A round without races counts toward a return, and neither for nor against a verdict. */
@@ -54,7 +69,9 @@ final class Pace {
     if (races > 0) {
       boolean isLate = lateRaces >= (isSlow ? STILL_SLOW_SHARE : SLOW_SHARE) * races;
       lateRounds = isLate ? lateRounds + 1 : 0;
-      if (lateRounds >= (isSlow ? STILL_SLOW_ROUNDS : SLOW_ROUNDS)) {
+      racesInLateRounds = isLate ? racesInLateRounds + races : 0;
+      if (lateRounds >= (isSlow ? STILL_SLOW_ROUNDS : SLOW_ROUNDS)
+          && racesInLateRounds >= LEAST_RACES) {
         if (!isSlow) {
           boolean relapses = goodRounds < RELAPSE_WITHIN.dividedBy(ROUND);
           doublings = relapses ? Math.min(MOST_DOUBLINGS, doublings + 1) : 0;
@@ -66,6 +83,7 @@ final class Pace {
     if (isSlow && goodRounds >= FIRST_TRIAL.dividedBy(ROUND) << doublings) {
       isSlow = false;
       lateRounds = 0;
+      racesInLateRounds = 0;
     }
     races = 0;
     lateRaces = 0;

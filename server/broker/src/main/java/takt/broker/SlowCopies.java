@@ -97,10 +97,13 @@ final class SlowCopies implements AutoCloseable {
     return runners;
   }
 
-  private void addRace(int follower, long behindNanos) {
-    Follower known = followers.get(follower);
-    if (known != null) {
-      known.pace.addRace(behindNanos >= lateNanos);
+  private void addRace(int first, int follower, long behindNanos) {
+    Follower winner = followers.get(first);
+    Follower loser = followers.get(follower);
+    if (winner != null && loser != null) {
+      boolean isClear = behindNanos >= lateNanos;
+      winner.pace.addRace(isClear ? Pace.Race.WON : Pace.Race.CLOSE);
+      loser.pace.addRace(isClear ? Pace.Race.LOST : Pace.Race.CLOSE);
     }
   }
 

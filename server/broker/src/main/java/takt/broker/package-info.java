@@ -29,6 +29,10 @@
  *
  * <p>{@code SafeSettings}, {@code HeldInput} and {@code Replicas} keep a topic from becoming
  * unsafe, and {@code Growth} gives it replicas on brokers that were added.
+ *
+ * <p>A write goes through {@code LeaderAppends}, and is synced beside the followers ({@code
+ * LogSync}). Consumers get it once the {@code Gate} is open. {@code SlowCopies} has a slow broker
+ * sit out.
  */
 @NullMarked
 package takt.broker;

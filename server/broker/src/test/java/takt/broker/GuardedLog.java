@@ -187,6 +187,22 @@ final class GuardedLog implements AutoCloseable {
     log.updateHighWatermark(log.logEndOffset());
   }
 
+  /** Copies a leader's batch of an idempotent producer, with a mark. */
+  void followMarked(long producer, int rows, int mark) throws IOException {
+    var records = new SimpleRecord[rows];
+    Arrays.fill(records, new SimpleRecord(1, new byte[1], new byte[1]));
+    var batch =
+        MemoryRecords.withIdempotentRecords(
+            log.logEndOffset(), Compression.NONE, producer, (short) 0, 0, 0, records);
+    Marks.set(batch, mark);
+    log.appendAsFollower(batch, 0);
+    log.updateHighWatermark(log.logEndOffset());
+  }
+
+  LogGate gate() {
+    return LogState.of(log).gate;
+  }
+
   void expire() throws IOException {
     log.deleteOldSegments();
   }

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.junit.jupiter.api.Test;
+import takt.broker.Pace.Race;
 
 /** How brokers come to agree that one is slow. */
 class SlowVerdictsTest {
@@ -38,18 +39,29 @@ class SlowVerdictsTest {
 
   @Test
   void twoThatTakeTurnsAtBeingLateAreNotSlow() {
+    rounds(4, 10);
     Random random = new Random(1);
     for (int round = 0; round < 1_000; round++) {
-      random.ints(40, 0, 2).forEach(loser -> pace.addRace(loser == 0));
+      random.ints(40, 0, 2).forEach(loser -> pace.addRace(loser == 0 ? Race.LOST : Race.WON));
       pace.endRound();
-      assertThat(pace.isSlow()).isFalse();
+      assertThat(pace.isSlow() && round >= 40).as("slow in round %d", round).isFalse();
+    }
+  }
+
+  @Test
+  void aFewLostRacesDecideNothing() {
+    for (int races = 1; races <= 8; races++) {
+      pace.addRace(Race.LOST);
+      pace.endRound();
+      assertThat(pace.isSlow()).isEqualTo(races == 8);
     }
   }
 
   @Test
   void aRaceTimesTheOthersAgainstTheFirst() {
     List<String> results = new ArrayList<>();
-    FollowerRace.Results noted = (follower, behind) -> results.add(follower + ":" + behind);
+    FollowerRace.Results noted =
+        (first, later, by) -> results.add(first + " before " + later + ": " + by);
     var race = new FollowerRace();
     long[][] fetches = {
       {1, 0, 0},
@@ -68,7 +80,7 @@ class SlowVerdictsTest {
     race.tellOfStragglers(7, 100, 250, follower -> true, noted);
     race.tellOfStragglers(7, 400, 250, follower -> true, noted);
     race.tellOfStragglers(8, 700, 250, follower -> true, noted);
-    assertThat(results).containsExactly("1:0", "2:30", "2:0", "1:340");
+    assertThat(results).containsExactly("1 before 2: 30", "2 before 1: 340");
   }
 
   @Test
@@ -101,7 +113,7 @@ class SlowVerdictsTest {
   private void rounds(int count, int lateOfTen) {
     for (int round = 0; round < count; round++) {
       for (int race = 0; race < 10; race++) {
-        pace.addRace(race < lateOfTen);
+        pace.addRace(race < lateOfTen ? Race.LOST : Race.CLOSE);
       }
       pace.endRound();
     }
