@@ -40,6 +40,15 @@ The second member names its partner's block if the digests of their rows agree. 
 A block is durable on two of three holders, of which its maker is one. A member's output therefore avoids shelves that its partner holds, and a put that is late is made once more, on holders that the first did not have.
 Without the former, any one further stall among a frozen member's two holders delays the batch.
 
+## Publishers
+
+| option | verdict |
+| --- | --- |
+| Each side publishes all rows by itself, as twins do | Built first (f06b4c38). A batch is whole only once every publisher of one side has written it, so stalls on both sides make the sink late, and each change of members seats one side anew. |
+| Publishers are seated by place, and tell both members of a position | Chosen. A publisher's word is true whoever sends it. An owner that lacks its sections after the commit asks both gatherers, and the second has mostly split those blocks already. No share moves when a member does. |
+
+A sink of shards has one writer for each, so only first members write. A dropped member may be cut off from all who could tell it, and its attempt is still the job's. So it claims a shard only while the stored roster has it as answering.
+
 ## Upgrades without a pause
 
 The leader waits for all holds for half of the usual time, and then for one in each place. The record is written on the condition of a head that has not passed the hold, and a committer writes no manifest whose revision
