@@ -41,17 +41,14 @@ final class FrameAssemblies {
    * @param whole is lent the frame, if this was its last piece
    */
   void add(Messenger.Route from, LargeFrame.Piece piece, Consumer<ShuffleFrame> whole) {
-    for (FrameAssembly assembly : all) {
-      if (piece.isOf(assembly.head())) {
-        if (assembly.add(from, piece)) {
-          all.remove(assembly);
-          try {
-            whole.accept(assembly.frame(from.via() != null));
-          } finally {
-            assembly.release();
-          }
-        }
-        return;
+    FrameAssembly assembly =
+        all.stream().filter(each -> piece.isOf(each.head())).findFirst().orElse(null);
+    if (assembly != null && assembly.add(from, piece)) {
+      all.remove(assembly);
+      try {
+        whole.accept(assembly.frame(from.via() != null));
+      } finally {
+        assembly.release();
       }
     }
   }
