@@ -403,7 +403,7 @@ public final class JobHost {
         };
     int rank = requireNonNull(members).slotOf(node.coordinators().seat()) / Members.SIDES;
     if (rank == requireNonNull(layout).committer()) {
-      RootReading.read(its, start.job(), begin::accept);
+      RootReading.read(its, start.job(), begin);
     } else {
       begin.accept(null);
     }
