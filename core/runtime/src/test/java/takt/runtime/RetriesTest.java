@@ -194,6 +194,22 @@ class RetriesTest {
   }
 
   @Test
+  void aRejectInTheMiddleOfABlockShowsItsOwnBytes() throws IOException {
+    Program program = Programs.compile(numbers(number -> 1 / (number - 4)), Map.of());
+    String sent = "7".repeat(5_000) + "58";
+    byte[] kept = ("-" + sent).getBytes(UTF_8);
+    try (LocalRun run = new LocalRun(program, new Decoded(RetriesTest::unmask), 100, 16, 1)) {
+      var batch = run.run((partition, into) -> into.acceptAll(0, kept, 1, 1, sent.length()), true);
+
+      assertThat(program.outputs().stream().flatMap(output -> batch.read(output).stream()))
+          .extracting(row -> row.get(row.size() - 1))
+          .hasSize(sent.length())
+          .containsOnlyOnce("5");
+      assertThat(new String(kept, UTF_8)).isEqualTo("-" + sent);
+    }
+  }
+
+  @Test
   void theLastReleasesRejectShowsWhatItsDecoderLeft() throws IOException {
     Program program =
         Programs.compile(numbers(number -> 1 / (number - 4)), Map.of(), Semantics.V2, () -> 0);

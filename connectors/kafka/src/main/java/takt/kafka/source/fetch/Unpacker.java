@@ -90,13 +90,13 @@ public final class Unpacker implements AutoCloseable {
   private static int smallAt(byte[] bytes, int at) {
     int first = bytes[at];
     if (first >= 0) {
-      return first << 2 | 1;
+      return (first << 2) | 1;
     }
     int second = bytes[at + 1];
     if (second >= 0) {
-      return (first & 0x7F | second << 7) << 2 | 2;
+      return (((first & 0x7F) | (second << 7)) << 2) | 2;
     }
-    return (first & 0x7F | (second & 0x7F) << 7 | bytes[at + 2] << 14) << 2 | 3;
+    return (((first & 0x7F) | ((second & 0x7F) << 7) | (bytes[at + 2] << 14)) << 2) | 3;
   }
 
   private static int sizeOf(int small) {
@@ -104,7 +104,7 @@ public final class Unpacker implements AutoCloseable {
   }
 
   private static int valueOf(int small) {
-    return small >> 3 ^ -(small >> 2 & 1);
+    return (small >> 3) ^ -((small >> 2) & 1);
   }
 
   /** One batch, as far as it has been read. */
