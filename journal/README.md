@@ -85,6 +85,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [Starting nodes](decisions/start-up.md)
 - [State layout](decisions/state-layout.md)
 - [State on disk](decisions/state-on-disk.md)
+- [The cost of a record, a third time](decisions/record-cost.md)
 - [The formats and the protocol after 2b5a7ad3](decisions/protocol-6.md)
 - [The formats and the protocol after c9991584](decisions/protocol-5.md)
 - [The JVM on 600 one-core machines](decisions/one-core-workers.md)
