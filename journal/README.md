@@ -55,6 +55,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [JSON on the way from Kafka to Kafka](decisions/json-path.md)
 - [Keys, headers and tombstones](decisions/keys-and-headers.md)
 - [Large parameters](decisions/file-parameters.md)
+- [Leaders sync beside their followers](decisions/leaders-sync-beside-followers.md)
 - [Less code at the edges](decisions/less-code.md)
 - [Lists, maps and overlapping windows](decisions/lists-and-panes.md)
 - [Making lost blocks again](decisions/lost-copies.md)
@@ -78,6 +79,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [Saying why a job stands still](decisions/standstills.md)
 - [Several sources and sinks](decisions/several-sources.md)
 - [Six folders, and the field's words](decisions/folders-and-words.md)
+- [Slow copies sit out](decisions/slow-copies-sit-out.md)
 - [Small parcels](decisions/small-parcels.md)
 - [Stage 0 without the watermark](decisions/running-ahead.md)
 - [Backtests, seeds and sparse history](decisions/sparse-backtests.md)
@@ -88,6 +90,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [The cost of a record, a third time](decisions/record-cost.md)
 - [The formats and the protocol after 2b5a7ad3](decisions/protocol-6.md)
 - [The formats and the protocol after c9991584](decisions/protocol-5.md)
+- [The gate in the brokers](decisions/gate-in-the-brokers.md)
 - [The JVM on 600 one-core machines](decisions/one-core-workers.md)
 - [The per-record path](decisions/record-path.md)
 - [The real network](decisions/network.md)

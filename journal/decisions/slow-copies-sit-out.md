@@ -1,0 +1,47 @@
+# Slow copies sit out
+
+## The problem
+
+A write waits for every copy in sync, and Kafka drops a follower only after 3 s of lag. A broker that is 100 ms late never gets there. It then sets the pace of input, cuts and output alike:
+with one broker's packets delayed by 50 ms each way, a strict sink made 4.7 batches a second of 10.
+
+## The design
+
+- `FollowerRace`: a leader notes when the first follower has fetched beyond an offset, and how much later the other has. Its own delays drop out, so no limit on a round's time is needed.
+- `Pace`: a follower is slow if it loses by 20 ms, net of those it so wins, in half its races of four rounds of 250 ms. A quarter keeps it slow. It returns after 5 good seconds, doubled at each relapse.
+- `Verdicts`: each leader stores its findings in Kafka's metadata, and every broker acts on those alone.
+- `SittingOut`: two of `Partition`'s predicates keep it out of a set in which two steady copies stay. On the controller, a preferred election passes it over.
+
+Only Kafka's own protocol changes the in-sync sets, and `min.insync.replicas` stands. So every state is one that a broker's failure already reaches, and `BestCopy`'s argument is untouched.
+
+| option | why not |
+| --- | --- |
+| Verdicts in each leader's memory, as in the prototype | After a restart, the leads went back to the slow broker. The status could not tell a broker that sits out from one that catches up. |
+| Move leads by reordering the replicas, as in the prototype | It takes two rounds of the controller, can undo an operator's reassignment, and forgets the order. |
+| The slow broker asks to be fenced | It worked in the prototype, but nothing protects the last two copies. |
+| Sample every 10 ms whether any partition trails | With many partitions some always does, for both followers. The prototype needed 12 s for a starved broker. |
+| An admin client for the verdicts | It may choose the slow broker to pass them on. `ControllerCalls` uses the broker's own line. |
+| Give the leads back after the return | Moving a live leader stalls its partitions, and `Leaders` already does so once one has over 85%. |
+
+**A wrong guess.** The first rule counted lost races alone: 60% to go out, and 30% to stay out. Where all brokers are busy, two like followers each lose half, so one that went out by chance would never have returned. That was seen by reading, and not in a run.
+
+## Measured
+
+The fraud job at 10,000 records a second from Kafka to Kafka, with 12 keyed partitions out, TLS, and logs in memory. Ten nodes, the load and a witness of order shared cores of a busy machine. The fault lasts 30 s, and the last 15 s are timed.
+One run each. Every answer was right, the witness never failed, and the broker went out once and stayed out.
+
+| cores | fault | has | close to commit, median | p99 until a consumer has the row |
+| --- | --- | --- | --- | --- |
+| 8 | packets take 50 ms each way | this, the gate and the shared syncs | 36 ms; 57 before the fault | 198 ms |
+| 8 | frozen for 45 ms of every 50 | the same | 36 ms; 41 before | 204 ms |
+| 4 | packets take 50 ms each way | none of them | 1,030 ms; 555 before | 34 s |
+| 4 | the same | only this | 323 ms; 418 before | 17 s |
+
+Four cores were full, and the sink behind, before the fault. So those rows show only what this gains by itself for commits: the fault then costs them nothing. In the two runs on 8, the worst five seconds had medians of 142 and 361 ms from the close to the witness.
+In two runs without a fault on the 4 full cores, the only broker to sit out was the one to which a profiler had just been attached.
+
+## What is left
+
+- A broker is timed only as one of two followers. One that leads the only busy partitions, and follows none, is not found.
+- Of two slow brokers in one partition, both stay in its set.
+- Clients still ask a broker that sits out for metadata, and it may be the controller.
