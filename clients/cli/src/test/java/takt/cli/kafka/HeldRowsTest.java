@@ -104,7 +104,7 @@ class HeldRowsTest {
       List<TopicPartition> partition = List.of(new TopicPartition(topic, 0));
       consumer.assign(partition);
       consumer.seekToBeginning(partition);
-      return consumer.poll(Duration.ofSeconds(30)).count()
+      return (long) consumer.poll(Duration.ofSeconds(30)).count()
           + consumer.poll(Duration.ofMillis(300)).count();
     }
   }
