@@ -102,6 +102,9 @@ how things stood when it was written, in the words and with the folders of that 
 - [Upgrades without a pause](decisions/live-upgrades.md)
 - [Shadows and their promotion](decisions/shadows.md)
 - [Warming up](decisions/warm-up.md)
+- [A warm start with no input to read ahead](decisions/warm-start.md)
+- [When a job gives up its second copy](decisions/protection.md)
+- [Trying a change on all stages](decisions/trials.md)
 - [Watermarks, timers and windows](decisions/watermarks.md)
 - [What we assume of ZooKeeper, Kafka and Netty](decisions/libraries.md)
 - [Which known issues are assumptions](decisions/assumptions.md)

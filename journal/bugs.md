@@ -616,7 +616,7 @@ These rows replace the state that the tables above give. U names what only its j
 | U20 | 64 workers on 32 cores with `--spread all` are 47 s behind. With the defaults, p99 is 453 ms. | open |
 | U21 | Calls for decisions miss their 100 ms beside a million records a second, and a gateway that starts delays calls by 2 s. | open |
 | U22 | One job's backlog slows all producers of Takt's brokers, on every topic, down to 128 KiB/s. | [fixed](bugs/R4-U22-one-backlog-slowed-every-topic.md) |
-| U23 | An iterative job's recovery or upgrade replays its iterations, and each fault begins that anew: 4 to 9.5 minutes were seen, with every stop refused. | open |
+| U23 | An iterative job's recovery or upgrade replays its iterations, and each fault begins that anew: 4 to 9.5 minutes were seen, with every stop refused. | [mended](bugs/R6-U23-refit-replays-grew.md); each loss still reloads all state |
 | C4 | With a huge batch, `stop` took 43 and 49 s where its script allows 30. | open |
 | E10 | Kafka consumers can see a batch in part, even within one partition. | open |
 | N902 | A starved `takt status` says that a working metastore has no majority. | [fixed](bugs/R4-N902-a-starved-status.md) |
@@ -666,7 +666,7 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 | N187, N189, R4-A6, R4-T72 | copies in doubt were served | [copies in doubt are not served](bugs/R5-N187-copies-in-doubt-are-not-served.md), [seams in a compacted log](bugs/R6-A6-seams-in-a-compacted-log.md) | refused |
 | R4-A17, R4-T12, N821, N972 | restores promised more than they could prove | [restores prove or refuse](bugs/R5-A17-restores-prove-or-refuse.md) | refused |
 | R4-T18, R4-A19 | unknown keys counted as absent | [keys unknown is not absent](bugs/R5-T18-keys-unknown-is-not-absent.md) | fixed |
-| R4-T1, N203 | new code was tried on untrue state, and an upgrade ended a skip | [trial of the first stage](bugs/R5-T1-trial-of-the-first-stage.md) | fixed; the stops stay open |
+| R4-T1, N203 | new code was tried on untrue state, and an upgrade ended a skip | [trial of the first stage](bugs/R5-T1-trial-of-the-first-stage.md) | fixed; [all stages are tried](decisions/trials.md) on true state |
 | K10, K2 | a cluster's copies both filled a `Sink`, and shards kept no order | [copies and turns](bugs/R5-K10-copies-and-turns.md) | fixed |
 | R4-T40, R4-A13, R4-A18 | a time's unit could change | [units in the pin](bugs/R5-T40-units-in-the-pin.md) | fixed |
 | R4-A12, R4-A13 | old jars kept tolerant rules | [tolerant jars](bugs/R5-A12-tolerant-jars.md) | fixed |

@@ -568,7 +568,7 @@ public final class Committer {
    */
   private void maybeOrderInReplay() {
     if (order == null && !check.isComplete() && policy.hasMissedOne()) {
-      long earliest = check.frontier();
+      long earliest = sequence == 0 ? check.confirmed() : check.frontier();
       LongStream.of(requireNonNull(start.root()).savable())
           .filter(batch -> batch >= earliest && batch > orderedThrough)
           .findFirst()

@@ -34,6 +34,7 @@ class RefitFaultsTest {
                 Runs.uneven(5),
                 Runs.ONE_ATTEMPT.withSpread(4))
             .until(50);
+    trial.await(() -> unsaved(run) >= 28, 10_000, () -> "checkpoints are too close together");
     long before = run.ledger().head().committed();
     List<SimNode> workers = trial.cluster().workers();
     for (int turn = 0; turn < 30_000 / gapMs; turn++) {
@@ -45,7 +46,10 @@ class RefitFaultsTest {
     }
 
     assertThat(run.ledger().head().checkpoint().batch()).isGreaterThan(before + 30);
-    assertThat(run.ledger().head().committed() - run.ledger().head().checkpoint().batch())
-        .isLessThan(50);
+    assertThat(unsaved(run)).isLessThan(50);
+  }
+
+  private static long unsaved(Run run) {
+    return run.ledger().head().committed() - run.ledger().head().checkpoint().batch();
   }
 }

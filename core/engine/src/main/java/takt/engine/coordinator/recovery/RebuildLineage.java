@@ -39,6 +39,7 @@ final class RebuildLineage {
 
   private final Runnable arrived;
   private BiConsumer<List<Checkpoint.Index>, List<Manifest>> done = (unused, alsoUnused) -> {};
+  private final boolean iterates;
   private boolean reading;
   private boolean isRefused;
   private long weightBytes;
@@ -48,6 +49,7 @@ final class RebuildLineage {
     this.log = log;
     this.workers = workers;
     head = fenced.head();
+    iterates = fenced.job().mode().iterates();
     loaded = fenced.job().spec().afterCheckpoint(head.checkpoint().batch());
     base = fenced.base();
     lastBatch = fenced.resume().batch();
@@ -103,7 +105,8 @@ final class RebuildLineage {
     if (isRefused) {
       return;
     }
-    into.add(manifest.lineage());
+    // The notes of owners show where an iterative job's replay may take a checkpoint.
+    into.add(iterates ? manifest.lineage().withOwners(manifest.owners()) : manifest.lineage());
     if (manifest.lastBatch() <= base.batch()) {
       return;
     }

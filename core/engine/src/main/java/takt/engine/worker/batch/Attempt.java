@@ -525,7 +525,10 @@ public final class Attempt implements Committer.Host {
       if (resumed != null) {
         resumed.begin(replay.groups);
       }
-      replay.proceed();
+      // The first news of an iterative job may order a checkpoint early in its replay.
+      if (!context.job.mode().iterates()) {
+        replay.proceed();
+      }
     }
   }
 
@@ -622,6 +625,7 @@ public final class Attempt implements Committer.Host {
       if (order != null && order.batch() < base) {
         checkpoints.heard(order, replay.computedThrough());
       }
+      replay.proceed();
     }
     if (verification.verified() > done) {
       done = verification.verified();

@@ -1,0 +1,40 @@
+# When a job gives up its second copy
+
+**The problem.** On 256 machines the main job began cold on 123 workers and fell 2 s behind. It never started its twin, since that waited for no lag. Then it took all workers, and was barred from a twin for 10 minutes.
+Its median worker was 15% busy. Nothing told the user any of this.
+
+Three rules had led there, each sound for a true overload: a job that is late for 8 s needs all workers; lanes that take half of the *available* time need twice as many; and a twin that was given up waits 10 minutes.
+A cold start meets the first two, since compilers take all the time that lanes leave.
+
+## The rule
+
+A job gives its copy up only where more workers would help. `RoomForTwo` decides that for twins and for pairs.
+
+| case | how it is told | why |
+| --- | --- | --- |
+| cold code | An average lane has worked for under 10 s in all, and is under half busy. | More workers would be colder still. It excuses 10 s of lag at most. |
+| one busy lane | A lane is over 60% busy, and the average one is not short of time. | Its key stays on one lane however many there are. |
+| anything else that keeps it behind | as before | A slow disk or network is not in the lanes' figures, and a second copy adds to both. |
+
+| other ways to tell cold code | why not |
+| --- | --- |
+| Until the job is first on time, as the failure detector does | A job on Kafka is on time with empty batches, before its load begins. |
+| The first minute | The same. Work counts from when the load comes. |
+| The compilers' time, in heartbeats | A starved compiler looks busy for as long as an overload lasts, and a surge sets it off too. Not built. |
+
+## The return
+
+The wait of 10 minutes is gone. The copy returns once the job is on time, and half of the workers would have their slack, for 2 s. It is given up at twice that load, so a load that wavers moves nothing.
+Only a try that fails within a minute for no measured cause puts the next off, by 1 to 10 minutes.
+
+That alone was not enough. Narrowing a job to one half is a planned move, and above about 150 workers no such pause fits, so it would have waited 15 minutes. It now counts as urgent, like relieving a saturated lane, and may make a few batches late.
+
+In the simulator, 8 workers, two surges of 15 s in a row: the job is protected again within 15 s of each one's end, as twins and as pairs, with `auto` and `on`. Before, it was 10 minutes.
+On 600 workers a heartbeat is 4.8 s and the move's price another 2.4, so 15 s is tight there. That was not measured.
+
+**What failed.** With `--twin on` the job first got its twin back as soon as it was on time, in the middle of the surge: an attempt's restart had hidden the overload from the sample. Such a job now needs a sample that fits too, at three times the usual load.
+
+## Saying so
+
+`Protection` has three states, since an alert must tell a job that lacks its copy from one that was never to have one. Too few machines is `off` if the whole roster is too small, and `missing` if some are down.
+Twins that are late together count as protected.
