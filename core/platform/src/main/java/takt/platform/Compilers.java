@@ -1,74 +1,40 @@
 package takt.platform;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The JVM's compiler threads, as Linux shows them. */
 public final class Compilers {
-  public static final String NICE_PROPERTY = "takt.optimizer.nice";
-
-  private static final Logger LOG = LoggerFactory.getLogger(Compilers.class);
-  private static final Path TASKS = Path.of("/proc/self/task");
-  private static final Path RENICE = Path.of("/usr/bin/renice");
-
   private Compilers() {}
 
   /** Whether one of them runs or waits for a core. False on other systems. */
   public static boolean areBusy() {
-    return areBusy(TASKS);
+    return areBusy(Path.of("/proc/self/task"));
   }
 
   static boolean areBusy(Path tasks) {
-    return !threads(tasks, " CompilerThre) R ").isEmpty();
-  }
-
-  /** Whether {@link #lowerOptimizer} has what it needs. */
-  public static boolean canLowerOptimizer() {
-    return Files.isExecutable(RENICE) && Files.isDirectory(TASKS);
-  }
-
-  /**
-   * Gives the optimizing compiler a low priority, if {@link #NICE_PROPERTY} asks for that. The
-   * JVM's own flag would lower the quick compiler too, and a busy thread would then stay in the
-   * interpreter. See journal/decisions/warm-start.md.
-   */
-  public static void lowerOptimizer() {
-    String nice = System.getProperty(NICE_PROPERTY);
-    for (String id : nice == null ? List.<String>of() : threads(TASKS, "(C2 CompilerThre)")) {
-      try {
-        new ProcessBuilder(RENICE.toString(), "-n", nice, "-p", id)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-      } catch (IOException e) {
-        LOG.warn("The compiler keeps its priority, and may delay batches: {}", e.toString());
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(tasks)) {
+      for (Path thread : threads) {
+        if (isBusyCompiler(thread)) {
+          return true;
+        }
       }
-    }
-  }
-
-  /** The ids of those with this text in their status. Linux cuts a name at 15 characters. */
-  private static List<String> threads(Path tasks, String text) {
-    try (Stream<Path> all = Files.list(tasks)) {
-      return all.filter(thread -> status(thread).contains(text))
-          .map(thread -> String.valueOf(thread.getFileName()))
-          .toList();
-    } catch (IOException | UncheckedIOException e) {
-      return List.of();
-    }
-  }
-
-  private static String status(Path thread) {
-    try {
-      return Files.readString(thread.resolve("stat"), StandardCharsets.ISO_8859_1);
+      return false;
     } catch (IOException e) {
-      return ""; // The thread has ended.
+      return false;
+    }
+  }
+
+  private static boolean isBusyCompiler(Path thread) {
+    try {
+      // Linux cuts a thread's name at 15 characters. Its state follows.
+      return Files.readString(thread.resolve("stat"), StandardCharsets.ISO_8859_1)
+          .contains(" CompilerThre) R ");
+    } catch (IOException e) {
+      return false; // The thread has ended.
     }
   }
 }

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import takt.platform.Compilers;
 
 /** Sizes a node's JVM to its machine. Memory sizes are limits: a node takes what it needs. */
 public final class JvmFlags {
@@ -143,12 +142,9 @@ public final class JvmFlags {
     if (cores == 1) {
       // The optimizing compiler wants some 15 s of the only core, and batches must not wait for it.
       // The JVM warns that raising priorities needs root, though this only lowers one.
-      flags.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:-PrintWarnings"));
-      flags.add(
-          (Compilers.canLowerOptimizer()
-                  ? "-D" + Compilers.NICE_PROPERTY
-                  : "-XX:CompilerThreadPriority")
-              + "=7");
+      flags.addAll(
+          List.of(
+              "-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=7", "-XX:-PrintWarnings"));
     }
     if (hasHugePages()) {
       flags.add("-XX:+UseTransparentHugePages");

@@ -27,7 +27,6 @@ import takt.engine.worker.WorkerConfig;
 import takt.kafka.Detours;
 import takt.kafka.ingest.IndexFolders;
 import takt.platform.Access;
-import takt.platform.Compilers;
 import takt.platform.Cores;
 import takt.platform.HostAndPort;
 import takt.platform.JobEnds;
@@ -122,7 +121,6 @@ public final class Nodes {
     Publishers publishers = new Publishers(world, Detours::offer);
     Worker worker = world.call(() -> new Worker(world, config, loader, publishers));
     started.complete(worker);
-    Compilers.lowerOptimizer();
     Termination.onSignal(() -> handOverAndExit(world, worker));
     JobEnds.watch((job, how) -> world.loop().execute(() -> worker.endedBy(job, how)));
     world.loop().execute(new HeapGuard(world, lanes, worker.stateRoom(), worker::shedJob)::watch);
