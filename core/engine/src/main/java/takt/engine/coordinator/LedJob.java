@@ -24,6 +24,9 @@ public interface LedJob {
    */
   boolean canWaitFor(int seat);
 
+  /** The partner that keeps the job on time while this worker is silent, or -1 without one. */
+  int standInFor(int seat);
+
   /** Whether it has left out a worker that answers. */
   boolean goesOnWithout(int seat);
 

@@ -41,6 +41,12 @@ public final class FailureTuning {
    */
   public static final int MOST_SILENT_ROUNDS = 30;
 
+  /**
+   * A member of a pair gets this many pings while its silence delays nothing. A verdict would have
+   * its blocks repaired, and leave its place with one member through its probation.
+   */
+  public static final int COVERED_ROUNDS = (int) (4_000 / PING_ROUND_MS);
+
   /** Wrong evictions, and cold code on many workers, multiply the rounds by up to this. */
   public static final int MAX_PATIENCE = 8;
 

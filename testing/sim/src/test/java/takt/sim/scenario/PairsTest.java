@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
+import takt.base.Roster;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.protocol.Pairing;
@@ -99,6 +100,23 @@ class PairsTest {
     run.sim().runFor(1000);
     awaitPairs();
     assertThat(members()).hasSize(8).doesNotContain(before.get(2));
+    node(before.get(3)).machine().kill();
+    finishesOnTimeInOneAttempt();
+  }
+
+  @Test
+  void aMemberThatFreezesForSecondsAgainAndAgainKeepsItsPlace() {
+    start(hedged(8), 400);
+    List<String> before = members();
+    SimNode frozen = node(before.get(2));
+    for (int turn = 0; turn < 4; turn++) {
+      frozen.machine().freeze();
+      run.sim().runFor(3000);
+      assertThat(trial.cluster().standing(frozen)).isEqualTo(Roster.Standing.UP);
+      frozen.machine().thaw();
+      run.sim().runFor(2000);
+    }
+    assertThat(members()).containsExactlyInAnyOrderElementsOf(before);
     node(before.get(3)).machine().kill();
     finishesOnTimeInOneAttempt();
   }

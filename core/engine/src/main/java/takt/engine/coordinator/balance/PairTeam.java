@@ -81,6 +81,18 @@ public final class PairTeam {
     return isDue;
   }
 
+  /** The members whose place has another in step. */
+  public BitSet covered() {
+    BitSet covered = new BitSet();
+    int[] seats = running == null ? new int[0] : running.members().seats();
+    for (int slot = 0; running != null && slot < seats.length; slot++) {
+      if (seats[slot] != Members.NONE && running.members().isLive(seats[slot ^ 1])) {
+        covered.set(seats[slot]);
+      }
+    }
+    return covered;
+  }
+
   /** The roster, in which each member has only the lanes of its place. */
   public Roster roster() {
     Roster all = term.roster();

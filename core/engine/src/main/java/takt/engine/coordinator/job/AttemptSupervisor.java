@@ -369,6 +369,13 @@ public final class AttemptSupervisor {
     return phase instanceof UnderWay now && now.started().crew().canDoWithout(workers);
   }
 
+  /** See {@link takt.engine.coordinator.LedJob#standInFor}. */
+  int standInFor(int seat) {
+    return phase instanceof Running now && hasLivePartner(seat) && isLive() && lagMs() == 0
+        ? now.started().crew().members().partnerOf(seat)
+        : -1;
+  }
+
   /** Whether a worker has a partner, so that its delays hold up no batch. */
   public boolean hasLivePartner(int seat) {
     return phase instanceof UnderWay now && now.started().crew().hasLivePartner(seat);

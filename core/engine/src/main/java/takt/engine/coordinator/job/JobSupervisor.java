@@ -158,6 +158,12 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   @Override
+  public int standInFor(int seat) {
+    AttemptSupervisor attempt = attempts.first();
+    return attempt == null ? -1 : attempt.standInFor(seat);
+  }
+
+  @Override
   public boolean goesOnWithout(int seat) {
     return record().state().isActive() && readyWorkers.exclusions().has(seat);
   }

@@ -175,6 +175,8 @@ public record ReadyWorkers(
     BitSet out =
         unlessNeeded(
             StarvedWorkers.of(term.roster(), term.context().heartbeatTable(), holders), holders);
+    // No hop waits for a starved worker that has a partner.
+    out.andNot(pairs.covered());
     Arrays.stream(term.roster().seats(standing -> standing == Roster.Standing.UP))
         .filter(term.membership()::isLeaving)
         .forEach(out::set);

@@ -437,9 +437,22 @@ final class FailureDetector {
     int patience = patience(seat, inquiry.canWait);
     // The first rounds overlap with the peers' own asks, so a patient inquiry gets that many more.
     int accusedRounds = FailureTuning.ACCUSED_ROUNDS * (patience == 1 ? 1 : patience + 1);
-    return Math.max(
-        mostSilent ? FailureTuning.MOST_SILENT_ROUNDS : 0,
-        accused ? accusedRounds : patience * FailureTuning.SILENT_ROUNDS);
+    int leastRounds =
+        Math.max(
+            mostSilent ? FailureTuning.MOST_SILENT_ROUNDS : 0,
+            isCovered(seat) ? FailureTuning.COVERED_ROUNDS : 0);
+    return Math.max(leastRounds, accused ? accusedRounds : patience * FailureTuning.SILENT_ROUNDS);
+  }
+
+  /** Whether each job that needs a worker is on time through a partner that answers. */
+  private boolean isCovered(int seat) {
+    int[] standIns =
+        jobs.stream()
+            .filter(job -> job.mayNeed(seat))
+            .mapToInt(job -> job.standInFor(seat))
+            .toArray();
+    return standIns.length > 0
+        && Arrays.stream(standIns).allMatch(other -> other >= 0 && !hasMissedAPing(other));
   }
 
   private boolean isDown(int seat) {
