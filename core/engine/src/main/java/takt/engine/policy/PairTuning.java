@@ -20,6 +20,12 @@ public final class PairTuning {
   /** A dropped member that is back is told to leave once it has not got its side for this long. */
   public static final long OUTSIDE_MS = 1_000;
 
+  /** So many members may join at once while the job is late, by less than a second. */
+  public static final int FEW_JOINING = 4;
+
+  /** A job that is on time may have one joining member for so many places. */
+  public static final int PLACES_A_JOINER = 4;
+
   /** Key groups are not moved while a member joins, unless that takes longer than this. */
   public static final long JOINING_MS = 60_000;
 

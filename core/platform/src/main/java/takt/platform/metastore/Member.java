@@ -75,8 +75,7 @@ public final class Member {
               messenger.on(Question.class, (from, question) -> answer(messenger, from, question));
               messenger.on(LogTail.class, (from, tail) -> offer(tail));
               new MetastoreService(world, messenger, access, server);
-              new SlowLeaderWatch(
-                      world.loop(), messenger, members, index, () -> peer, reporter::execute)
+              new SlowLeaderWatch(world.loop(), messenger, members, index, () -> peer, reporter)
                   .start();
               return new Inquiry(world, messenger, members);
             });

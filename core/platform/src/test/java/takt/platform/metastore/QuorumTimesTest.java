@@ -9,15 +9,14 @@ import org.junit.jupiter.api.Test;
 
 /** A leader of three members, which probes every 100 ms. */
 class QuorumTimesTest {
-  private static final LongUnaryOperator QUICK = dueMs -> 1;
-  private static final LongUnaryOperator STUTTERING = dueMs -> dueMs % 2000 == 0 ? 350 : 1;
 
   private final QuorumTimes times = new QuorumTimes(3);
   private long dueMs;
 
   @Test
   void itResignsAfterItsThirdPauseAndThenNotForAMinute() {
-    assertThat(resignations(50_000, STUTTERING, STUTTERING, true)).containsExactly(4000L);
+    assertThat(resignations(50_000, QuorumTimesTest::stutters, QuorumTimesTest::stutters, true))
+        .containsExactly(4000L);
   }
 
   @Test
@@ -27,7 +26,7 @@ class QuorumTimesTest {
 
   @Test
   void butNotForOneSlowFollower() {
-    assertThat(resignations(50_000, QUICK, ms -> 900, true)).isEmpty();
+    assertThat(resignations(50_000, ms -> 1, ms -> 900, true)).isEmpty();
   }
 
   @Test
@@ -38,7 +37,8 @@ class QuorumTimesTest {
 
   @Test
   void norWhileAFollowerIsSlowItselfOrDown() {
-    assertThat(resignations(50_000, STUTTERING, STUTTERING, false)).isEmpty();
+    assertThat(resignations(50_000, QuorumTimesTest::stutters, QuorumTimesTest::stutters, false))
+        .isEmpty();
     for (long endMs = dueMs + 20_000; dueMs < endMs; dueMs += 100) {
       times.probed(dueMs);
       times.heard(0, dueMs, true, dueMs + 400);
@@ -51,6 +51,10 @@ class QuorumTimesTest {
     times.probed(0);
     assertThat(times.isQuick(100)).isTrue();
     assertThat(times.isQuick(200)).isFalse();
+  }
+
+  private static long stutters(long atMs) {
+    return atMs % 2000 == 0 ? 350 : 1;
   }
 
   /** Gives the times of the probes after which it resigns. The first follower is no slower. */

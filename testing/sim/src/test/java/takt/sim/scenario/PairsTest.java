@@ -203,6 +203,21 @@ class PairsTest {
     trial.audit();
   }
 
+  @Test
+  void aMoveKeepsBothMembersOfItsGiversAndTakers() {
+    start(hedged(8), 400);
+    trial.addWorker();
+    trial.addWorker();
+    run.until(350);
+    assertThat(job().pairs()).hasSize(5);
+    assertThat(Runs.clusterView(trial).events())
+        .map(ClusterView.Event::text)
+        .anyMatch(text -> text.contains("moving"))
+        .noneMatch(text -> text.contains(" joins w"));
+    run.finish();
+    trial.audit();
+  }
+
   private static Shape hedged(int workers) {
     return Shape.of(workers).withPairs(Pairing.Sending.HEDGED);
   }

@@ -145,7 +145,8 @@ public final class Balancer {
             ? pairs.unpaired()
             : pairs;
     Supplier<LaneLoads> measured =
-        () -> new LaneLoads(roster, layout, comers, leavers, readyWorkers::loadOn, bound.copy());
+        () ->
+            new LaneLoads(roster, layout, comers, leavers, readyWorkers::loadOfPlace, bound.copy());
     LaneLoads loads = measured.get();
     weights = loads.weights();
     if (loads.takers() == 0) {

@@ -81,6 +81,14 @@ public final class PairTeam {
     return isDue;
   }
 
+  /** The partner of a member if that is in step, and otherwise {@link Members#NONE}. */
+  public int livePartnerOf(int seat) {
+    Members members = running == null ? null : running.members();
+    return members != null && members.slotOf(seat) >= 0 && members.isLive(members.partnerOf(seat))
+        ? members.partnerOf(seat)
+        : Members.NONE;
+  }
+
   /** The members whose place has another in step. */
   public BitSet covered() {
     BitSet covered = new BitSet();

@@ -17,6 +17,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.StragglerTuning;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.Members;
 
 /**
  * Leaves out of a job the few workers that keep making its batches late, though they answer. To the
@@ -51,7 +52,10 @@ public final class SlowWorkers {
   }
 
   public void heard(Control.HeldUp report) {
-    evidence.add(report, scope.millis());
+    // Delays that a partner has hidden must not count once that is lost.
+    if (readyWorkers.pairs().livePartnerOf(report.seat()) == Members.NONE) {
+      evidence.add(report, scope.millis());
+    }
   }
 
   /**

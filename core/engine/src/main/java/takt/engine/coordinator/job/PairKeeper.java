@@ -183,7 +183,7 @@ final class PairKeeper {
         .forEach(free::set);
     PairTeam.Choice team =
         free.isEmpty() ? null : readyWorkers.pairTeam(crew.now().onFirsts().holders());
-    if (team == null || !readyWorkers.lag().allows(Remedy.LOAD_TWIN)) {
+    if (team == null) {
       return;
     }
     free.and(team.all());
@@ -201,8 +201,17 @@ final class PairKeeper {
         .filter(rank -> members.seatsOf(rank).length == 1)
         .forEach(rank -> lanesOfSingles.put(members.first(rank), lanes[rank]));
     new Partners(term.roster())
-        .match(lanesOfSingles, free)
-        .forEach((single, partner) -> admit(partner, members.slotOf(single) ^ 1));
+        .match(lanesOfSingles, free).entrySet().stream()
+            .limit(Math.max(0, mostJoining() - members.joining().cardinality()))
+            .forEach(pair -> admit(pair.getValue(), members.slotOf(pair.getKey()) ^ 1));
+  }
+
+  /** A copy takes time from a member that has no partner to make up for it. */
+  private int mostJoining() {
+    if (readyWorkers.lag().allows(Remedy.START_TWIN)) {
+      return Math.max(PairTuning.FEW_JOINING, crew.members().places() / PairTuning.PLACES_A_JOINER);
+    }
+    return readyWorkers.lag().allows(Remedy.LOAD_TWIN) ? PairTuning.FEW_JOINING : 0;
   }
 
   private void admit(int seat, int slot) {

@@ -34,6 +34,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.Heartbeat;
+import takt.engine.protocol.Members;
 import takt.engine.protocol.WaitReason;
 import takt.store.BlockId;
 
@@ -90,6 +91,18 @@ public record ReadyWorkers(
   public Heartbeat.Load loadOn(int seat) {
     Heartbeat.Job state = stateOn(seat);
     return state == null ? Heartbeat.Load.NONE : state.load();
+  }
+
+  /** The lesser of a worker's load and its partner's, since a batch takes the quicker of them. */
+  public Heartbeat.Load loadOfPlace(int seat) {
+    Heartbeat.Load own = loadOn(seat);
+    int partner = pairs.livePartnerOf(seat);
+    Heartbeat.Load other = partner == Members.NONE ? own : loadOn(partner);
+    return Arrays.equals(own.groups(), other.groups())
+            && Arrays.stream(other.microsPerSecond()).sum()
+                < Arrays.stream(own.microsPerSecond()).sum()
+        ? other
+        : own;
   }
 
   /** A worker's session of the job, or 0 if it cannot take part. */

@@ -224,13 +224,17 @@ final class KeyGroupPlacement {
       for (CopyAhead.Copy copy : answer.copies()) {
         if (request.moves().getOrDefault(copy.group(), -1)
                 == answer.seat() * laneStride + copy.lane()
-            && copy.throughBatch() >= fenced.head().checkpoint().batch()
-            && copy.throughBatch() <= fenced.resume().batch()) {
+            && isUsable(copy, fenced)) {
           copied.put(copy.group(), copy.throughBatch());
         }
       }
     }
     return copied;
+  }
+
+  static boolean isUsable(CopyAhead.Copy copy, FencedJob fenced) {
+    return copy.throughBatch() >= fenced.head().checkpoint().batch()
+        && copy.throughBatch() <= fenced.resume().batch();
   }
 
   private void move(int group, int lane, int[] takers, long sinceBatch) {

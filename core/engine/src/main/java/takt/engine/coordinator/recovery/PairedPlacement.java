@@ -3,6 +3,8 @@ package takt.engine.coordinator.recovery;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +20,7 @@ import takt.engine.job.Settings;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Members;
 import takt.engine.protocol.Pairing;
 
@@ -28,6 +31,7 @@ import takt.engine.protocol.Pairing;
  */
 final class PairedPlacement {
   private final Roster roster;
+  private final FencedJob fenced;
   private final Placement single;
   private final PlaceHolders holders;
   private final @Nullable EarlierAttempt earlier;
@@ -38,16 +42,21 @@ final class PairedPlacement {
 
   private final Map<Integer, long[]> keptRunsOfPartners = new HashMap<>();
 
+  /** By key group, how far the copy on its taker's partner has come. A move must serve both. */
+  private final Map<Integer, Long> copiedToPartners = new HashMap<>();
+
   /**
    * @param roster the one that the single placement was made for
    */
   PairedPlacement(
       Roster roster,
+      FencedJob fenced,
       Placement single,
       PlaceHolders holders,
       BitSet team,
       @Nullable EarlierAttempt earlier) {
     this.roster = roster;
+    this.fenced = fenced;
     this.single = single;
     this.holders = holders;
     this.earlier = earlier;
@@ -92,7 +101,9 @@ final class PairedPlacement {
                         move.group(),
                         rankOf[move.fromPlace()],
                         rankOf[move.toPlace()],
-                        move.sinceBatch()))
+                        Math.min(
+                            move.sinceBatch(),
+                            copiedToPartners.getOrDefault(move.group(), Long.MAX_VALUE))))
             .toList(),
         seat -> keptRunsOfPartners.getOrDefault(seat, single.keptRuns().apply(seat)));
   }
@@ -139,20 +150,14 @@ final class PairedPlacement {
   }
 
   private Members withPartners(Members firsts) {
-    BitSet copying = new BitSet();
-    for (AttemptStart.Move move : single.moves()) {
-      if (move.sinceBatch() >= 0) {
-        copying.set(move.fromPlace());
-        copying.set(move.toPlace());
-      }
-    }
     BitSet withState = withState();
     Map<Integer, Integer> chosen = new TreeMap<>();
     Map<Integer, Integer> lanesOfEmpty = new TreeMap<>();
-    // Only the first members have made and taken the copies ahead.
-    for (int first : firsts.all().filter(seat -> !copying.get(seat)).toArray()) {
+    for (int first : firsts.all().toArray()) {
       if (withState.get(first)) {
-        partnerWithStateOf(first).ifPresent(partner -> chosen.put(first, partner));
+        partnerAmong(holders.like(first), first).ifPresent(partner -> chosen.put(first, partner));
+      } else if (!copiedTo(first).isEmpty()) {
+        partnerAmong(holders.answers(), first).ifPresent(partner -> chosen.put(first, partner));
       } else {
         lanesOfEmpty.put(first, lanesOf(first));
       }
@@ -175,18 +180,42 @@ final class PairedPlacement {
     return seats;
   }
 
-  private OptionalInt partnerWithStateOf(int first) {
-    for (Control.Stopped partner : holders.like(first)) {
+  /** Takes the first of these that has a worker's kept runs, and most of its copies ahead. */
+  private OptionalInt partnerAmong(Collection<Control.Stopped> candidates, int first) {
+    List<AttemptStart.Move> arriving = copiedTo(first);
+    for (Control.Stopped partner : candidates) {
+      if (!free.get(partner.seat()) || !partners.fits(partner.seat(), first, lanesOf(first))) {
+        continue;
+      }
       Optional<long[]> runs = holders.sameRuns(partner, first, single.keptRuns().apply(first));
-      if (free.get(partner.seat())
-          && partners.fits(partner.seat(), first, lanesOf(first))
-          && runs.isPresent()) {
+      Map<Integer, Long> copied = new HashMap<>();
+      arriving.forEach(move -> copied.put(move.group(), copiedThrough(partner, move)));
+      if (runs.isPresent() && 2 * Collections.frequency(copied.values(), -1L) <= copied.size()) {
         free.clear(partner.seat());
         keptRunsOfPartners.put(partner.seat(), runs.get());
+        copiedToPartners.putAll(copied);
         return OptionalInt.of(partner.seat());
       }
     }
     return OptionalInt.empty();
+  }
+
+  private List<AttemptStart.Move> copiedTo(int first) {
+    return single.moves().stream()
+        .filter(move -> move.toPlace() == first && move.sinceBatch() >= 0)
+        .toList();
+  }
+
+  /** How far a partner's copy for a move has come, or -1 if it has none of use. */
+  private long copiedThrough(Control.Stopped partner, AttemptStart.Move move) {
+    AttemptLayout layout = single.layout();
+    int lane = layout.laneOfGroup()[move.group()] % layout.laneStride();
+    return partner.copies().stream()
+        .filter(copy -> copy.group() == move.group() && copy.lane() == lane)
+        .filter(copy -> KeyGroupPlacement.isUsable(copy, fenced))
+        .mapToLong(CopyAhead.Copy::throughBatch)
+        .findAny()
+        .orElse(-1);
   }
 
   private int lanesOf(int seat) {

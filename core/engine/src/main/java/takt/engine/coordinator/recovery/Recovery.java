@@ -240,7 +240,7 @@ public final class Recovery {
     PairTeam.Choice team = readyWorkers.pairTeam(RebuildPlanner.holdersAmong(holders.answers()));
     return team == null || head.ended()
         ? single
-        : new PairedPlacement(roster, single, holders, team.all(), earlier)
+        : new PairedPlacement(roster, fenced, single, holders, team.all(), earlier)
             .make(term.epoch(), sending, job.spec().settings().shuffling());
   }
 

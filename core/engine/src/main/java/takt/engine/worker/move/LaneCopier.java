@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import takt.base.Roster;
 import takt.engine.meta.Scope;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.CopyAhead.Copy;
+import takt.engine.protocol.Members;
 import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.worker.batch.AttemptContext;
 import takt.engine.worker.checkpoint.ChunkLists;
@@ -106,8 +109,10 @@ final class LaneCopier {
   void proceed() {
     while (!heldBack.isEmpty() && heldBack.element().newestBatch() <= committed.getAsLong()) {
       Made made = heldBack.remove();
-      String taker = context.node.coordinators().roster().member(made.seat()).address();
-      context.node.messenger().send(taker, made.piece());
+      Roster roster = context.node.coordinators().roster();
+      takersFor(made.seat())
+          .forEach(
+              seat -> context.node.messenger().send(roster.member(seat).address(), made.piece()));
       ShuffleBuffers.release(made.piece().chunks());
       movedAtMs = scope.millis();
     }
@@ -124,6 +129,15 @@ final class LaneCopier {
       }
       copy(targets.get(next));
     }
+  }
+
+  /** A taker's partner gets the pieces too, so that it can stay that. Either's answer counts. */
+  private IntStream takersFor(int seat) {
+    Members members = context.members.latest();
+    int partner = context.members.rankOf(seat) < 0 ? Members.NONE : members.partnerOf(seat);
+    return members.isLive(partner) && partner != context.seat
+        ? IntStream.of(seat, partner)
+        : IntStream.of(seat);
   }
 
   /** For when its scope has ended. */

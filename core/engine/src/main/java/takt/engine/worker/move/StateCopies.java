@@ -88,6 +88,12 @@ public final class StateCopies {
     return copy.equals(byGroup.get(copy.group()));
   }
 
+  /** Likewise, or further. A copy may have more than it says, so changes can be loaded twice. */
+  public boolean covers(Copy copy) {
+    Copy own = byGroup.get(copy.group());
+    return own != null && own.lane() == copy.lane() && own.throughBatch() >= copy.throughBatch();
+  }
+
   /** Frees the copies, except for those that an attempt takes over. */
   public void dropAllBut(BitSet taken) {
     settle().stream().filter(copy -> !taken.get(copy.group())).forEach(this::drop);

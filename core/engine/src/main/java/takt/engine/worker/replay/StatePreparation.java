@@ -147,7 +147,7 @@ public final class StatePreparation {
         taken.set(move.group());
         var copy =
             new CopyAhead.Copy(move.group(), context.laneOfGroup(move.group()), move.sinceBatch());
-        hasAll &= context.localState.copies().has(copy);
+        hasAll &= context.localState.copies().covers(copy);
       }
     }
     context.localState.copies().dropAllBut(taken);
