@@ -97,11 +97,16 @@ def pause():
           f" {len(late)} batches were late, over {span} ms")
 
 
+def leaders(nodes):
+    """The metastore has a leader too."""
+    return [node for node in nodes if node["leader"] and node["id"].startswith("coordinator")]
+
+
 def strike(chance, nodes):
     """Kills one or two nodes of different roles."""
     roles = {
         "worker": [node for node in nodes if node["id"].startswith("worker")],
-        "leader": [node for node in nodes if node["leader"]],
+        "leader": leaders(nodes),
         "metastore": [node for node in nodes if node["id"].startswith("meta")],
         "broker": [node for node in nodes if node["id"].startswith("kafka")],
     }
@@ -114,7 +119,7 @@ def strike(chance, nodes):
 
 def await_pause(shadow, promoting, nodes):
     """Returns once the leader has logged that it pauses the live job."""
-    leader = next(node["id"] for node in nodes if node["leader"])
+    leader = leaders(nodes)[0]["id"]
     with open(f"{CLUSTER}/{leader}/node.log") as log:
         log.seek(0, os.SEEK_END)
         while promoting.poll() is None and f"its shadow {shadow}" not in log.read():

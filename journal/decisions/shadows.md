@@ -33,15 +33,26 @@ about an eighth of that size. Random words would slow the first row, and hardly 
 | | worst row | late batches |
 | --- | --- | --- |
 | the live job loads the checkpoint | 3,123 ms | 29 |
-| it takes the shadow's lanes in memory | 773 ms | 5 |
+| it takes the shadow's lanes in memory | 773 and 848 ms | 5 and 5 |
 
-One run each. Of the second's pause, 60 ms went to the fence and the shadow's last batches, 250 to its stop with a checkpoint, and 200 to the write and the new attempt.
+One run and two, with 2.3 GB of state in both jobs together. Of the 773 ms, 60 ms went to the fence and the shadow's last batches, 250 to its stop with a checkpoint, and 200 to the write and the new attempt.
 A lane is taken as in [an upgrade without a pause](live-upgrades.md). One that still borrows chunks is not, nor any of a job with a broadcast table. Their key groups are loaded.
+
+## With kills
+
+`benchmarks/promote faults`, from Kafka to Kafka, with twelve nodes on 4 cores. No checked run had a payment that was unanswered, answered twice or answered wrongly.
+
+| payments | promotions | killed |
+| --- | --- | --- |
+| not checked | 6 of 8 | The run was ended for lack of time. |
+| 818,418 | 5 | Workers, coordinators and metastore members, mostly before the pause. |
+| 719,583 | 4 | Coordinators, a broker and metastore members, mostly after it. The script had taken the metastore's leader for the leading coordinator. |
+| 425,926 | 3 of 4 | The leader, within each pause. The run was ended for lack of time, and checked with the script's own function. |
 
 ## Wrong guesses
 
 - **That trailing the commits is enough not to disturb the live job.** With twelve JVMs on 4 cores, a shadow that read history flat out made the live job leave workers out. Now it reads in bursts,
-  and rests while the live job is late. The gain was not measured on real processes. A limit in the workers' loops would act sooner, but each worker's rest would look like a delay to its peers.
+  and rests while the live job is late. The gain was not measured on real processes. The price was: where the live job is often late, submit to pause took 50 to 110 s, against about 50 s before. A limit in the workers' loops would act sooner, but each worker's rest would look like a delay to its peers.
 - **That the simulator's check of both sides had found a missing fallback in the choice of the next side.** That choice was changed, which is right for a doubted state, and the same 5 of 400 storms failed.
   The check read the live job's head alone. It had passed in the others only by counting states from before the promotion.
 - **That a carry is a watermark and nothing else.** It ends in a count of the watermark's drops. That also showed [a bug of ordinary upgrades](../bugs/R5-trial-of-a-later-watermark.md).
