@@ -54,6 +54,7 @@ export interface JobStatus {
   output_bytes: number;
   submitted_at_ms: number;
   archive?: { trouble: string };
+  shadow?: { of: string };
   protection?: { state: 'protected' | 'missing' | 'off'; why: string };
 }
 
