@@ -54,6 +54,37 @@ It serves `order=partition`, a sink with one partition, and large batches. Each 
 
 For strict order the limit stands. The status names the slow broker by timing small questions to each copy, since a write's time names none (`SlowCopy`).
 
+## Measured
+
+Single runs of the fraud job on real processes, on one machine that others loaded heavily, with logs in memory. Every answer of the first five rows was checked, and the witness of order never failed.
+The script wants six cores. On four it was late before its fault, so those rows only compare.
+
+| run | cores | result |
+| --- | --- | --- |
+| One broker's packets take 50 ms each way, in turn | 4, beside a build | 48 s behind and growing |
+| The same with the gate alone | 4 | steady, 2.1 s behind, of which the commit took 1.2 |
+| The same with slow copies sitting out too | 8 | 10 batches a second, at most 0.1 s behind; p99 470 ms |
+| Rounds of about 100 ms, and workers freeze for 5 s | 8 | the backlog went at 36.5 batches a second; on time after 2.1 s |
+| Twins; a broker is killed, then a worker, then one freezes; all links slow | 4 | 13 s behind at the end without `gated` in the plan; 1.2 s with it and slow copies |
+| Three brokers freeze for 10 s, at a million records a second from the synthetic log | 8 | 3.3 times real time, from the first listed batch; on time 8.5 s after they woke. Beside a build: 1.9 times and 20.6 s. |
+| One broker freezes for 10 s, at 300,000 a second | 4 | 9.1 times |
+
+Every node was also killed at once, three seconds into the catching up after a stall: all 100,000 records were answered once, in order. Nothing checked that rows were held at that instant.
+On unchanged Kafka with the delayed broker, the sink fell 16 s behind, and the status named that broker: 107 ms against 3. The `acks=1` steps were not timed.
+
+### Encoding
+
+At a million a second the threads that split and encode took about 870 ns a row on that machine, as much as the job's lanes. So CPU probably bounds the catching up there, and the goal of 5 times was missed.
+A loop over real blocks took 440 to 660 ns: 130 to split, 20 to unpack, 45 to sort, and 250 to spell, frame and compress. Its profile is flat, with no method above 5%.
+
+| tried | split, ns a row, in three turns | verdict |
+| --- | --- | --- |
+| as it is | 131, 129, 165 | |
+| A key's digits in kept arrays, so that routing makes no object | 147, 159, 193 | no gain; dropped |
+| No look-up of a row's shape if a table has one | 148, 171, 140 | no gain; dropped |
+
+A build ran beside those, so a gain under a quarter would not show. The 250 ns need a sink that takes columns, and routing where rows are made, so that they are packed once. Neither was tried.
+
 ## Tests
 
 `GateTest` has the simulator's sink with a witness for each row that it serves, and storms with twins, kills, stalls, elections and lost ends. 80 seeds passed.
