@@ -40,6 +40,9 @@ One run each. Every answer was right, the witness never failed, and the broker w
 Four cores were full, and the sink behind, before the fault. So those rows show only what this gains by itself for commits: the fault then costs them nothing. In the two runs on 8, the worst five seconds had medians of 142 and 361 ms from the close to the witness.
 In two runs without a fault on the 4 full cores, the only broker to sit out was the one to which a profiler had just been attached.
 
+**With all nodes lost.** At 3,000 records a second on 4 cores, a broker sat out and the workers froze for 4 s. Every node was killed while copies ended in held rows, and each broker's logs were cut back to the ends in its ledger.
+All 135,000 acknowledged records were answered once, and none of the witness's 95 looks lacked a row. The answers came within 45 s of the restart. An earlier run on cores that others used too had the same answers, but took 160 s, and its 19 looks were too few for a verdict.
+
 ## What is left
 
 - A broker is timed only as one of two followers. One that leads the only busy partitions, and follows none, is not found.
