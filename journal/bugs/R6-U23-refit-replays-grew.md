@@ -15,6 +15,7 @@ One may end only before a manifest that names the owners, so an iterative job no
 
 - The first order lay eight batch ranges ahead, since workers may run so far without news. With heavy iterations that was further than an attempt lived. Such a replay now waits for its first news.
 - The leader strips the owners from the lineage that it reads, so at first there was no point to save at. **The simulator's test passed all the same,** since its first kill came just after a checkpoint. Real processes showed it.
+- If such a checkpoint counted only after the replay's end, the job stood still for good: it waited for an order at the committed batch, which the usual path had given without saying so. One storm in 200 found that.
 
 **Left.** Each loss still has every worker load all of its state, though the kept records never change. Faults that come faster than that load stop the job for as long as they last.
 

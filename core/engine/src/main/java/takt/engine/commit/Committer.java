@@ -538,6 +538,7 @@ public final class Committer {
   }
 
   private void orderCheckpoint(long batch, boolean awaited) {
+    beginsWithCheckpoint &= batch < log.head().committed();
     order = policy.order(batch, log.head(), host.copiesDoubt(), host.rosterVersion(), awaited);
     orderedOn = log.head().checkpoint().batch();
     orderedThrough = batch;
@@ -583,7 +584,6 @@ public final class Committer {
         && check.isComplete()
         && (sealer != null || !isPaired)
         && mayOrderAtCommitted()) {
-      beginsWithCheckpoint = false;
       orderCheckpoint(head.committed(), start.runsNoBatch());
     }
     long done = check.isComplete() ? log.confirmed() : check.confirmed();
