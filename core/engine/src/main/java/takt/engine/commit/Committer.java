@@ -172,6 +172,9 @@ public final class Committer {
   /** What the order has made, until it counts. */
   private @Nullable Checkpoint made;
 
+  /** An index comes only once, and a member that is the second by then may be the first again. */
+  private Runnable onceFirst = () -> {};
+
   /** The last batch that a partner has called committed. Receipts up to it may never come. */
   private long partnersDone;
 
@@ -341,7 +344,11 @@ public final class Committer {
 
   /** Takes the index of a checkpoint, all of whose chunks have their copies. */
   public void checkpointStored(CheckpointOrder taken, IndexParts index) {
-    if (!taken.equals(order) || sealer == null) {
+    if (!taken.equals(order)) {
+      return;
+    }
+    if (sealer == null) {
+      onceFirst = () -> checkpointStored(taken, index);
       return;
     }
     if (isPaired && index.order() != taken.hash()) {
@@ -447,6 +454,8 @@ public final class Committer {
       LogReader tail = LogReader.ofLineage(sealing, blocks.puts().blocks(), job.id());
       sealer = new LogSealer(sealing, clock, job, log, pages, tail, paused);
       maybeCount();
+      scope.execute(onceFirst);
+      onceFirst = () -> {};
     }
   }
 

@@ -20,6 +20,12 @@ public final class PairTuning {
   /** A dropped member that is back is told to leave once it has not got its side for this long. */
   public static final long OUTSIDE_MS = 1_000;
 
+  /**
+   * A first member that stays late for this long becomes the second. One that has only stalled does
+   * not, since its partner would write the checkpoint under way again.
+   */
+  public static final long LATE_FIRST_MS = 2_000;
+
   /** So many members may join at once while the job is late, by less than a second. */
   public static final int FEW_JOINING = 4;
 

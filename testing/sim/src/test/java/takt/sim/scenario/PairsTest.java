@@ -1,8 +1,10 @@
 package takt.sim.scenario;
+import java.util.function.Predicate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -13,7 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
+import takt.base.MessageCodec;
 import takt.base.Roster;
+import takt.engine.commit.PartnerNews;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.protocol.Pairing;
@@ -90,6 +94,44 @@ class PairsTest {
     }
     assertThat(mostBehind).as("closed batches that the sink did not list").isLessThanOrEqualTo(3);
     run.finish();
+  }
+
+  /** The root's first member gets all lists of chunks while it is the second for a time. */
+  @Test
+  void aCheckpointCountsThoughTheCommittersSwapTheirRolesTwice() {
+    start(hedged(8), 700);
+    List<SimNode> root =
+        job().pairs().stream()
+            .filter(pair -> pair.contains(job().committer()))
+            .flatMap(List::stream)
+            .map(this::node)
+            .toList();
+    byte[] tag = MessageCodec.encode(new PartnerNews(0, Fence.NONE, 0, null, null, 0, 0));
+    List<Integer> seats = root.stream().map(its -> trial.cluster().roster().seatOf(its.id())).toList();
+    // Without word of their partners' copies, the other places pass no list on.
+    Predicate<byte[]> ofOthers =
+        bytes ->
+            Arrays.equals(bytes, 0, Math.min(2, bytes.length), tag, 0, 2)
+                && !seats.contains(MessageCodec.decode(PartnerNews.class, bytes).seat());
+    run.sim().network().setLost(ofOthers);
+    run.until(260);
+    swapFrom(root.get(0));
+
+    root.get(1).machine().freeze();
+    run.sim().network().setLost(bytes -> false);
+    run.sim().runFor(1000);
+    root.get(1).machine().kill();
+    run.sim().runFor(5000);
+    assertThat(run.ledger().head().checkpoint().batch()).isBetween(0L, 260L);
+    run.finish();
+    trial.audit();
+  }
+
+  private void swapFrom(SimNode first) {
+    trial.sim().metastore().setReachable(first.machine(), false);
+    trial.await(() -> !job().committer().equals(first.id()), 10_000, () -> "it stays the first");
+    trial.sim().metastore().heal();
+    run.sim().runFor(3000);
   }
 
   @Test

@@ -50,6 +50,9 @@ final class PairKeeper {
   /** When each worker was first heard of again that was dropped, and still runs the attempt. */
   private final Map<Integer, Long> outsideSinceMs = new HashMap<>();
 
+  /** Since when each member has said that it is not in step, though its partner is. */
+  private final Map<Integer, Long> lateSinceMs = new HashMap<>();
+
   private long invitedAtMs;
   private boolean isAnnouncing;
 
@@ -134,13 +137,19 @@ final class PairKeeper {
       return;
     }
     invitations.remove(seat);
+    if (state.inStep()) {
+      lateSinceMs.remove(seat);
+    }
     if (!members.isLive(seat) && state.inStep()) {
       event(idOf(seat) + " is in step with " + idOf(members.partnerOf(seat)));
       change(members.with(state.slot(), seat, false));
     } else if (members.isLive(seat) && !state.hasState()) {
       lostState(seat, state.slot());
     } else if (!state.inStep() && isInStep(members.partnerOf(seat))) {
-      letPartnerLead(seat);
+      long sinceMs = lateSinceMs.computeIfAbsent(seat, unused -> scope.millis());
+      if (scope.millis() - sinceMs >= PairTuning.LATE_FIRST_MS) {
+        letPartnerLead(seat);
+      }
     }
   }
 
