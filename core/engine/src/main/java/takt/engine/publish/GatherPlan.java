@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import takt.api.connector.Logs.Spread;
+import takt.base.Added;
 import takt.base.Message;
 import takt.store.BlockRef;
 
@@ -59,9 +60,18 @@ record GatherPlan(
    * @param from see {@link Instalment}
    * @param records the batch's input
    * @param groupSize how many of the batch's blocks are in the group of these
+   * @param pass differs for each of the owner's passes over a batch
    */
   @Message(tag = 202)
-  record Ask(long sink, long terms, int share, Blocks of, long from, long records, int groupSize) {}
+  record Ask(
+      long sink,
+      long terms,
+      int share,
+      Blocks of,
+      long from,
+      long records,
+      int groupSize,
+      @Added(6) long pass) {}
 
   /**
    * The rows that some blocks have for one share's logs. It follows from those blocks alone, so it

@@ -49,6 +49,7 @@ final class Gatherer {
     final long from;
     final Map<Route, Integer> waiting = new LinkedHashMap<>();
     final Map<Route, Long> sentAtMs = new LinkedHashMap<>();
+    final Map<Route, Long> passes = new LinkedHashMap<>();
     long wantedAtMs;
     @Nullable Made result;
 
@@ -62,6 +63,14 @@ final class Gatherer {
         return result.split().sizeBytes();
       }
       return from == 0 ? of.sizeBytes() : openLogs.mostSplitBytes();
+    }
+
+    /** An ask of a further pass has not crossed the answer to the one before. */
+    void askedInPass(Route by, long pass) {
+      Long before = passes.put(by, pass);
+      if (before != null && before != pass) {
+        sentAtMs.remove(by);
+      }
     }
 
     void serve(Route to, int share) {
@@ -246,6 +255,7 @@ final class Gatherer {
       gathering.fetch();
     }
     if (gathering != null) {
+      gathering.askedInPass(from, ask.pass());
       gathering.serve(from, ask.share());
     }
   }

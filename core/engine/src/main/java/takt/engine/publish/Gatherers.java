@@ -29,6 +29,8 @@ final class Gatherers {
   private final NavigableMap<Long, List<Sections>> kept = new TreeMap<>();
   private final Map<String, Long> silentUntilMs = new HashMap<>();
   private final Map<String, Long> answers = new HashMap<>();
+  private final Map<Long, Long> passNumbers = new HashMap<>();
+  private long passesBegun;
   private long keptBytes;
   private long firstWanted;
 
@@ -68,6 +70,7 @@ final class Gatherers {
   /** Gives a pass the sections of its batch that have come, and those that come until it ends. */
   void begin(long batch, Consumer<Sections> pass) {
     passes.put(batch, pass);
+    passNumbers.put(batch, ++passesBegun);
     for (Sections each : kept.getOrDefault(batch, List.of())) {
       keptBytes -= each.sizeBytes();
       pass.accept(each);
@@ -77,6 +80,7 @@ final class Gatherers {
 
   void end(long batch) {
     passes.remove(batch);
+    passNumbers.remove(batch);
   }
 
   void forgetBefore(long batch) {
@@ -99,7 +103,14 @@ final class Gatherers {
     GatherPlan now = stage();
     var ask =
         new GatherPlan.Ask(
-            now.sink(), now.terms(), now.slot().share(), of, from, records, groupSize);
+            now.sink(),
+            now.terms(),
+            now.slot().share(),
+            of,
+            from,
+            records,
+            groupSize,
+            passNumbers.getOrDefault(of.batch(), 0L));
     if (again && !gatherer.equals(messenger.address())) {
       relays.sendBothWays(gatherer, ask);
     } else {

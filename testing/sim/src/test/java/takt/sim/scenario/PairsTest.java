@@ -1,5 +1,4 @@
 package takt.sim.scenario;
-import java.util.function.Predicate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,7 +107,8 @@ class PairsTest {
             .map(this::node)
             .toList();
     byte[] tag = MessageCodec.encode(new PartnerNews(0, Fence.NONE, 0, null, null, 0, 0));
-    List<Integer> seats = root.stream().map(its -> trial.cluster().roster().seatOf(its.id())).toList();
+    List<Integer> seats =
+        root.stream().map(its -> trial.cluster().roster().seatOf(its.id())).toList();
     // Without word of their partners' copies, the other places pass no list on.
     Predicate<byte[]> ofOthers =
         bytes ->
