@@ -3,10 +3,10 @@ package takt.engine.commit;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import takt.store.BlockId;
 import takt.store.BlockRef;
@@ -14,13 +14,26 @@ import takt.store.Blocks;
 
 /** A job's blocks on their way from this worker to their holders. */
 public final class PendingPuts {
+  /** A name may be put again while its first put is open, with the same bytes or others. */
+  private static final class Put {
+    final BlockId id;
+    Blocks.Request request = Blocks.Request.NONE;
+
+    /** Present once it is durable. Only then can it have been committed. */
+    @Nullable BlockRef durable;
+
+    Put(BlockId id) {
+      this.id = id;
+    }
+
+    boolean isOutputThrough(long batch) {
+      return id.kind() == BlockId.Kind.OUTPUT && id.batch() <= batch;
+    }
+  }
+
   private final Blocks blocks;
-  private final Map<BlockId, Blocks.Request> open = new LinkedHashMap<>();
-
-  /** The open puts that are durable. Only these can have been committed. */
-  private final Map<BlockId, BlockRef> durable = new HashMap<>();
-
-  private @Nullable BlockId sought;
+  private final Set<Put> open = new LinkedHashSet<>();
+  private @Nullable Put sought;
   private Blocks.Request seeking = Blocks.Request.NONE;
 
   public PendingPuts(Blocks blocks) {
@@ -34,32 +47,31 @@ public final class PendingPuts {
   /** See {@link Blocks#put}. */
   public void put(
       BlockId id, ByteBuf bytes, Consumer<BlockRef> onDurable, Consumer<BlockRef> onCopied) {
-    open.put(
-        id,
+    Put put = new Put(id);
+    open.add(put);
+    put.request =
         blocks.put(
             id,
             bytes,
             ref -> {
-              durable.put(id, ref);
+              put.durable = ref;
               onDurable.accept(ref);
             },
             () -> {
-              open.remove(id);
-              stopSeeking(id);
-              onCopied.accept(requireNonNull(durable.remove(id)));
-            }));
+              open.remove(put);
+              stopSeeking(put);
+              onCopied.accept(requireNonNull(put.durable));
+            });
   }
 
   /** Gives up a put that nothing can name yet. */
   public void cancelUnlessDurable(BlockId id) {
-    if (open.containsKey(id) && !durable.containsKey(id)) {
-      requireNonNull(open.remove(id)).cancel();
-    }
+    cancel(put -> put.durable == null && put.id.equals(id));
   }
 
   /** Whether all output up to this committed batch has all its copies. */
   public boolean outputCopiedThrough(long batch) {
-    return open.keySet().stream().noneMatch(id -> isOutputThrough(id, batch));
+    return open.stream().noneMatch(put -> put.isOutputThrough(batch));
   }
 
   /**
@@ -67,17 +79,16 @@ public final class PendingPuts {
    * has it and the output after it made again, for which the puts would otherwise wait for ever.
    */
   public void seekOutputThrough(long batch) {
-    BlockRef oldest =
-        open.keySet().stream()
-            .filter(id -> isOutputThrough(id, batch) && durable.containsKey(id))
+    Put oldest =
+        open.stream()
+            .filter(put -> put.isOutputThrough(batch) && put.durable != null)
             .findFirst()
-            .map(durable::get)
             .orElse(null);
     if (oldest != null && sought == null) {
-      sought = oldest.id();
+      sought = oldest;
       seeking =
           blocks.get(
-              oldest,
+              requireNonNull(oldest.durable),
               bytes -> {
                 bytes.release();
                 sought = null;
@@ -85,8 +96,8 @@ public final class PendingPuts {
     }
   }
 
-  private void stopSeeking(BlockId id) {
-    if (id.equals(sought)) {
+  private void stopSeeking(Put put) {
+    if (put.equals(sought)) {
       seeking.cancel();
       sought = null;
     }
@@ -97,21 +108,14 @@ public final class PendingPuts {
    * never end, and would hold up every later checkpoint.
    */
   public void cancelAfter(long committed) {
-    open.entrySet()
-        .removeIf(
-            put -> {
-              BlockId id = put.getKey();
-              boolean unwanted = !isOutputThrough(id, committed) || !durable.containsKey(id);
-              if (unwanted) {
-                durable.remove(id);
-                stopSeeking(id);
-                put.getValue().cancel();
-              }
-              return unwanted;
-            });
+    cancel(put -> !put.isOutputThrough(committed) || put.durable == null);
   }
 
-  private static boolean isOutputThrough(BlockId id, long batch) {
-    return id.kind() == BlockId.Kind.OUTPUT && id.batch() <= batch;
+  private void cancel(Predicate<Put> which) {
+    for (Put put : open.stream().filter(which).toList()) {
+      open.remove(put);
+      stopSeeking(put);
+      put.request.cancel();
+    }
   }
 }
