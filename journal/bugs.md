@@ -314,7 +314,7 @@ Where [the last table](#what-c9991584-had-admitted) has an id, its state there i
 | N443 | on crowded cores, a planned change makes a batch or two late | [planned changes](decisions/planned-changes.md) | `CrowdedCoresTest`, for the simulator's part | partly fixed |
 | N550 | a new leader let a stopping worker go with its key groups | [new leader](bugs/N550-handover-under-a-new-leader.md) | `PlannedChangesTest` | fixed |
 | N551 | a move to the workers of an ended twin waited 20 s, and copied nothing ahead | [ended twin](bugs/N551-copies-to-an-ended-twin.md) | `PlannedChangesTest` | fixed |
-| N552 | in a drill on half-busy cores, a freeze costs over 10 s | [freeze after a widening](bugs/N552-freeze-after-a-widening.md) | `CrowdedCoresTest` | fixed |
+| N552 | in a drill on half-busy cores, a freeze costs over 10 s | [freeze after a widening](bugs/N552-freeze-after-a-widening.md) | `CrowdedCoresTest` | open for a loss just before a checkpoint counts |
 | N500 | a hung disk under state stopped a job for good | [lanes in a hung disk](bugs/N500-lanes-in-a-hung-disk.md) | `StateOnDiskTest` | fixed |
 | N501 | a lane could pass over the batch in which a partition becomes absent | [absence passed over](bugs/N501-absence-passed-over.md) | `DueRecordsTest` | fixed |
 | N502 | after an outage, large state waits 10 s for a worker that stays down | [wait after an outage](bugs/N502-wait-after-an-outage.md) | `StateOnDiskTest` | fixed |

@@ -29,3 +29,12 @@ We had taken all of it for the simulator's doing, which the first row refutes. A
 **The price.** On 4 workers at 450,000 records a second each, the calm p99 went from 179 to 181 ms at a scale of 200, and from 181 to 193 ms at 1,400. At 5,625, where parcels have twice their real bytes and so the room lasts 3 s, it went from 207 to 329 ms.
 
 Test: `CrowdedCoresTest.aFreezeAfterAWideningCostsUnderTenSeconds`. No real cluster has run this load.
+
+## It came back
+
+The test had passed because a checkpoint counted 20 ms before its freeze. With `--seconds 21` the same drill took 14.5 s to catch up, and after a change of timing the test itself took 12.6 s.
+
+The room for kept buffers lasted 3 s there, and was always over full. The policy took the age of the last checkpoint for the time that the room lasts, and that age was 4.5 s at least, since the writing takes so long.
+It now counts only the batches that the committer's worker still keeps. Freezes after 20, 21 and 22 s then take 10.7, 4.6 and 7.0 s.
+
+**So it is not mended.** On cores this busy a checkpoint takes over 3 s to write, whatever is asked of it, and a loss just before one counts rebuilds all key groups from 7 to 9 s back. Ordering a checkpoint at the start of an attempt whose room is half full did not help.

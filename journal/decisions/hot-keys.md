@@ -75,3 +75,28 @@ and takes all lanes to do likewise. That costs a shuffle, and is not mended.
 
 Taking all but the update off the hot lane of a `map`. A throw in a later step takes back the record's change of state, so the update
 cannot run ahead of those steps without changing what a job computes.
+
+## By the batch alone, and by what a worker can take
+
+[Partners](pairs.md) must set the same records aside. The first sample went by position in each 256 KB that was drained, and by the batch before.
+
+| option | why, or why not |
+| --- | --- |
+| Hold all of a batch's records until its end | Every job with a scan would leave the core's cache, hot key or not. |
+| Decide for each 4,096 records | Windows that close together fire in an order that depends on a table's history. |
+| **Route as usual, sample by a hash of the origin, and route the hot owners' buffers again** | Chosen. The sample does not depend on order, and only a batch with a hot key pays. |
+
+`LaneBenchmark` with splitting allowed, 16 lanes and 400,000 records a batch, on a crowded machine. Old and new ran side by side, twice, and the noise is larger than any difference.
+These are ns a record in the sending stage, and in brackets in the next, which did not change:
+
+| on one merchant | before | after |
+| --- | --- | --- |
+| no more than usual | 236 (250), 339 (339) | 272 (281), 321 (331) |
+| 40% | 343 (193), 368 (216) | 337 (189), 302 (161) |
+
+**The threshold.** A grid split from 2 million records a second. In a drill on 100 workers, a key with 1.8 million kept its owner 84% busy, and the job fell behind. Splitting the usual top merchant, at about 320,000, raised the median from 69 to 89 ms.
+So a grid now splits from 800,000 too. A job with slow code fills a lane far sooner, so each worker also measures its scan's stage, and splits from half of a lane's time.
+The drills cannot show the gain, since at their scale a sum costs as much as the records that it stands for. It has not been measured on real machines.
+
+A paired attempt keeps one threshold: the median of its workers' when it starts. Only measurements that are over a minute old count there, since cold code would have it split all day. A job's first paired attempt has 400,000, since on rented machines the top merchant's 280,000 took a third of a core.
+**That does not split the top merchant,** which on one starved machine held a paired job 2 s behind for two minutes. A threshold that changes within a paired attempt would have to reach both partners for the same batch, and is not built.

@@ -1,6 +1,7 @@
 # Pairs: the invariants
 
-This is the design, written before any of it was built. Nothing here is measured unless it says so. [An independent review](#what-the-review-found) broke the first version, and these are the mended rules.
+These rules were written before any code, and [an independent review](#what-the-review-found) broke their first version. Building them changed invariant 4 and the way that members follow, and the text below has [those mends](#what-building-it-changed).
+[The control side](pairs-control.md) lists its own departures, from invariants 1 and 7 to 10.
 
 **The problem.** A batch needs every worker of one twin. On hundreds of machines stalls overlap: ten frozen workers of 600 strike both halves 99.8% of the time.
 With bare traffic on 256 machines, ten stopped workers made 35 of 77 batches late with twins, and none when two workers held each place in the grid.
@@ -20,23 +21,24 @@ delivered to itself, which makes a backlog fuse. That cannot deadlock: the membe
 
 **3. Either copy of a unit gives the same results.** Bytes may differ. But each record, or its share in a sum, goes to the same lane in both.
 
-- A hot key's split is a function of the layout and of that batch's records for the scan on that lane. They are sampled by a hash of their origin, once for the lane's whole batch. `HotKeys.sentBefore` goes, and the threshold is a number in the layout.
-  As a guard, the first round carries the count and hash sum of what was set aside, and the second is checked against it before the commit.
+- A hot key's split is a function of the layout and of that batch's records for the scan on that lane. They are sampled by a hash of their origin, once for the lane's whole batch, and the threshold is a number in the layout.
+  As a guard, both rounds carry a digest of what was set aside, and the second also the total that each place had from the first. A difference fails the job before the commit.
 - Whether a batch has a second round is a mark for that batch, and no longer "up to the last batch that was sent". A batch without one lifts that round's marks.
 - `Horizon` depends on timing. It may decide whether a record travels alone or in a sum, and never where it goes. No split may depend on it.
 
-**4. Everything says what it was made from.** A batch's *basis* is a 64-bit sum, over all batches of the attempt up to it, of a hash of each cut that moved (partition, batch, position) and of each place's change of revision.
+**4. Everything says what it was made from.** A place's *level* at a batch is a 64-bit sum of a hash of each of its cuts that has moved so far (partition, batch, position). A batch's *basis* is the sum of all places' levels over all batches of the attempt up to it, plus a hash of its revision.
 
-- Paired layouts are full grids, so each source reaches each place on exactly one path, and partial sums add up exactly. The first shuffle's frames carry one increment for each batch. A member adds up those of the units that it took, and never adopts another's total.
-- Stage 0 leans on earlier carries through `Horizon`. So a first-shuffle unit also names the latest batch k whose carry its makers had seen, and the basis at k. Only a member with that basis at k takes it.
-- A carry's messages have the basis too. In a job of one stage, they and the receipts carry increments, and a member verifies its own place's cuts against the manifest.
-- Later frames, receipts, and the lists of a checkpoint's chunks carry the whole basis. A member uses none that differs from its own at that batch, and reports it. If the batch is not committed 300 ms later, the attempt ends.
-- The committer commits a batch only if its receipt's basis equals the sum over the confirmed cuts and the record's revisions.
+- Paired layouts are full grids, so each source reaches each place on exactly one path, and partial sums add up exactly. The first shuffle's units carry their makers' levels. A member adds up those of the units that it took, and never adopts another's total.
+- Stage 0 leans on earlier carries through `Horizon`. So it learns a carry only once the batch before is verified.
+- A carry that goes through the root leaves a member only once its cuts are confirmed. A job of one stage therefore needs no levels.
+- Later frames and receipts carry the sender's total. A member uses none that differs from its own at that batch, and waits for the partner's. If the batch is not committed 300 ms later, the attempt ends.
+- Every frame names its revision, and a member takes only those of its own.
+- Receipts also carry their places' levels, which are confirmed by then. The root passes a batch to its committer only if their sum is its basis.
 
 So a wrong guess of a cut ends the attempt, as today, and commits nothing. The basis runs on from batch to batch because a member can be misled in batch b while its partner's receipt commits b. Its frames for b + 1 are then wrong too.
 
 **5. A member's state counts only as far as it is verified.** The news carries the committed basis. A member has *verified* a batch once it has run it, it is committed, and the two bases agree. The bound on its memory counts from there too.
-Only then does it drop the undo log, offer a snapshot, answer a read of a key, or report that batch to a recovery. If they differ, it undoes to its last verified batch, and follows its partner.
+Only then does it drop the undo log, offer a snapshot, answer a read of a key, or report that batch to a recovery. If they differ, it drops its state and joins anew.
 This replaces "a commit proves that every worker has run the batch", wherever that is used.
 
 **6. Partners compare digests, and wait for nothing.** Each sends the other its digests of a batch as soon as it has computed it. With equal bases, a difference fails the job and names the stage.
@@ -61,14 +63,11 @@ The second stores only if that is late. A block that no manifest names expires w
 | case | what happens |
 | --- | --- |
 | a member is a little late | It has the frames already, and catches up by itself. |
-| it lacks a unit of a committed batch, which senders have freed | It *follows*: its partner sends the verified input of each stage and the carries, from a ring of 64 MiB. It runs stages 1 and up, compares the digests that need no stage 0, and sends and stores nothing. |
-| it has caught up | It has kept the live frames from some batch m on. Once it has followed through m - 1, its readers go to that batch's cuts, and it is live. |
-| it is beyond the ring, or new | It gets a paced copy of its partner's state at a verified batch, as a move's copy ahead does today, and then follows. |
+| it lacks a unit of a committed batch | It asks for it. Senders keep the frames of committed batches in a ring of 64 MiB. It runs all stages as usual, and sends and stores nothing for those batches. |
+| it is beyond the rings, or new | It gets a paced copy of its partner's state, as a move's copy ahead does, with the last changes taken between two batches. It is then a late member. |
 | a place has no member with the committed batch verified | Today's recovery. Its key groups are rebuilt on all places, by both members of each. |
-| a new attempt, for any reason | A member first finishes the committed batches that it has the input of. The recovery waits for one member of each place, and the others join again. |
-| an upgrade without a pause | One member of each place promises its hold. The others are a whole grid, and could commit further, so the new revision is stored on the condition of a head that has not passed that batch. A partner that has run on with the old code has another basis, and so follows. |
-
-A member keeps no shuffle buffers of the batches that it has followed, in any stage, and notes them as skipped, since an unlisted batch counts as empty. If its partner is then lost together with a whole other pair, its key groups are rebuilt too, as today where buffers are missing.
+| a new attempt, for any reason | A member that has not run the committed batch on its basis drops its state. The recovery waits for one member of each place, and the others join again. |
+| an upgrade without a pause | One member of each place promises its hold. The others are a whole grid, and could commit further, so the new revision is stored on the condition of a head that has not passed that batch. A partner that has run on with the old code has another basis, and so joins anew. |
 
 Iterative jobs, whose stage 0 has a cache, and sources without repeatable cuts stay unpaired.
 
@@ -77,21 +76,11 @@ Iterative jobs, whose stage 0 has a cache, and sources without repeatable cuts s
 | question | chosen | the others |
 | --- | --- | --- |
 | What is the same in both copies of a unit? | The results | The bytes would allow a checksum for the comparison. But `Horizon` would need a fixed lag behind the carry, which ends running ahead through sparse history, and a table's order depends on how it was loaded. |
-| Who sends? | Both ways are built: the first member, with the second asked after 10 ms; and both always | Bare traffic had a p99 of 74 ms against 47, for 8.3 against 15.8 MB a second and worker. Machines decide. |
+| Who sends? | Both ways are built: one member, with [a hedge](#hedging) after 10 ms; and both always | Bare traffic had a p99 of 74 ms against 47, for 8.3 against 15.8 MB a second and worker. Machines decide. |
 | How does a guess travel? | A sum, on a full grid | No guesses at all would add the cut's round, 1 to 12 ms, and 38 to 95 on slow links. A bit for each member merges on any grid, but a member that dies takes the proof of its guess along. A hash for each place is 1.2 kB a frame. |
 | Which numbers of places? | Up to 24, or a product of up to four sides of up to 8, such as 300 = 5 x 5 x 4 x 3. Workers that are left over replace lost members. | A stand-in for an empty place gives a source several paths, and the sum would count it several times. A job without pairs keeps today's grid and sends no basis. |
 | Whose block? | Either's, by its own name | One name for both needs equal bytes, and the order of windows that close together depends on a table's history. |
 | Two committers | Both, with all decisions in the head | One that is replaced by the leader needs a detector, and the window lasts only 1.2 s. Two that each send their own news could order a checkpoint where the other has let workers pass. |
-
-## The order of building
-
-1. Frames by range and mark, with several under way, for all jobs. That alone ends "one shuffle under way for each stage".
-2. Places apart from seats; splits by the batch alone; the head as the news.
-3. The basis, and verified state. The simulator's judges check after each event that no member's verified state differs from the plain loop's.
-4. Second members: hedged, then eager. Following, joining, blocks, committers and publishers.
-5. Delete the twins.
-
-The storms must mix partners' frames at every hop, with hot keys, watermarks, wrong guesses, upgrades and checkpoints, at sizes with four hops.
 
 ## What the review found
 
@@ -106,3 +95,67 @@ It was by reading, and no model has checked either version. These guesses of the
 | A wrong guess always ends the attempt. | Not if the guesser dies first. Bases then differ, and nothing commits. |
 
 It did not check large frames or broadcast tables.
+
+## What building it changed
+
+| the design | what is built | why |
+| --- | --- | --- |
+| A unit carries the increment of its batch's cuts. | It carries its place's level. | **The design committed wrong rows.** A receiver takes b from the right partner and b + 1 from the wrong guesser. That unit ends at the right cut, so its increment is right, but it began at the wrong one. With increments put back, 2 of the 4 cases of `PairedBatchesTest.aWrongGuess...` commit a batch that is not the plain loop's. |
+| A first-shuffle unit names the last carry that its makers saw, and the basis there. | `Horizon` waits for verified carries. | A relay would have had to hold units until it could check each maker's. Waiting costs little: once one batch is unlearned, the horizon is the lane's own bound anyway. |
+| The committer sums up the confirmed cuts. | Receipts carry levels. | The root then needs no positions, so a member that joins there needs nothing special. |
+| A revision is an increment. | Frames name it. | A sum tells only afterwards, and by then code has decoded another revision's records. |
+| A laggard follows in a mode of its own, from its partner's ring of delivered input. | It runs as usual, from the senders' rings. | There is no second way to run a batch, no switch back, and no gap in its kept shuffle buffers. The price is a ring that lasts about 8 s of the main job on 256 workers and not 50, and a laggard that reads the source and relays for nobody. |
+| A newcomer gets a copy-on-write snapshot. | Rounds of `Lane.copy`, and a last one at rest. | A table has room for one copy-on-write saver, and checkpoints hold it. A paced job is at rest before each close. The last round scans the place's state, which has not been measured on large state. |
+| A member finishes committed batches before it answers a stop. | Not built. | A stop comes at least a store, a tree and a write after the quicker partner's batch. A member that is later than that joins again. |
+| (not reviewed) large frames | A piece names its member and its frame's time. A stalled copy is replaced by the partner's, and never completed from it. | Partners' bytes differ. |
+| (not reviewed) broadcast tables | The snapshot has the lanes' copies. | They are no state, and owners send them whole only in an attempt's first batch. The first storms found it: the joiner had no rows, and sent its own again. |
+| (overlooked) leaps of a carry through the root | A paired job exchanges every batch. | Partners may foresee different next inputs, and two roots would then name different batches. |
+
+## Hedging
+
+Our first hedge asked the late sender's partner. On 248 machines the three most blamed workers were then exactly the partners of the three slowest. One sent 23.7 MB a second against a median of 9.3, and had no idle time.
+A frame is for a place, so the receiver's own partner has a copy too. Now that one is asked first, and passes on a lone member's frames unasked. The extra bytes are the same, but are spread over all receivers, for one more link.
+A laggard's asks no longer make anybody send twice from then on. In the simulator a member whose partner stands still sends under 1.3 times its usual bytes. That has not been run on real machines.
+
+On 248 machines each fault of ten workers also made about 14 batches late at its onset, by 600 to 800 ms. Our guess is the wait before a hedge, which grew with a sender's usual lag to 160 ms, and is paid in each of four hops in turn.
+It is now 40 ms at most, if no more than a third of the hop's frames lack. So that senders who are both slow do not double the bytes, a relay lasts for a second only if the partner had the frame when it was asked. That is not measured either.
+
+## In the simulator
+
+One run each, with seed 1. Times are ms from close to commit. The simulator has no long stalls and no cold code.
+
+`--drill calm,stalls,backlog,surge --workers 100 --rate 2000000 --twin OFF --spread all --seconds 5 --cards 20000000`:
+
+| frames | calm p50, p99 | p99 while links stall | catch-up after 4 s, in ms | messages a batch in it |
+| --- | --- | --- | --- | --- |
+| by vote | 55, 70 | 220 | 929 | 1,313 |
+| by mark, one range under way | 54, 72 | 169 | 897 | 1,393 |
+| two | 54, 72 | 162 | 995 | 1,416 |
+| **three** | 54, 72 | 162 | 991 | 1,385 |
+
+So marks gain only where a link stalls, and most of that without a second range. We had expected more of several ranges: a batch here ends before the next closes, so they seldom overlap.
+
+`--drill calm,freeze,pause_ten,kill,return,stalls --workers 100 --rate 1500000 --seconds 5 --cards 20000000`, with the first hedge:
+
+| | calm p50, p99 | messages and MB a batch | worst after a freeze, a kill, a return | p99 while links stall |
+| --- | --- | --- | --- | --- |
+| twins | 43, 55 | 2,330 and 45 | 56, 59, 56 | 72 |
+| hedged pairs | 46, 57 | 3,303 and 43 | 60, 62, 67 | 72 |
+| eager pairs | 53, 59 | 5,502 and 79 | 67, 63, 66 | 63 |
+
+All three were late when ten of the 100 stalled at once. With 48 pairs, ten by lot often include a whole one, so that drill needs 600 workers to say anything.
+Hedged pairs have about ten messages more for each worker and batch than twins. Receipts and news go to both members, and partners exchange digests and blocks' names. We have not counted the rest.
+
+## What the tests can tell
+
+`testing/sim/run --pairs` ran seeds 0 to 59, 1,000 to 1,099 and 5,000 to 5,399. Seed 5,180 crashed a worker that put one name twice, and in 5,338 a sink took no batch. No seed committed or verified anything wrong.
+
+| with this broken on purpose | what fails |
+| --- | --- |
+| no levels | the wrong guesses: partners' digests differ |
+| increments in place of levels | the wrong guesses: a wrong commit |
+| no comparison with the committed basis | the wrong guesses: `MemberJudge` finds verified state that differs |
+| partners split differently | the guard, in the first batch in which they do |
+| `Horizon` trusts every carry | nothing in the simulator's directed tests; only `HorizonTest` covers it |
+
+`MemberJudge` compares digests of each write, and not the state itself. So a wrong copy shows only once a batch touches the wrong key.

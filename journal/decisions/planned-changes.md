@@ -38,6 +38,13 @@ The giver now makes one more round first, which took that pause from 140 to 87 m
 At that scale the worst batch still takes about 440 ms, and 350 to 430 ms with no restart. At a scale of 400, where a batch has its real bytes, three seeds take 303 to 329 ms. `CrowdedCoresTest` now runs at 400.
 Real processes were not measured again. There the giver still scans its tables in the pause, for which the simulator charges nothing.
 
+## The moment of a change
+
+A new attempt undoes the batch under way. When frames by range shifted the timing of `CrowdedCoresTest`, a restart fell 110 ms into a batch, which then took 413 ms. A planned change now waits for the next commit, for 200 ms at most.
+The worst batch of seeds 1 to 3 took 317, 328 and 327 ms before the shift, 413, 362 and 325 after it, and 277, 330 and 295 with the wait.
+
+That in turn moved the other test's freeze to just before a checkpoint, and [showed an older fault](../bugs/N552-freeze-after-a-widening.md#it-came-back).
+
 ## Left open
 
 - The new attempt still costs about 50 ms and 1.25 ms a worker. Above about 150 workers that makes batches late, unless a twin hides it.
