@@ -37,10 +37,16 @@ public final class ShuffleTuning {
   public static final long QUICK_ASK_MS = 20;
 
   /**
-   * With hedged pairs, the partner of a frame's sender is asked once the frame lags by this, plus
-   * 1.25 x the usual lag. Bare traffic on 256 machines then had few more bytes than with twins.
+   * With hedged pairs, another copy of a frame is asked for once the frame lags by this, plus 1.25
+   * x the usual lag. Bare traffic on 256 machines then had few more bytes than with twins.
    */
   public static final long HEDGE_MS = 10;
+
+  /**
+   * If few frames lack, it is asked for by then however slow the sender usually is. Workers that
+   * stall together cost such a wait in each of four hops, one after the other.
+   */
+  public static final long LATEST_HEDGE_MS = 40;
 
   /** A member that was asked sends its next frames too, so that a stall costs one such wait. */
   public static final long HEDGE_LASTS_MS = 1000;

@@ -2,6 +2,7 @@ package takt.engine.shuffle;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,11 @@ final class AwaitedFrames {
 
   /** The seats that have been asked in their partners' stead. */
   final Set<Integer> hedged = new HashSet<>();
+
+  /** By the rank of its sender, when this worker's partner was asked to pass a frame on. */
+  final Map<Integer, Long> relayAskedAtMs = new HashMap<>();
+
+  boolean isOfRange;
 
   /** Whether the frames' batch is committed, so that all of them have been made. */
   boolean isMade;
@@ -120,6 +126,11 @@ final class AwaitedFrames {
     return isOfBatch()
         && waitedMs(nowMs) < ShuffleTuning.SLOW_ASK_MS
         && senders.length - frames.size() <= Math.max(4, senders.length / 2);
+  }
+
+  /** Whether the wait looks like a few senders' stall, and not like everybody's load. */
+  boolean lacksFew() {
+    return senders.length - frames.size() <= Math.max(1, senders.length / 3);
   }
 
   /** Whether a backlog explains the wait so far, so that an ask would only add to the load. */

@@ -21,9 +21,9 @@ import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Members;
 
 /**
- * Asks for the frames that are late: their sender through a third worker, and its partner directly.
- * It waits longer in a backlog, where a late frame is seldom a lost one. A peer that answers on no
- * path is reported.
+ * Asks for the frames that are late: their sender through a third worker, and with pairs this
+ * worker's own partner, or else the sender's. It waits longer in a backlog, where a late frame is
+ * seldom a lost one. A peer that answers on no path is reported.
  */
 final class FrameAsker {
   private static final Comparator<PeerPaths> BY_SEAT = Comparator.comparingInt(peer -> peer.seat);
@@ -47,9 +47,14 @@ final class FrameAsker {
       long lagMs = wait.lagMs(nowMs);
       boolean isDue;
       if (wait.isMade) {
-        isDue = isOldest && peer.isWorthAsking(wait.waitedMs(nowMs), nowMs);
-      } else if (peers.isHedged(wait.key) && !peer.equals(usual)) {
-        isDue = usual.overdueMs(lagMs, ShuffleTuning.HEDGE_MS) >= 0 && wait.hedged.add(peer.seat);
+        long afterMs = peer.equals(usual) ? 0 : ShuffleTuning.QUICK_ASK_MS;
+        isDue = isOldest && peer.isWorthAsking(wait.waitedMs(nowMs) - afterMs, nowMs);
+      } else if (peers.isHedged(wait.key) && (!peer.equals(usual) || isRelayed(wait, peer))) {
+        isDue =
+            (usual.overdueMs(lagMs, ShuffleTuning.HEDGE_MS) >= 0
+                    || (lagMs >= ShuffleTuning.LATEST_HEDGE_MS && wait.lacksFew()))
+                && !awaitsRelay(wait, peer)
+                && wait.hedged.add(peer.seat);
       } else {
         long overdueMs = usual.overdueMs(lagMs, ShuffleTuning.QUICK_ASK_MS);
         isDue = isOldest && wait.isUrgent(nowMs) && peer.isWorthAsking(overdueMs, nowMs);
@@ -60,6 +65,28 @@ final class FrameAsker {
       if (slowTurn || wait.key != FrameKeys.NEWS) {
         its.add(wait);
       }
+    }
+
+    /** Whether the peer is on the other side, and this worker's partner gets its frames. */
+    private boolean isRelayed(AwaitedFrames wait, PeerPaths peer) {
+      int rank = peers.members.rankOf(peer.seat);
+      return wait.isOfRange
+          && peers.canBeRelayed(rank)
+          && peer.seat != peers.members.seatAt(rank, peers.members.side());
+    }
+
+    /** Asks this worker's partner first. The peer is asked only if that does not answer. */
+    private boolean awaitsRelay(AwaitedFrames wait, PeerPaths peer) {
+      if (!isRelayed(wait, peer)) {
+        return false;
+      }
+      int rank = peers.members.rankOf(peer.seat);
+      Long askedAtMs = wait.relayAskedAtMs.putIfAbsent(rank, nowMs);
+      if (askedAtMs == null) {
+        relay.ask(rank, wait.key);
+        return true;
+      }
+      return nowMs - askedAtMs < ShuffleTuning.TICK_MS || relay.isGranted(rank, askedAtMs);
     }
   }
 
@@ -73,6 +100,7 @@ final class FrameAsker {
   private final FrameTransport.Doubts doubts;
   private final Collection<AwaitedFrames> waits;
   private final FrameAssemblies assemblies;
+  private final PartnerRelay relay;
   private EventLoop.Timer nextTick = EventLoop.Timer.NONE;
   private long nextTickMs = Long.MAX_VALUE;
 
@@ -83,7 +111,9 @@ final class FrameAsker {
       FrameTransport.Setting setting,
       Peers peers,
       Collection<AwaitedFrames> waits,
-      FrameAssemblies assemblies) {
+      FrameAssemblies assemblies,
+      PartnerRelay relay) {
+    this.relay = relay;
     scope = setting.scope();
     messenger = setting.messenger();
     clock = setting.clock();
@@ -184,7 +214,10 @@ final class FrameAsker {
     boolean needsAnswer =
         its.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= FailureTuning.NEEDS_ANSWER_MS);
     int tries = peer.asked(nowMs);
-    boolean isHedge = !needsAnswer && peers.isHedged && peer.seat != peers.members.preferred(rank);
+    boolean isHedge =
+        !needsAnswer
+            && peers.isHedged
+            && peer.seat != peers.members.seatAt(rank, peers.members.side());
     String via = isHedge ? null : detours.via(peer, tries, its.get(0)::cameDirectlyFrom);
     return ask(peer, via, keys(rank, its.stream()), needsAnswer);
   }

@@ -122,9 +122,11 @@ final class FrameOutbox {
           .add(frame.lastKey());
     }
     long nowMs = scope.millis();
-    for (int side = 0; isWanted && side < Members.SIDES; side++) {
+    boolean fitsRelay = frame.isOfRange() && fresh.offer == null;
+    for (int turn = 0; isWanted && turn < Members.SIDES; turn++) {
+      int side = turn ^ peers.members.side();
       PeerPaths peer = peers.at(rank, side);
-      if (peer != null && peers.sendsUnasked(frame.key(), side, peer, nowMs)) {
+      if (peer != null && peers.sendsUnasked(frame.key(), fitsRelay, rank, side, peer, nowMs)) {
         Sent first = sendFirst(fresh, peer, side, Messenger.Route.to(peer.address), nowMs);
         Messenger.Route detour = peer.detour(frame.key(), nowMs);
         if (detour != null && fresh.sizeBytes <= ShuffleTuning.BOTH_WAYS_BYTES) {
@@ -137,9 +139,10 @@ final class FrameOutbox {
   /**
    * Sends what was asked for, unless it has had no time to arrive, the way the ask came.
    *
+   * @param committedKey one that asks for no later frames is late, and nothing waits for it
    * @return whether it sent anything but news again
    */
-  boolean resend(Messenger.Route way, ShuffleFrame.Ask ask) {
+  boolean resend(Messenger.Route way, ShuffleFrame.Ask ask, long committedKey) {
     PeerPaths peer = peers.of(ask.askerSeat());
     if (peer == null) {
       return false;
@@ -149,7 +152,7 @@ final class FrameOutbox {
     long firstMissed = Long.MAX_VALUE;
     long firstHedged = Long.MAX_VALUE;
     for (long key : ask.keys()) {
-      if (peers.isHedged(key)) {
+      if (peers.isHedged(key) && key > committedKey) {
         peer.hedges(nowMs);
       }
       Made old = find(key, ask.asker());

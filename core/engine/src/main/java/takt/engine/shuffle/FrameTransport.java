@@ -85,6 +85,7 @@ public final class FrameTransport {
   private final FrameOutbox outbox;
   private final FrameAsker asker;
   private final FrameAssemblies assemblies;
+  private final PartnerRelay relay;
   private final RangeFrames ranges = new RangeFrames();
   private final NavigableMap<Long, AwaitedFrames> waits = new TreeMap<>();
   private final Map<Class<?>, Consumer<byte[]>> ofPartner = new HashMap<>();
@@ -110,7 +111,12 @@ public final class FrameTransport {
     ringBytes = peers.isPaired ? ringBytes(world) : 0;
     outbox = new FrameOutbox(scope, messenger, peers, setting.wholeBytes(), ringBytes);
     assemblies = new FrameAssemblies(scope, messenger, routes.self());
-    asker = new FrameAsker(setting, peers, waits.values(), assemblies);
+    relay = new PartnerRelay(setting, peers, ranges, this::toPartner);
+    asker = new FrameAsker(setting, peers, waits.values(), assemblies, relay);
+    if (peers.isHedged) {
+      onPartner(PartnerRelay.Wanted.class, relay::heard);
+      onPartner(PartnerRelay.Granted.class, relay::heard);
+    }
     connect();
     setting.members().onChange(this::connect);
   }
@@ -241,6 +247,7 @@ public final class FrameTransport {
    */
   public void expectRange(long key, int[] senders, Consumer<Arrived> done) {
     AwaitedFrames wait = new AwaitedFrames(key);
+    wait.isOfRange = true;
     ranges.want(key);
     waits.put(key, wait);
     fill(wait, senders);
@@ -326,6 +333,7 @@ public final class FrameTransport {
     if (frame.isOfRange()) {
       RangeFrames.Arrival arrival = new RangeFrames.Arrival(frame, scope.millis(), tookMs);
       ranges.add(arrival);
+      relay.arrived(arrival);
       wait = waits.get(ranges.wantedAt(frame.key()));
       if (wait == null || !frame.has(wait.key) || wait.frames.containsKey(frame.sender())) {
         return;
@@ -401,7 +409,7 @@ public final class FrameTransport {
   }
 
   public void receive(Messenger.Route from, ShuffleFrame.Ask ask) {
-    if (outbox.resend(from, ask) && from.via() != null) {
+    if (outbox.resend(from, ask, committed) && from.via() != null) {
       asker.askBack(from, ask.asker());
     }
   }

@@ -67,10 +67,25 @@ final class Peers {
     return isHedged && FrameKeys.hasRecords(key);
   }
 
-  /** Whether this worker sends a frame to the member on one side of its place without an ask. */
-  boolean sendsUnasked(long key, int side, PeerPaths receiver, long nowMs) {
+  boolean isLive(int rank, int side) {
+    return members.latest().isLive(members.seatAt(rank, side));
+  }
+
+  /** Whether a {@link PartnerRelay} can bring this worker a place's frames. */
+  boolean canBeRelayed(int rank) {
+    return isLive(members.rank(), 1 - members.side()) && isLive(rank, 1 - members.side());
+  }
+
+  /**
+   * Whether this worker sends a frame to one member of its place without an ask.
+   *
+   * @param fitsRelay whether that one's partner could pass it on
+   */
+  boolean sendsUnasked(
+      long key, boolean fitsRelay, int rank, int side, PeerPaths receiver, long nowMs) {
+    boolean isRelayed = fitsRelay && side != members.side() && isLive(rank, members.side());
     return !isHedged(key)
-        || members.latest().preferred(members.rank(), side) == members.seat()
+        || (members.latest().preferred(members.rank(), side) == members.seat() && !isRelayed)
         || receiver.isHedging(nowMs);
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class RangeFrames {
     final long tookMs;
     boolean isRefused;
     boolean wasUsed;
+    boolean wasPassedOn;
 
     Arrival(ShuffleFrame frame, long atMs, long tookMs) {
       this.frame = frame;
@@ -37,7 +39,7 @@ final class RangeFrames {
     long wanted = -1;
   }
 
-  private final Map<Integer, Line> lines = new HashMap<>();
+  private final Map<Integer, Line> lines = new TreeMap<>();
 
   /** The last key that was waited for at the same point as this one. */
   long wantedAt(long key) {
@@ -80,6 +82,16 @@ final class RangeFrames {
       }
     }
     return null;
+  }
+
+  /** Shows a place's frames, of any point, that end with this key or later. */
+  void forEachFrom(long key, int rank, Consumer<Arrival> visitor) {
+    for (Line line : lines.values()) {
+      NavigableMap<Long, List<Arrival>> frames = line.frames.get(rank);
+      if (frames != null) {
+        frames.tailMap(key, true).values().forEach(some -> some.forEach(visitor));
+      }
+    }
   }
 
   /** It is kept, since some of its batches may have been taken already. */

@@ -185,6 +185,31 @@ class PairedBatchesTest {
     assertThat(logged).anyMatch(line -> line.contains("too far behind to catch up"));
   }
 
+  /** It must not become the job's slowest worker just when its place has no other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOtherMemberOfAPlaceSendsNoMoreWhenOneStalls(boolean isLost) {
+    start(8, hedged(8), new Wide(), 16, 80);
+    SimMachine stalled = member(3, 0);
+    SimMachine other = member(3, 1);
+    long[] sentBytes = {0};
+    sim.network()
+        .tap((from, to, message) -> sentBytes[0] += from.equals(other) ? message.length : 0);
+    sim.runFor(500);
+    long usualBytes = sentBytes[0];
+    if (isLost) {
+      stalled.kill();
+      sim.runFor(500);
+    } else {
+      stalled.freeze();
+    }
+    sentBytes[0] = 0;
+    sim.runFor(500);
+    assertThat(sentBytes[0]).isBetween(usualBytes / 2, usualBytes * 13 / 10);
+    stalled.thaw();
+    finishesOnTimeInOneAttempt();
+  }
+
   @Test
   void impureCodeFailsByName() {
     assertThatThrownBy(() -> start(7, hedged(4), new Moody(), 4, 100))

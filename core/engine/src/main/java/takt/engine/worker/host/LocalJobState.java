@@ -120,6 +120,14 @@ public final class LocalJobState {
     return (int) Math.min(mostHotRecordsPerMs, taken);
   }
 
+  /**
+   * The same for an attempt that cannot lower it later. Until the code is warm it is half of the
+   * most, which is what rented machines of one core were seen to take.
+   */
+  private int lastingHotRecordsPerMs() {
+    return meter.isWarm() ? hotRecordsPerMs() : (mostHotRecordsPerMs + 1) / 2;
+  }
+
   /** The state of some key groups, as last measured. */
   public long sizeBytes(IntPredicate ofGroup) {
     Heartbeat.Load load = load();
@@ -360,7 +368,7 @@ public final class LocalJobState {
         shuffleBackup.describe(),
         copies.report(),
         checkpoint == null ? null : checkpoint.describe(),
-        meter.isWarm() ? hotRecordsPerMs() : mostHotRecordsPerMs);
+        lastingHotRecordsPerMs());
   }
 
   void close(Runnable done) {
