@@ -123,7 +123,7 @@ class PairedBatchesTest {
   void aWrongGuessOfACutIsNeitherCommittedNorVerified(Sending sending, boolean guesserDies) {
     start(2, Shape.of(9).splittingEagerly().withPairs(sending), new Timed(30, 2000), 4, 110);
     for (int turn = 0; turn < 6; turn++) {
-      long pauseMs = 20 * (turn % 3);
+      long pauseMs = 20L * (turn % 3);
       log().guessWrongOnce(machine -> sim.after(0, () -> after(machine, pauseMs, guesserDies)));
       sim.runFor(1000);
       trial.cluster().workers().forEach(worker -> worker.start());
