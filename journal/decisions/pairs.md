@@ -26,7 +26,7 @@ delivered to itself, which makes a backlog fuse. That cannot deadlock: the membe
 - Whether a batch has a second round is a mark for that batch, and no longer "up to the last batch that was sent". A batch without one lifts that round's marks.
 - `Horizon` depends on timing. It may decide whether a record travels alone or in a sum, and never where it goes. No split may depend on it.
 
-**4. Everything says what it was made from.** A place's *level* at a batch is a 64-bit sum of a hash of each of its cuts that has moved so far (partition, batch, position). A batch's *basis* is the sum of all places' levels over all batches of the attempt up to it, plus a hash of its revision.
+**4. Everything says what it was made from.** A place's *level* at a batch is a 64-bit sum of a hash of each of its cuts that has moved so far (partition, batch, position). A batch's *basis* is the sum of all places' levels over all batches of the attempt up to it, each batch with a weight of its own, plus a hash of its revision.
 
 - Paired layouts are full grids, so each source reaches each place on exactly one path, and partial sums add up exactly. The first shuffle's units carry their makers' levels. A member adds up those of the units that it took, and never adopts another's total.
 - Stage 0 leans on earlier carries through `Horizon`. So it learns a carry only once the batch before is verified.
@@ -101,6 +101,7 @@ It did not check large frames or broadcast tables.
 | the design | what is built | why |
 | --- | --- | --- |
 | A unit carries the increment of its batch's cuts. | It carries its place's level. | **The design committed wrong rows.** A receiver takes b from the right partner and b + 1 from the wrong guesser. That unit ends at the right cut, so its increment is right, but it began at the wrong one. With increments put back, 2 of the 4 cases of `PairedBatchesTest.aWrongGuess...` commit a batch that is not the plain loop's. |
+| (our first levels) All batches weigh the same. | Each has a weight, from a hash of its number. | One member took a wrong level in batch 14, and its partner the same one in 15. Their bases were then equal, though both wrong, and their digests differed, so a sound job failed as not deterministic. Seed 7,257 found it. |
 | A first-shuffle unit names the last carry that its makers saw, and the basis there. | `Horizon` waits for verified carries. | A relay would have had to hold units until it could check each maker's. Waiting costs little: once one batch is unlearned, the horizon is the lane's own bound anyway. |
 | The committer sums up the confirmed cuts. | Receipts carry levels. | The root then needs no positions, so a member that joins there needs nothing special. |
 | A revision is an increment. | Frames name it. | A sum tells only afterwards, and by then code has decoded another revision's records. |

@@ -2,20 +2,29 @@ package takt.engine.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import takt.runtime.codec.Hashes;
 
 /**
  * A step of the function from which a batch's <em>basis</em> follows. A place's <em>level</em> is
  * the sum of the hashes of all its cuts that have moved so far in the attempt. The basis is the sum
- * of all places' levels over all batches. Lists of steps are in order, and never empty where there
- * are pairs.
+ * of all places' levels over all batches, each batch with its weight. Lists of steps are in order,
+ * and never empty where there are pairs.
  *
  * @param level holds from this batch until the next step's
- * @param sum that of the levels of all batches before
+ * @param sum that of the weighted levels of all batches before
  */
 public record Level(long batch, long level, long sum) {
   /** The step that begins with a later batch, at the same level. */
   public Level from(long later) {
-    return new Level(later, level, sum + (later - batch) * level);
+    return new Level(later, level, sum + (weightBefore(later) - weightBefore(batch)) * level);
+  }
+
+  /**
+   * Each batch has a weight of its own. Otherwise two members that took the same wrong level in
+   * different batches would have equal bases, and other states.
+   */
+  static long weightBefore(long batch) {
+    return Hashes.finish(Hashes.step(1, batch));
   }
 
   /** The sum through a batch. */

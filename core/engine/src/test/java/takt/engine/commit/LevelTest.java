@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LevelTest {
@@ -30,6 +30,12 @@ class LevelTest {
     }
   }
 
+  @Test
+  void theSameErrorInTwoBatchesGivesTwoSums() {
+    assertThat(Level.sumThrough(steps(new long[] {0, 7, 0}), 2))
+        .isNotEqualTo(Level.sumThrough(steps(new long[] {0, 0, 7}), 2));
+  }
+
   private long[] levels() {
     long[] levels = new long[BATCHES];
     for (int batch = 1; batch < BATCHES; batch++) {
@@ -40,7 +46,7 @@ class LevelTest {
 
   private static List<Level> steps(long[] levels) {
     List<Level> steps = new ArrayList<>();
-    for (int batch = 0; batch < BATCHES; batch++) {
+    for (int batch = 0; batch < levels.length; batch++) {
       if (batch == 0 || levels[batch] != levels[batch - 1]) {
         steps.add(new Level(batch, levels[batch], sumThrough(levels, batch - 1)));
       }
@@ -49,6 +55,9 @@ class LevelTest {
   }
 
   private static long sumThrough(long[] levels, int batch) {
-    return LongStream.of(levels).limit(batch + 1L).sum();
+    return IntStream.rangeClosed(0, batch)
+        .mapToLong(
+            each -> levels[each] * (Level.weightBefore(each + 1L) - Level.weightBefore(each)))
+        .sum();
   }
 }
