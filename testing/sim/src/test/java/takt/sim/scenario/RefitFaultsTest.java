@@ -20,7 +20,7 @@ class RefitFaultsTest {
   @ParameterizedTest
   @ValueSource(ints = {2000, 5000})
   void lossesThatComeFasterThanItsReplayDoNotStopIt(int gapMs) {
-    Run run = submit().until(50);
+    Run run = submit(4).until(50);
     trial.await(() -> unsaved(run) >= 28, 10_000, () -> "checkpoints are too close together");
     long before = run.ledger().head().committed();
     List<SimNode> workers = trial.cluster().workers();
@@ -38,7 +38,7 @@ class RefitFaultsTest {
 
   @Test
   void itGoesOnIfItsReplayEndsBeforeACheckpointOnTheWayCounts() {
-    Run run = submit().until(50);
+    Run run = submit(1).until(50);
     trial.await(() -> unsaved(run) >= 12, 10_000, () -> "checkpoints are too close together");
     trial.cluster().workers().forEach(worker -> worker.machine().kill());
     trial.sim().runFor(8000);
@@ -51,7 +51,7 @@ class RefitFaultsTest {
         .isGreaterThanOrEqualTo(before);
   }
 
-  private Run submit() {
+  private Run submit(int spread) {
     Spy.onLanes(
         trial,
         (call, args) -> {
@@ -65,7 +65,7 @@ class RefitFaultsTest {
         new Refit(5000, 5),
         SimLog.Kind.UNPACED,
         Runs.uneven(5),
-        Runs.ONE_ATTEMPT.withSpread(4));
+        Runs.ONE_ATTEMPT.withSpread(spread));
   }
 
   private static long unsaved(Run run) {
