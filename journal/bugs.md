@@ -616,7 +616,7 @@ These rows replace the state that the tables above give. U names what only its j
 | U20 | 64 workers on 32 cores with `--spread all` are 47 s behind. With the defaults, p99 is 453 ms. | open |
 | U21 | Calls for decisions miss their 100 ms beside a million records a second, and a gateway that starts delays calls by 2 s. | open |
 | U22 | One job's backlog slows all producers of Takt's brokers, on every topic, down to 128 KiB/s. | [fixed](bugs/R4-U22-one-backlog-slowed-every-topic.md) |
-| U23 | An iterative job's recovery or upgrade replays its iterations, and each fault begins that anew: 4 to 9.5 minutes were seen, with every stop refused. | [mended](bugs/R6-U23-refit-replays-grew.md); each loss still reloads all state |
+| U23 | An iterative job's recovery or upgrade replays its iterations, and each fault begins that anew: 4 to 9.5 minutes were seen, with every stop refused. | open; [partly mended](bugs/R6-U23-refit-replays-grew.md) |
 | C4 | With a huge batch, `stop` took 43 and 49 s where its script allows 30. | open |
 | E10 | Kafka consumers can see a batch in part, even within one partition. | open |
 | N902 | A starved `takt status` says that a working metastore has no majority. | [fixed](bugs/R4-N902-a-starved-status.md) |
