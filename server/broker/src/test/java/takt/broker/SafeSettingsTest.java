@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -16,6 +17,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,7 +85,7 @@ class SafeSettingsTest {
     admin.createTopics(List.of(new NewTopic(name, 1, (short) 2))).all().get();
     String group = "takt-hold-" + setting;
     var hold = Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(0));
-    admin.alterConsumerGroupOffsets(group, hold).all().get();
+    holdOnceKnown(group, hold);
     assertThatThrownBy(() -> set(topic, setting, unsafe))
         .hasCauseInstanceOf(PolicyViolationException.class)
         .hasMessageContainingAll(setting + "=" + unsafe, group);
@@ -127,5 +129,19 @@ class SafeSettingsTest {
   private static void set(ConfigResource of, String setting, String value) throws Exception {
     var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
     admin.incrementalAlterConfigs(Map.of(of, List.of(change))).all().get();
+  }
+
+  /** The group's broker may hear of a new topic later than the controller has answered. */
+  private static void holdOnceKnown(String group, Map<TopicPartition, OffsetAndMetadata> hold)
+      throws Exception {
+    while (true) {
+      try {
+        admin.alterConsumerGroupOffsets(group, hold).all().get();
+        return;
+      } catch (ExecutionException e) {
+        assertThat(e).hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
+        Thread.sleep(10);
+      }
+    }
   }
 }
