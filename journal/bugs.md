@@ -680,3 +680,4 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 | R4-A18 | a lagging registry brought a reused id's old schema back | [lagging registry](bugs/R5-lagging-registry-and-reused-id.md) | fixed; behind a balancer the job waits |
 | U14 | Kafka clients held a node's key | [client certificates](decisions/client-certificates.md) | fixed; rotation still stops all nodes |
 |  | a job whose watermark came of an upgrade took no other code | [trial of a later watermark](bugs/R5-trial-of-a-later-watermark.md) | fixed |
+|  | a backfill passed partly deleted cuts, or an id with two schemas; `12.000` beside `1.200.000` was twelve | [three fixes' remainders](bugs/R5-what-a-second-look-at-three-fixes-found.md) | refused |

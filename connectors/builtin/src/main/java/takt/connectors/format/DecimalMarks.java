@@ -1,5 +1,6 @@
 package takt.connectors.format;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -13,7 +14,15 @@ import takt.connectors.format.CsvSplitter.Cell;
 public final class DecimalMarks {
   private static final Pattern GROUPED = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
   private static final Pattern POINT = Pattern.compile("[-+]?\\d*\\.\\d+([eE][-+]?\\d+)?");
-  private static final Pattern COMMA = Pattern.compile("[-+]?(\\d+|\\d{1,3}(\\.\\d{3}){1,9}),\\d+");
+
+  /** A decimal comma, or two points that group. A sign or a unit may stand on either side. */
+  private static final Pattern COMMA =
+      Pattern.compile(
+          "[^\\d.,\\[]{0,8}(\\d+,\\d+|\\d{1,3}(\\.\\d{3}){1,9},\\d+|\\d{1,3}(\\.\\d{3}){2,9})[^\\d.,]{0,8}");
+
+  /** For a column of unknown type, where {@code 1,250} or an IP address must not count. */
+  private static final Pattern SURE_COMMA =
+      Pattern.compile("[-+]?(\\d+|\\d{1,3}(\\.\\d{3}){1,9}),(\\d{1,2}|\\d{4,})");
 
   private @Nullable String grouped;
   private @Nullable String comma;
@@ -30,10 +39,24 @@ public final class DecimalMarks {
         see(row.get(column).trimmed());
       }
     }
+    for (int column = 0; column < row.size() && comma == null && !hasPoints; column++) {
+      // The same writer has spelled the columns that the job does not read.
+      Cell cell = row.get(column);
+      if (!cell.quoted()
+          && cell.text().indexOf(',') >= 0
+          && !isRead(column, columnOf)
+          && SURE_COMMA.matcher(cell.trimmed()).matches()) {
+        comma = cell.trimmed();
+      }
+    }
+  }
+
+  private static boolean isRead(int column, int[] columnOf) {
+    return Arrays.stream(columnOf).anyMatch(read -> read == column);
   }
 
   private void see(String number) {
-    if (number.indexOf(',') >= 0) {
+    if (number.indexOf(',') >= 0 || number.indexOf('.') != number.lastIndexOf('.')) {
       comma = comma == null && COMMA.matcher(number).matches() ? number : comma;
     } else if (number.indexOf('.') < 0) {
       return;
@@ -65,7 +88,7 @@ public final class DecimalMarks {
   public @Nullable String doubt() {
     return !hasCommas() || grouped == null
         ? null
-        : "has a decimal comma in %s, so the point in %s may group thousands. Save numbers with a decimal point and no grouping"
+        : "has a decimal comma or grouping points in %s, so the point in %s may group thousands. Save numbers with a decimal point and no grouping"
             .formatted(comma, grouped);
   }
 }

@@ -93,6 +93,22 @@ class TwoReadingsTest {
     assertThatThrownBy(() -> read(ExactPrice.class, "")).hasMessageContaining("12.000");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1.200.000;", "3,50 \u20ac;", "EUR -3,50;", "7;0,19"})
+  void alsoIfOnlyMillionsAUnitOrAnUnreadColumnShowsTheHabit(String cells) throws IOException {
+    write("a.csv", "id;amount;rate\n1;12.000;\n2;" + cells + "\n");
+
+    assertThatThrownBy(() -> read(Price.class, "")).hasMessageContainingAll("12.000", "comma");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,250", "\"1,2\"", "1,2,3", "192.168.100.200", "Main St, 12"})
+  void otherCommasAndPointsOfAnUnreadColumnShowNothing(String cell) throws IOException {
+    write("a.csv", "id;amount;other\n1;12.125;" + cell + "\n");
+
+    assertThat(read(Price.class, "")).containsExactly(new Price(1, 12.125));
+  }
+
   @Test
   void alsoIfTheCommaIsInAnotherFile() throws IOException {
     write("a.csv", "id;amount\n1;12.000\n");

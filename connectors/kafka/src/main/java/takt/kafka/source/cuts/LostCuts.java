@@ -1,6 +1,7 @@
 package takt.kafka.source.cuts;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,10 @@ import takt.kafka.KafkaFailure;
 import takt.kafka.Topics;
 import takt.kafka.source.Beginning;
 import takt.kafka.source.InputTopic;
+import takt.kafka.source.fetch.Cursor;
 import takt.kafka.source.fetch.Fetches;
 import takt.kafka.source.fetch.TimeSearch;
+import takt.kafka.source.fetch.TopicRecord;
 import takt.kafka.source.retention.DeletedJobs;
 import takt.kafka.source.retention.Groups;
 import takt.kafka.source.retention.InputHold;
@@ -37,6 +40,8 @@ public final class LostCuts {
   public static final String RISK = "lost_cuts";
 
   static final String BEFORE_TOPIC = "the topic of cuts has been made or deleted since";
+
+  private static final long UNKNOWN = -1;
 
   /** How far a job has read a partition, and the group that says so. */
   private record Reach(long offset, String group) {}
@@ -133,14 +138,20 @@ public final class LostCuts {
           new Fetches(wire, new CutTopic.Incarnation(wire), System::currentTimeMillis);
       for (int log = 0; log < logs; log++) {
         long start = starts.get(log).offset();
-        List<CutEntry> first = CutEntry.readAll(fetches.awaitRecords(CutTopic.cursor(log, start)));
+        Cursor cursor = CutTopic.cursor(log, start);
+        List<CutEntry> first = new ArrayList<>(CutEntry.readAll(fetches.awaitRecords(cursor)));
         for (Position at : from) {
           if (at.partition() % logs != log) {
             continue;
           }
           if (start > 0) {
             long lost = firstSealed(first, at.partition());
-            if (first.stream().noneMatch(CutEntry::isOfLiveJob)) {
+            for (List<TopicRecord> more;
+                lost == UNKNOWN && !(more = fetches.awaitRecords(cursor)).isEmpty(); ) {
+              first.addAll(CutEntry.readAll(more));
+              lost = firstSealed(first, at.partition());
+            }
+            if (lost == UNKNOWN) {
               expired = expired == null ? olderThanAllCuts(input, cuts, starts) : expired;
               lost =
                   Math.max(
@@ -159,8 +170,9 @@ public final class LostCuts {
   }
 
   /**
-   * By partition, the offset before which records may have had cuts, in a log that has lost all its
-   * seals. Unless the {@link CutNotes} show that those have expired, that is any record.
+   * By partition, the offset before which records may have had cuts, in a log that has lost all
+   * seals that name an offset. Unless the {@link CutNotes} show that those have expired, that is
+   * any record.
    */
   private static Map<Integer, Long> olderThanAllCuts(
       InputTopic input, CutTopic cuts, List<Topics.Offset> starts) throws IOException {
@@ -202,14 +214,24 @@ public final class LostCuts {
     }
   }
 
+  /**
+   * The first offset that the entries name, or {@link #UNKNOWN}. A seal's offset of 0 may stand for
+   * that of a lost seal before it, unless one that must name its offset has 0 too.
+   */
   private static long firstSealed(List<CutEntry> entries, int partition) {
+    Seal first = null;
+    boolean isZero = false;
     for (CutEntry entry : entries) {
       Seal seal = entry.sealOf(partition);
-      if (entry.isOfLiveJob() && seal != null && seal.offset() > 0) {
-        return seal.offset();
+      if (entry.isOfLiveJob() && seal != null) {
+        if (seal.offset() > 0) {
+          return seal.offset();
+        }
+        first = first == null ? seal : first;
+        isZero |= seal.implied() || PartitionSealer.restatesBetween(first, seal);
       }
     }
-    return 0;
+    return isZero ? 0 : UNKNOWN;
   }
 
   /**

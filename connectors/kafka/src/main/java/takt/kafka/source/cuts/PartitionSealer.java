@@ -217,6 +217,11 @@ public final class PartitionSealer {
     return known ? new Seal(0, seal.timeMs()) : seal;
   }
 
+  /** Whether a seal after the earlier one, up to the later one, has named its offset. */
+  static boolean restatesBetween(Seal earlier, Seal later) {
+    return later.timeMs() / RESTATE_MS > earlier.timeMs() / RESTATE_MS;
+  }
+
   /** A seal that changes nothing, for an entry that only says how far the cap may cut. */
   public Seal repeatedSeal() {
     return new Seal(last.offset(), last.timeMs());

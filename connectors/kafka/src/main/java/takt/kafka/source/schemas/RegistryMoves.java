@@ -68,6 +68,12 @@ public final class RegistryMoves {
     Registry registry = new RegistrySettings(given.connection()).registry();
     try (InputTopic topic = new InputTopic(given);
         SchemaLog log = new SchemaLog(topic)) {
+      if (!readsOnlyNewRecords && log.storedAs(first) != null) {
+        OptionalInt id = log.idWithTwoSchemas();
+        if (id.isPresent()) {
+          throw twoMeanings(registry + " has had", id.getAsInt(), log);
+        }
+      }
       String series = first;
       Map<Integer, Registry.Schema> reused = new TreeMap<>();
       for (int number = 2; log.storedAs(series) != null; number++) {
@@ -76,11 +82,7 @@ public final class RegistryMoves {
         if (id.isEmpty()) {
           break;
         } else if (!readsOnlyNewRecords) {
-          throw new IllegalArgumentException(
-              ("%s has another schema under the id %d than the topic has been read with. Submit with"
-                      + " start=latest, or delete the topic '%s' if all records that any job will"
-                      + " still read have the registry's present schemas")
-                  .formatted(registry, id.getAsInt(), log.name()));
+          throw twoMeanings(registry + " has", id.getAsInt(), log);
         }
         for (SchemaLog.Entry entry : log.schemasOf(series)) {
           registry
@@ -104,6 +106,14 @@ public final class RegistryMoves {
       }
       return Pins.with(pinned, "", "first_registry", series);
     }
+  }
+
+  private static IllegalArgumentException twoMeanings(String subject, int id, SchemaLog log) {
+    return new IllegalArgumentException(
+        ("%s another schema under the id %d than the topic has been read with. Submit with"
+                + " start=latest, or delete the topic '%s' if all records that any job will"
+                + " still read have the registry's present schemas")
+            .formatted(subject, id, log.name()));
   }
 
   /**

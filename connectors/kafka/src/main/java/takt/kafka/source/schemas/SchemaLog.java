@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -303,6 +304,18 @@ public final class SchemaLog implements SchemaRulings, Closeable {
   /** The stored schemas that this job follows, oldest first. */
   synchronized List<Entry> schemas() throws IOException {
     return storedAs(address) == null ? List.of() : schemasOf(address);
+  }
+
+  /** An id for which two series of answers have stored different schemas. */
+  synchronized OptionalInt idWithTwoSchemas() {
+    Map<Integer, Entry> first = new HashMap<>();
+    for (Entry entry : ofAllSeries().toList()) {
+      Entry earlier = first.putIfAbsent(entry.id, entry);
+      if (earlier != null && !Objects.equals(earlier.schema, entry.schema)) {
+        return OptionalInt.of(entry.id);
+      }
+    }
+    return OptionalInt.empty();
   }
 
   /** Stores an answer before any record asks for it. */

@@ -350,6 +350,37 @@ class UnknownCutsTest {
     assertNoBackfillOf(topic);
   }
 
+  /** A seal of a quiet partition has the offset 0, which stands for that of the seal before it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void alsoIfOnlySealsOfAQuietTimeAreLeft(boolean hadRecords) throws Exception {
+    String topic = newTopic(1);
+    CutTopic.Pin cuts;
+    if (hadRecords) {
+      cuts = requireNonNull(readByAJobWhoseGroupsHaveExpired(topic).cuts());
+    } else {
+      try (ReaderRun idle = new ReaderRun(topic, "").untilNow()) {
+        cuts = requireNonNull(PinnedTopic.read(idle.pinned).cuts());
+      }
+    }
+    empty(cuts.topic());
+    long nowMs = System.currentTimeMillis();
+    try (var wire = new BrokerRequests(TOPICS.connection(), cuts.topic())) {
+      // Within a minute one of them would have named an offset.
+      for (long timeMs : new long[] {hadRecords ? nowMs : nowMs - 60_000, nowMs}) {
+        var quiet = new CutEntry(cuts.origin(), 1, 1, Map.of(0, new Seal(0, timeMs)), 0, 50);
+        PlainWrites.append(wire, TOPICS.connection(), 0, quiet.toRecord(nowMs));
+      }
+    }
+
+    if (hadRecords) {
+      assertNoBackfillOf(topic);
+    } else {
+      send(topic, 0, nowMs, "the first");
+      new ReaderRun(topic, "").until(1).close();
+    }
+  }
+
   private static void noteDaysAgo(String cuts, int days) throws IOException {
     long timeMs = System.currentTimeMillis() - Duration.ofDays(days).toMillis();
     CutNotes.write(TOPICS, cuts, "running", timeMs);

@@ -188,6 +188,17 @@ class SchemaLogTest {
       }
       assertThatThrownBy(() -> provider.pin(SharedBroker.address(topic, options), old.job))
           .hasMessageContainingAll("another schema under the id 7", ".schemas");
+
+      // The records of both schemas stay, when the registry is restored or lost again.
+      schema = SCHEMA.replace("]", "," + note + "]");
+      for (int answer : new int[] {200, 404}) {
+        status = answer;
+        for (String end : new String[] {"", "&end=latest"}) {
+          String backfill = SharedBroker.address(topic, options + end);
+          assertThatThrownBy(() -> provider.pin(backfill, old.job))
+              .hasMessageContaining("another schema under the id 7");
+        }
+      }
     } finally {
       registry.stop(0);
     }
