@@ -108,6 +108,7 @@ It did not check large frames or broadcast tables.
 | A laggard follows in a mode of its own, from its partner's ring of delivered input. | It runs as usual, from the senders' rings. | There is no second way to run a batch, no switch back, and no gap in its kept shuffle buffers. The price is a ring that lasts about 8 s of the main job on 256 workers and not 50, and a laggard that reads the source and relays for nobody. |
 | A newcomer gets a copy-on-write snapshot. | Rounds of `Lane.copy`, and a last one at rest. | A table has room for one copy-on-write saver, and checkpoints hold it. A paced job is at rest before each close. The last round scans the place's state, which has not been measured on large state. |
 | A member finishes committed batches before it answers a stop. | Not built. | A stop comes at least a store, a tree and a write after the quicker partner's batch. A member that is later than that joins again. |
+| A member reports a basis that differs when it meets one. | Members also compare bases along the tree while nothing commits. | A misled member may see no second round where another does. Both then wait, and neither looks at a frame. Seed 7,289 hung so, once the leader had dropped the guesser without a new attempt. |
 | (not reviewed) large frames | A piece names its member and its frame's time. A stalled copy is replaced by the partner's, and never completed from it. | Partners' bytes differ. |
 | (not reviewed) broadcast tables | The snapshot has the lanes' copies. | They are no state, and owners send them whole only in an attempt's first batch. The first storms found it: the joiner had no rows, and sent its own again. |
 | (overlooked) leaps of a carry through the root | A paired job exchanges every batch. | Partners may foresee different next inputs, and two roots would then name different batches. |
@@ -149,7 +150,8 @@ Hedged pairs have about ten messages more for each worker and batch than twins. 
 
 ## What the tests can tell
 
-`testing/sim/run --pairs` ran seeds 0 to 59, 1,000 to 1,099 and 5,000 to 5,399. Seed 5,180 crashed a worker that put one name twice, and in 5,338 a sink took no batch. No seed committed or verified anything wrong.
+`testing/sim/run --pairs` ran seeds 0 to 59, 1,000 to 1,099, 5,000 to 5,399 and 7,000 to 7,299, at various commits. No seed committed or verified anything wrong. Five failed: 5,180 crashed a worker that put one name twice, 7,257 and 7,289 are in the table above,
+and in 5,338 and 7,022 a sink stopped taking committed batches, which was not traced. The comparison of bases during a standstill has no test but the storms.
 
 | with this broken on purpose | what fails |
 | --- | --- |

@@ -8,7 +8,7 @@ public final class FrameKeys {
   /** The committer's latest news, of which only the newest matters. */
   static final long NEWS = -1;
 
-  /** A message to the other member of a place, which is not kept. */
+  /** A message to a place's members, which is not kept. */
   static final long PARTNER = -2;
 
   /** Checkpoints outlast their batch's commit, so their keys lie above all batches'. */

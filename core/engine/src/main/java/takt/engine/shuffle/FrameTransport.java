@@ -222,11 +222,18 @@ public final class FrameTransport {
 
   /** Sends a message to the other member of this worker's place, once, if there is one. */
   public void toPartner(Record message) {
-    PeerPaths partner = peers.of(peers.members.partner());
-    if (partner != null) {
-      messenger.send(
-          partner.address,
-          frame(routes.self(), FrameKeys.PARTNER, 0, List.of(), MessageCodec.encode(message)));
+    toPlace(routes.self(), message);
+  }
+
+  /** Likewise to the members of any place. */
+  public void toPlace(int rank, Record message) {
+    for (int seat : peers.members.seatsOf(rank)) {
+      PeerPaths peer = seat == peers.members.seat() ? null : peers.of(seat);
+      if (peer != null) {
+        messenger.send(
+            peer.address,
+            frame(rank, FrameKeys.PARTNER, 0, List.of(), MessageCodec.encode(message)));
+      }
     }
   }
 

@@ -45,6 +45,7 @@ public final class Basis {
 
   private List<Level> own = new ArrayList<>();
   private List<Level> total = new ArrayList<>();
+  private long tookThrough = Long.MIN_VALUE;
 
   Basis(boolean isPaired, LongToIntFunction revisionAt, Mark start, List<Position> cuts) {
     this.isPaired = isPaired;
@@ -88,8 +89,13 @@ public final class Basis {
   /**
    * Takes the levels that have come with the first shuffle. Their makers' sums count for nothing.
    */
-  void took(List<Level> levels) {
+  void took(List<Level> levels, long last) {
+    tookThrough = last;
     levels.forEach(step -> append(total, step.batch(), step.level()));
+  }
+
+  long tookThrough() {
+    return tookThrough;
   }
 
   List<Level> totalBetween(long first, long last) {

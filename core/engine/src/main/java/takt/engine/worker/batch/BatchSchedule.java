@@ -78,6 +78,9 @@ final class BatchSchedule implements StationChain.Listener {
     this.verification = verification;
     this.settled = settled;
     partnerCheck = context.layout.isPaired() ? new PartnerCheck(context) : null;
+    if (partnerCheck != null) {
+      new BasisProbe(context, verification);
+    }
     carries = new CarryChain(context, committer);
     carryExchange = new CarryExchange(context, carries, this::advanced);
     open = new OpenBatches(context);

@@ -206,7 +206,7 @@ final class MarkedEntrance implements Entrance {
       Note note = delivery.note();
       note.splits().forEach(split -> allSplits.put(split.batch(), split.digest()));
       if (isFirstShuffle()) {
-        context.basis.took(note.levels());
+        context.basis.took(note.levels(), last);
       }
       receiver.entered(from, last, delivery, note.partials());
     }
