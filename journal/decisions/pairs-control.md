@@ -23,12 +23,16 @@ The balancer and the recovery place key groups on single workers, with much tuni
 `PairTeam` names those, `AttemptLayout.onFirsts` shows a paired layout as one of them alone, and `PairedPlacement` turns the result back. The balancer changed by one line.
 
 - A place begins an attempt with a partner only if that has the same key groups and the same kept runs. Any other place gets one by joining, once the attempt commits.
-- Key groups are copied ahead only between first members. So both parties to such a move begin without partners, as a twin's rearrangement leaves the job without a twin.
+- A giver copies ahead to both members of the taker, and the move hands over the changes since the older of the two copies. At first only first members copied, and both parties began without partners.
+  On 240 machines one move of 100 key groups then took the partners of 67 of 120 places. All joined at once, and the lag rose from 1.8 to 2.8 s. So joins are paced too, and a place's load is that of its quicker member.
 - A job keeps its number of places for 60 s while workers are missing. Otherwise each loss would be followed by two moves.
 - After a whole pair is lost, up to 24 places become one fewer. A larger grid must stay full, so its empty place takes a spare, or else some other place's second member.
 - The first member stays the first when a partner joins. Our first version preferred side 0, which would have handed the committer and the checkpoint under way to a cold newcomer.
 - A member that is dropped is told nothing while its side is free. If it was only frozen, it gets the side back and catches up without a copy.
-- A slow member with a partner is not left out, since that would leave its place with one.
+- A slow or starved member with a partner is not left out, since that would leave its place with one. Its delays are not even noted: a test had the last member of a place evicted for pauses that its dead partner had hidden.
+- A silent member gets 4 s, and not about one, while its partner answers and the job is on time. A verdict repairs all its blocks, and a worker that freezes twice is on probation for up to 30 s.
+- A first member becomes the second only after 2 s out of step. At first one late heartbeat was enough, and on real processes no checkpoint counted for 78 s. We read the cause from the code: each member of the root
+  got the lists of chunks while it was the second, and dropped them. It now keeps them until it is the first.
 
 ## Hedged writes
 
@@ -53,3 +57,19 @@ A sink of shards has one writer for each, so only first members write. A dropped
 
 The leader waits for all holds for half of the usual time, and then for one in each place. The record is written on the condition of a head that has not passed the hold, and a committer writes no manifest whose revision
 the record does not name. `LiveUpgradeTest` has a whole side run on while the leader is cut off from the metastore.
+
+## On one machine
+
+One-core workers that each name a host of their own shared 8 cores with the other nodes, on a busy machine, at 100,000 events a second with `--twin on --spread all`. These are all runs on 8 cores, one each.
+A batch counts if it was committed over 300 ms after its close. Every digest was right.
+
+| | first 30 s | calm | 3 stall for 550 ms every 2 s | one dies every 7 s | 3 freeze for 3 s every 8 s |
+| --- | --- | --- | --- | --- | --- |
+| batches | 300 | 200 | 300 | 420 | 450 |
+| twins on 10, e781f6a9 | 77 | 0 | 52 | 1 | 202 |
+| hedged on 10, e781f6a9 | 300 | 23 | 1 | 22 | 6 |
+| hedged on 10, before moves kept partners | 104 | 0 | 0 | 0 | 9 |
+| hedged on 12, with builds on the same cores | 171 | 0 | 3 | 6 | 6 |
+
+So pairs hide overlapping stalls, and no run met the gate of 1% in every stretch. In the second row the job began on 6 of the 10, fell 11 s behind and gave its pairs up for 30 s. Later both members of a place died
+7 s apart, before the first was replaced. We did not trace the late batches of the freezes. A run on 4 cores was overloaded from its start, and never got its pairs back.

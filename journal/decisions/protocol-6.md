@@ -20,6 +20,8 @@ A worker of this release refuses the start of a second twin from an older leader
 
 ## Shares of the formats
 
+As built, pairs store no list of members, and add only `basis` to the head. [Their entry](pairs-control.md) says why.
+
 | format | version | for pairs ([invariants](pairs.md)) | for the gate | for shadows and backtests |
 | --- | --- | --- | --- | --- |
 | job record, code archive | 6 | `twin` is read and never written | | `shadowOf` with `joinsAt`, `seeds`; a revision's `promotedAfter` and `clockShift` |

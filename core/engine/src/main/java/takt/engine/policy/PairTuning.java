@@ -26,6 +26,9 @@ public final class PairTuning {
    */
   public static final long LATE_FIRST_MS = 2_000;
 
+  /** A worker that came up within this time joins only where no other can. */
+  public static final long COLD_MS = 60_000;
+
   /** So many members may join at once while the job is late, by less than a second. */
   public static final int FEW_JOINING = 4;
 

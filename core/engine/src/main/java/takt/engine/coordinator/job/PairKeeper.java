@@ -1,4 +1,5 @@
 package takt.engine.coordinator.job;
+import java.util.LinkedHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -209,8 +210,17 @@ final class PairKeeper {
     IntStream.range(0, members.places())
         .filter(rank -> members.seatsOf(rank).length == 1)
         .forEach(rank -> lanesOfSingles.put(members.first(rank), lanes[rank]));
-    new Partners(term.roster())
-        .match(lanesOfSingles, free).entrySet().stream()
+    // A new process is cold, and takes longer to copy and to catch up.
+    BitSet warm = new BitSet();
+    free.stream()
+        .filter(seat -> !term.membership().hasArrivedWithin(seat, PairTuning.COLD_MS))
+        .forEach(warm::set);
+    Partners partners = new Partners(term.roster());
+    Map<Integer, Integer> chosen = new LinkedHashMap<>(partners.match(lanesOfSingles, warm));
+    lanesOfSingles.keySet().removeAll(chosen.keySet());
+    chosen.values().forEach(free::clear);
+    chosen.putAll(partners.match(lanesOfSingles, free));
+    chosen.entrySet().stream()
             .limit(Math.max(0, mostJoining() - members.joining().cardinality()))
             .forEach(pair -> admit(pair.getValue(), members.slotOf(pair.getKey()) ^ 1));
   }
