@@ -261,6 +261,23 @@ class PairsTest {
     trial.audit();
   }
 
+  /** The four that are left would divide into twins of three and one. */
+  @Test
+  void pairsStayWhicheverWorkersAreLeftForThem() {
+    start(hedged(6), 400);
+    assertThat(job().pairs()).contains(List.of("w0", "w3"));
+    List.of("w0", "w3").forEach(id -> node(id).machine().kill());
+    run.until(60);
+    node("w0").start();
+    run.until(100);
+    sinceMs = run.sim().unixMs();
+    attempt = run.ledger().record().fence();
+    node("w1").machine().kill();
+    run.until(350);
+    assertThat(members()).containsExactlyInAnyOrder("w0", "w2", "w4", "w5");
+    finishesOnTimeInOneAttempt();
+  }
+
   private static Shape hedged(int workers) {
     return Shape.of(workers).withPairs(Pairing.Sending.HEDGED);
   }

@@ -151,6 +151,10 @@ public final class PairTeam {
 
   /** Why the job should have no second copy, as pairs or as twins. */
   public Optional<Protection> obstacle(BitSet candidates, BitSet holders) {
+    if (running != null
+        && new Partners(term.roster()).mostPairs(candidates) >= running.members().places()) {
+      return halves.obstacleToKeepingPairs();
+    }
     // To the halves, a job that has its protection already is one whose holders are in one half.
     return halves.obstacle(candidates, running == null ? holders : new BitSet());
   }

@@ -51,6 +51,13 @@ public final class TwinHalves {
         .or(() -> lackOfRoom(holders).map(Protection::missing));
   }
 
+  /**
+   * Likewise for a job that has its pairs and the workers for them, whichever half those are in.
+   */
+  Optional<Protection> obstacleToKeepingPairs() {
+    return ruledOut().or(() -> lackOfRoom(new BitSet()).map(Protection::missing));
+  }
+
   private Optional<Protection> ruledOut() {
     JobRecord record = job.get();
     Settings settings = record.spec().settings();

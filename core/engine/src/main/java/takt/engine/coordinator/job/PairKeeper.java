@@ -1,10 +1,10 @@
 package takt.engine.coordinator.job;
-import java.util.LinkedHashMap;
 
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -221,8 +221,8 @@ final class PairKeeper {
     chosen.values().forEach(free::clear);
     chosen.putAll(partners.match(lanesOfSingles, free));
     chosen.entrySet().stream()
-            .limit(Math.max(0, mostJoining() - members.joining().cardinality()))
-            .forEach(pair -> admit(pair.getValue(), members.slotOf(pair.getKey()) ^ 1));
+        .limit(Math.max(0, mostJoining() - members.joining().cardinality()))
+        .forEach(pair -> admit(pair.getValue(), members.slotOf(pair.getKey()) ^ 1));
   }
 
   /** A copy takes time from a member that has no partner to make up for it. */
