@@ -23,15 +23,12 @@ final class EnginePlay implements Play {
   private static final int HEAVY_EVERY = 3;
 
   private static final int RECORDS_A_HEAVY_BATCH = 8000;
-  private static final long HEAVY_INTERVAL_MS = 200;
   private static final long FIRST_INTERVAL_MS = 100;
   private static final long LEAST_INTERVAL_MS = 10;
   private static final long LEAST_BATCHES_A_ROUND = 8;
   private static final int ROUNDS_WITH_A_LOSS = 4;
   private static final long ROUND_MS = 2000;
-
-  /** A machine that cannot keep up with a round would never end it, nor let its compiler run. */
-  private static final long LONGEST_ROUND_MS = 5000;
+  private static final long LONGEST_REST_MS = 3000;
 
   private final LentProgram program = new LentProgram(PracticeJob.compile());
   private final int rounds;
@@ -54,50 +51,39 @@ final class EnginePlay implements Play {
   public void perform(Rehearsal rehearsal) {
     long intervalMs = FIRST_INTERVAL_MS;
     for (int round = 0; round < rounds; round++) {
-      long begunMs = rehearsal.elapsedMs();
-      if (isHeavy(round)) {
-        playRound(rehearsal, round, HEAVY_INTERVAL_MS, RECORDS_A_HEAVY_BATCH);
+      if (round % HEAVY_EVERY == 1) {
+        playRound(rehearsal, round, FIRST_INTERVAL_MS, RECORDS_A_HEAVY_BATCH);
       } else {
         playRound(rehearsal, round, intervalMs, RECORDS_A_BATCH);
       }
       intervalMs = Math.max(LEAST_INTERVAL_MS, intervalMs / 2);
-      // On one core the optimizing compiler runs mostly now, and a slow machine's needs longer.
-      long restEndMs = 2 * rehearsal.elapsedMs() - begunMs;
+      long restEndMs = rehearsal.elapsedMs() + LONGEST_REST_MS;
       rehearsal.await(() -> rehearsal.elapsedMs() > restEndMs || !Compilers.areBusy());
     }
-  }
-
-  private static boolean isHeavy(int round) {
-    return round % HEAVY_EVERY == HEAVY_EVERY - 1;
   }
 
   private static void playRound(
       Rehearsal rehearsal, int round, long intervalMs, int recordsABatch) {
     String name = "round-" + round;
     rehearsal.submit(submission(name, round, intervalMs, recordsABatch));
-    // The first round loads the code, which matters most, and so is never cut short.
-    long limitMs = round == 0 ? Long.MAX_VALUE : rehearsal.elapsedMs() + LONGEST_ROUND_MS;
     AtomicLong batches = rehearsal.batches;
     long first = batches.get();
     try (JobReader reader = rehearsal.client().read(name, Reading.from(0).following(true))) {
       Daemons.start("reader", () -> follow(reader, batches));
-      rehearsal.await(() -> batches.get() > first || rehearsal.elapsedMs() > limitMs);
-      playHalf(rehearsal, limitMs);
-      if (round < ROUNDS_WITH_A_LOSS && !isHeavy(round) && rehearsal.elapsedMs() < limitMs) {
+      rehearsal.await(() -> batches.get() > first);
+      playHalf(rehearsal);
+      if (round < ROUNDS_WITH_A_LOSS) {
         rehearsal.restartWorker(round);
       }
-      playHalf(rehearsal, limitMs);
+      playHalf(rehearsal);
     }
     rehearsal.remove(name);
   }
 
-  private static void playHalf(Rehearsal rehearsal, long limitMs) {
+  private static void playHalf(Rehearsal rehearsal) {
     long endMs = rehearsal.elapsedMs() + ROUND_MS / 2;
     long enough = rehearsal.batches.get() + LEAST_BATCHES_A_ROUND / 2;
-    rehearsal.await(
-        () ->
-            rehearsal.elapsedMs() > limitMs
-                || (rehearsal.elapsedMs() >= endMs && rehearsal.batches.get() >= enough));
+    rehearsal.await(() -> rehearsal.elapsedMs() >= endMs && rehearsal.batches.get() >= enough);
   }
 
   private static void follow(JobReader reader, AtomicLong batches) {
