@@ -1,14 +1,13 @@
 package takt.sim.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,25 +98,33 @@ class PairsTest {
   /** The root's first member gets all lists of chunks while it is the second for a time. */
   @Test
   void aCheckpointCountsThoughTheCommittersSwapTheirRolesTwice() {
-    start(hedged(8), 700);
+    start(hedged(8), 420);
     List<SimNode> root =
         job().pairs().stream()
             .filter(pair -> pair.contains(job().committer()))
             .flatMap(List::stream)
             .map(this::node)
             .toList();
-    byte[] tag = MessageCodec.encode(new PartnerNews(0, Fence.NONE, 0, null, null, 0, 0));
-    List<Integer> seats =
-        root.stream().map(its -> trial.cluster().roster().seatOf(its.id())).toList();
     // Without word of their partners' copies, the other places pass no list on.
-    Predicate<byte[]> ofOthers =
-        bytes ->
-            Arrays.equals(bytes, 0, Math.min(2, bytes.length), tag, 0, 2)
-                && !seats.contains(MessageCodec.decode(PartnerNews.class, bytes).seat());
-    run.sim().network().setLost(ofOthers);
+    List<String> words = new ArrayList<>();
+    for (String id : members().stream().filter(id -> !root.contains(node(id))).toList()) {
+      for (long batch = 100; batch < 260; batch++) {
+        int seat = trial.cluster().roster().seatOf(id);
+        long job = run.ledger().record().id();
+        var word = new PartnerNews(job, attempt, seat, null, null, PartnerNews.NONE, batch);
+        words.add(new String(MessageCodec.encode(word), ISO_8859_1));
+      }
+    }
+    run.sim()
+        .network()
+        .setLost(
+            bytes ->
+                bytes.length < 100
+                    && words.stream().anyMatch(new String(bytes, ISO_8859_1)::contains));
     run.until(260);
     swapFrom(root.get(0));
 
+    assertThat(run.ledger().head().checkpoint().batch()).isNegative();
     root.get(1).machine().freeze();
     run.sim().network().setLost(bytes -> false);
     run.sim().runFor(1000);
