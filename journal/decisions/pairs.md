@@ -117,10 +117,13 @@ It did not check large frames or broadcast tables.
 
 Our first hedge asked the late sender's partner. On 248 machines the three most blamed workers were then exactly the partners of the three slowest. One sent 23.7 MB a second against a median of 9.3, and had no idle time.
 A frame is for a place, so the receiver's own partner has a copy too. Now that one is asked first, and passes on a lone member's frames unasked. The extra bytes are the same, but are spread over all receivers, for one more link.
-A laggard's asks no longer make anybody send twice from then on. In the simulator a member whose partner stands still sends under 1.3 times its usual bytes. That has not been run on real machines.
+A laggard's asks no longer make anybody send twice from then on. In the simulator a member whose partner stands still sends under 1.3 times its usual bytes.
 
 On 248 machines each fault of ten workers also made about 14 batches late at its onset, by 600 to 800 ms. Our guess is the wait before a hedge, which grew with a sender's usual lag to 160 ms, and is paid in each of four hops in turn.
-It is now 40 ms at most, if no more than a third of the hop's frames lack. So that senders who are both slow do not double the bytes, a relay lasts for a second only if the partner had the frame when it was asked. That is not measured either.
+It is now 40 ms at most, if no more than a third of the hop's frames lack. So that senders who are both slow do not double the bytes, a relay lasts for a second only if the partner had the frame when it was asked.
+
+With both changes, on 248 machines at 1.65 million a second, ten stalls every 2 s made 0 of 320 batches late, where the first hedge had 17 and twins 77. That is one run each, and other changes came between them, so it does not say what each gains.
+Ten frozen or killed workers still made 44 and 64 batches late. Those began with the joins, and lasted as long, so **a join's cost is the next thing to lower.**
 
 ## In the simulator
 
