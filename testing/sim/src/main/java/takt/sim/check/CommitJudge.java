@@ -42,6 +42,7 @@ public final class CommitJudge {
   private final Oracle oracle;
   private final NavigableMap<Long, Commit> kept = new TreeMap<>();
   private final List<Consumer<Commit>> listeners = new ArrayList<>();
+  private final List<Parameter> storedValues = new ArrayList<>();
   private @Nullable JobRecord record;
 
   /** The attempt that the sender of each write to the log then ran. A write may arrive late. */
@@ -65,6 +66,22 @@ public final class CommitJudge {
   /** The job's entry as it was last written. */
   public @Nullable JobRecord record() {
     return record;
+  }
+
+  /**
+   * Whether the record has this value, or has had it and has another in its place from the same
+   * batch. No batch then runs with it, and the next change removes it.
+   */
+  public boolean hasOrReplaced(Parameter value) {
+    return record != null
+        && storedValues.contains(value)
+        && (record.parameters().contains(value)
+            || record.parameters().stream()
+                .anyMatch(
+                    other ->
+                        other.name().equals(value.name())
+                            && other.fromBatch() == value.fromBatch()
+                            && storedValues.indexOf(other) > storedValues.indexOf(value)));
   }
 
   public Head head() {
@@ -163,6 +180,7 @@ public final class CommitJudge {
           () -> "a parameter of " + job.name() + " changed for a committed batch");
     }
     record = next;
+    next.parameters().stream().filter(one -> !storedValues.contains(one)).forEach(storedValues::add);
   }
 
   /**

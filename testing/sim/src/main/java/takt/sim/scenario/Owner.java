@@ -88,7 +88,7 @@ public final class Owner {
         from -> {
           JobRecord record = ledger.record();
           Violation.unless(
-              record != null && record.parameters().contains(new Parameter(name, json, from)),
+              ledger.hasOrReplaced(new Parameter(name, json, from)),
               () -> name + " was confirmed from batch " + from + ", and is not in " + record);
         };
     ask(admin -> admin.setParameter(job.name(), name, json), check, () -> {});
