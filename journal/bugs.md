@@ -681,3 +681,4 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 | U14 | Kafka clients held a node's key | [client certificates](decisions/client-certificates.md) | fixed; rotation still stops all nodes |
 |  | a job whose watermark came of an upgrade took no other code | [trial of a later watermark](bugs/R5-trial-of-a-later-watermark.md) | fixed |
 |  | a backfill passed partly deleted cuts, or an id with two schemas; `12.000` beside `1.200.000` was twelve | [three fixes' remainders](bugs/R5-what-a-second-look-at-three-fixes-found.md) | refused |
+|  | a shadow that was far behind missed values | [a shadow missed values](bugs/R5-a-shadow-missed-values.md) | fixed |

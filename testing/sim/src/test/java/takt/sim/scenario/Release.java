@@ -89,7 +89,7 @@ record Release(int number, LongSupplier second) implements Workload {
     Map<Long, Long> sums = new HashMap<>();
     Map<Long, Long> hashes = new HashMap<>();
     return (batch, records, parameters) -> {
-      long factor = Long.parseLong(parameters.getOrDefault("factor", "1"));
+      long factor = Long.parseLong(parameters.getOrDefault("factor", "1").strip());
       boolean isSecond = batch >= second.getAsLong();
       List<Row> rows = new ArrayList<>();
       for (Input in : records) {

@@ -44,6 +44,10 @@ final class Shadowed {
 
   /** The first release is live, and the second is to be its shadow. */
   static Shadowed ofReleases(Trial trial, int batches, Settings settings, SimBucket archive) {
+    return ofReleases(trial, uneven(trial, batches), settings, archive);
+  }
+
+  static Shadowed ofReleases(Trial trial, Traffic traffic, Settings settings, SimBucket archive) {
     SimCluster cluster = trial.cluster();
     cluster
         .loader()
@@ -58,7 +62,7 @@ final class Shadowed {
                     Simulation::strandNanos));
     LongSupplier second =
         () -> promotionIn(cluster).map(its -> its.afterBatch() + 1).orElse(Long.MAX_VALUE);
-    return new Shadowed(trial, new Release(1, second), Release.SECOND, batches, settings, archive);
+    return new Shadowed(trial, new Release(1, second), Release.SECOND, traffic, settings, archive);
   }
 
   Shadowed(
@@ -68,13 +72,26 @@ final class Shadowed {
       int batches,
       Settings settings,
       SimBucket archive) {
+    this(trial, ofLive, ofShadow, uneven(trial, batches), settings, archive);
+  }
+
+  private Shadowed(
+      Trial trial,
+      Workload ofLive,
+      Workload ofShadow,
+      Traffic traffic,
+      Settings settings,
+      SimBucket archive) {
     this.trial = trial;
-    Traffic traffic = Traffic.uneven(new SplittableRandom(trial.sim().seed()), 6, batches, 20);
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, traffic, settings.intervalMs(), 7);
     live = trial.submit(new SimJob(LIVE, ofLive, log, settings, 1000, archive));
     shadow = new SimJob(SHADOW, ofShadow, log, settings.withTwin(Settings.Twin.AUTO), 1000);
     trial.cluster().loader().add(shadow);
     trial.cluster().loader().allowJar(shadow.jar());
+  }
+
+  private static Traffic uneven(Trial trial, int batches) {
+    return Traffic.uneven(new SplittableRandom(trial.sim().seed()), 6, batches, 20);
   }
 
   private static Optional<Promotion> promotionIn(SimCluster cluster) {

@@ -22,6 +22,7 @@ import takt.engine.log.Checkpoint;
 import takt.sim.check.CommitJudge;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimNode;
+import takt.sim.input.Traffic;
 import takt.simworld.Simulation;
 
 /**
@@ -58,6 +59,43 @@ class ShadowsTest {
     assertThat(cluster.job(SHADOW).parameters())
         .hasSize(3)
         .isEqualTo(cluster.job(LIVE).parameters());
+  }
+
+  @Test
+  void aShadowThatIsFarBehindTakesTheValuesThatHaveLeftTheLiveJobsRecord() {
+    Shadowed jobs = withAStoppedShadowAndLargeValues(SETTINGS);
+    assertThat(cluster.job(LIVE).earlierValues()).hasSizeGreaterThan(2);
+
+    assertThat(Runs.refusalOf(trial, admin -> admin.resume(SHADOW))).isNull();
+
+    jobs.until(SHADOW, cluster.head(LIVE).committed());
+    jobs.until(LIVE, jobs.promote() + 10);
+  }
+
+  @Test
+  void aShadowFailsIfValuesThatItLacksHaveExpired() {
+    Shadowed jobs = withAStoppedShadowAndLargeValues(SETTINGS.withRetain(2_000));
+    trial.sim().runFor(15_000);
+    jobs.live.setParameter("factor", "99");
+    trial.sim().runFor(1_000);
+
+    assertThat(Runs.refusalOf(trial, admin -> admin.resume(SHADOW))).isNull();
+
+    trial.await(() -> !cluster.job(SHADOW).state().isActive(), 30_000, () -> "it runs on");
+    assertThat(cluster.job(SHADOW).failure()).contains("has removed values of parameters");
+  }
+
+  /** They are more than a record holds, and the last few fit into a crowded one. */
+  private Shadowed withAStoppedShadowAndLargeValues(Settings settings) {
+    Shadowed jobs = Shadowed.ofReleases(trial, Traffic.steady(2, 100_000, 2), settings, null);
+    jobs.submitShadowAfter(5);
+    jobs.until(SHADOW, 10);
+    assertThat(Runs.refusalOf(trial, admin -> admin.stop(SHADOW))).isNull();
+    for (int factor = 2; factor < 19; factor++) {
+      jobs.live.setParameter("factor", " ".repeat(factor < 15 ? 60_000 : 0) + factor);
+      trial.sim().runFor(1_000);
+    }
+    return jobs;
   }
 
   @Test

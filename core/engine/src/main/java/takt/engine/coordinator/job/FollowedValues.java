@@ -12,7 +12,7 @@ import takt.engine.log.Head;
  * Gives a shadow the values and skips that its live job has run batches with, each from the same
  * batch. The shadow has run none of those batches yet.
  *
- * @param values oldest first
+ * @param values oldest first, and perhaps none
  * @param through the live job has no others up to this batch
  */
 public record FollowedValues(List<Parameter> values, long through, CompletableFuture<Long> done)
@@ -24,7 +24,7 @@ public record FollowedValues(List<Parameter> values, long through, CompletableFu
 
   @Override
   public long firstBatch(JobRecord job, long committed) {
-    return values.get(0).fromBatch();
+    return through;
   }
 
   @Override

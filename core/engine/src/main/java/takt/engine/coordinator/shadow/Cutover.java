@@ -145,7 +145,7 @@ final class Cutover {
     }
     awaited = "the shadow to run batch " + lastBatch();
     JobStates.requireState(shadow.record(), JobState.RUNNING);
-    shadow.allowThrough(ShadowUpkeep.reachable(shadow.record(), live.record(), lastBatch()));
+    shadow.allowThrough(ValueFollower.reachable(shadow.record(), live.record(), head));
     logs.head(
         logs.shadowId(),
         its -> {

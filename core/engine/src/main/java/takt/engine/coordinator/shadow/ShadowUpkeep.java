@@ -1,6 +1,5 @@
 package takt.engine.coordinator.shadow;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -9,14 +8,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Metastore;
 import takt.engine.coordinator.LeaderTerm;
-import takt.engine.coordinator.job.FollowedValues;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Jobs;
 import takt.engine.coordinator.job.RestartRequest;
 import takt.engine.job.ChangeToken;
-import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
-import takt.engine.job.Parameter;
 import takt.engine.job.Promotion;
 import takt.engine.job.Shadowing;
 import takt.engine.log.Head;
@@ -35,29 +31,15 @@ final class ShadowUpkeep {
   private final Jobs jobs;
   private final JobSupervisor shadow;
   private final HistoryPace pace;
-  private CompletableFuture<?> storing = CompletableFuture.allOf();
+  private final ValueFollower values;
+  private CompletableFuture<?> deleting = CompletableFuture.allOf();
 
   ShadowUpkeep(LeaderTerm term, Jobs jobs, JobSupervisor shadow) {
     this.term = term;
     this.jobs = jobs;
     this.shadow = shadow;
     pace = new HistoryPace(shadow.record().spec().settings().intervalMs());
-  }
-
-  /** The last batch that the live job has committed, and whose values the shadow's record has. */
-  static long reachable(JobRecord shadow, JobRecord live, long committed) {
-    return lacking(shadow, live, committed).stream()
-        .mapToLong(value -> value.fromBatch() - 1)
-        .min()
-        .orElse(committed);
-  }
-
-  /** Only values that a batch was committed with count, since others can still be taken back. */
-  private static List<Parameter> lacking(JobRecord shadow, JobRecord live, long committed) {
-    long followed = Shadowing.of(shadow.spec()).followedThrough();
-    return live.parameters().stream()
-        .filter(value -> value.fromBatch() > followed && value.fromBatch() <= committed)
-        .toList();
+    values = new ValueFollower(term, shadow);
   }
 
   void begin() {
@@ -80,7 +62,7 @@ final class ShadowUpkeep {
     String path = MetastorePaths.head(shadowOf.liveId());
     Consumer<Metastore.@Nullable Found> read =
         found -> {
-          if (found != null && storing.isDone()) {
+          if (found != null && deleting.isDone()) {
             Head head = Head.FORMAT.decode(found.data());
             promotion.ifPresentOrElse(its -> maybeDelete(its, head), () -> follow(live, head));
           }
@@ -104,23 +86,12 @@ final class ShadowUpkeep {
       shadow.takeAllowanceBack(
           new RestartRequest("its history makes its live job late, so it reads less at a time"));
     }
-    long reachable = reachable(shadow.record(), live.record(), head.committed());
+    long reachable = ValueFollower.reachable(shadow.record(), live.record(), head);
     shadow
         .attemptsLastBatch()
         .ifPresent(
             committed -> shadow.allowThrough(pace.allowed(nowMs, committed, reachable, isLate)));
-    List<Parameter> lacking = lacking(shadow.record(), live.record(), head.committed());
-    if (!lacking.isEmpty()) {
-      CompletableFuture<Long> done = new CompletableFuture<>();
-      storing =
-          done.whenComplete(
-              (from, refusal) -> {
-                if (refusal != null) {
-                  term.scope().execute(() -> shadow.fail(String.valueOf(refusal.getMessage())));
-                }
-              });
-      shadow.follow(new FollowedValues(lacking, head.committed(), done));
-    }
+    values.follow(live.record(), head);
   }
 
   private void maybeDelete(Promotion promotion, Head live) {
@@ -131,7 +102,7 @@ final class ShadowUpkeep {
             .anyMatch(kept -> kept.baseBatch() == promotion.afterBatch());
     if (!isInUse) {
       CompletableFuture<Void> done = new CompletableFuture<>();
-      storing = done;
+      deleting = done;
       shadow.shadowLimits().release();
       shadow.delete(ChangeToken.NONE, Set.of(), done);
     }
