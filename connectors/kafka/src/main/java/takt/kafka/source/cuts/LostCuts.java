@@ -146,8 +146,11 @@ public final class LostCuts {
           }
           if (start > 0) {
             long lost = firstSealed(first, at.partition());
-            for (List<TopicRecord> more;
-                lost == UNKNOWN && !(more = fetches.awaitRecords(cursor)).isEmpty(); ) {
+            while (lost == UNKNOWN) {
+              List<TopicRecord> more = fetches.awaitRecords(cursor);
+              if (more.isEmpty()) {
+                break;
+              }
               first.addAll(CutEntry.readAll(more));
               lost = firstSealed(first, at.partition());
             }
