@@ -88,7 +88,7 @@ final class SharedRequest {
   }
 
   private static boolean areAlike(Question question, @Nullable Question other) {
-    return question instanceof GateQuestion one && other instanceof GateQuestion two
+    return (question instanceof GateQuestion one && other instanceof GateQuestion two)
         ? (one.topicId().equals(two.topicId()) && one.producerId() == two.producerId())
         : question.equals(other);
   }
