@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +66,13 @@ class SinkOnFailingBrokersTest {
       }
       brokers.stop();
       loseAndAccept(brokers, LOSSES);
+      // A write after a pause reads the claims first, and a publisher would repeat it until then.
+      try (Topics topics = new Topics(brokers.inside())) {
+        for (String topic : LOSSES.keySet()) {
+          var claims = new TopicPartition(topic + "._claims", 0);
+          topics.admin().listOffsets(Map.of(claims, OffsetSpec.latest())).all().get();
+        }
+      }
 
       for (var each : Map.of("none", 8, "end", 4, "all", 0).entrySet()) {
         OpenSink sink = sinks.get(each.getKey());
