@@ -22,7 +22,7 @@ no longer excuses the rows before it. Delimiters inside quotes that close on the
 The random cells of `recordsAreTheSameWhereverCutsAndBuffersEnd` did so at once.
 
 **Rows that are cut short** are too narrow for that count. But they still begin as rows do, so a record is also doubtful if most of its later lines begin with a cell of the first line's form:
-it has a digit, the same punctuation, and letters only if that has (`LineStarts`). To doubt every cell of several lines would be complete, but refuses each file with a postal address.
+it has a digit, the same punctuation, and letters only if that has, and a space after the delimiter only if that has (`LineStarts`). The first version lacked the last rule, and refused `12, High St`. To doubt every cell of several lines would be complete, but refuses each file with a postal address.
 If the rows begin with plain words, the bytes are those of a sound file, and are read so.
 
 **Decimal commas.** `1.250,5` was rejected, while `12.000` beside it was read as 12.0. A submit or request is now refused if its numbers have both forms, and none that shows a decimal point (`DecimalMarks`).

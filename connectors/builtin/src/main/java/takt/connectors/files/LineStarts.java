@@ -10,6 +10,7 @@ final class LineStarts {
 
   private final char delimiter;
   private long firstForm = OTHER;
+  private long pendingForm = OTHER;
   private long lines;
   private long alike;
   private boolean isInFirstCell;
@@ -25,8 +26,12 @@ final class LineStarts {
   /** Takes the record's next byte. */
   void add(int next) {
     if (RecordEnds.isLineEnd((byte) next)) {
+      compare(pendingForm);
       isAtLineStart = true;
       return;
+    }
+    if (pendingForm != OTHER) {
+      compare(next == ' ' ? -pendingForm : pendingForm);
     }
     if (isAtLineStart) {
       isAtLineStart = false;
@@ -52,10 +57,18 @@ final class LineStarts {
 
   private void endFirstCell() {
     isInFirstCell = false;
-    long form = hasDigit ? 2 * punctuation + (hasLetter ? 1 : 0) : OTHER;
+    pendingForm = hasDigit ? 2 * punctuation + (hasLetter ? 1 : 0) : OTHER;
+  }
+
+  /** A space after the delimiter is part of the form, since prose has one: {@code 12, High St}. */
+  private void compare(long form) {
+    pendingForm = OTHER;
+    if (form == OTHER) {
+      return;
+    }
     if (lines == 1) {
       firstForm = form;
-    } else if (form != OTHER && form == firstForm) {
+    } else if (form == firstForm) {
       alike++;
     }
   }

@@ -565,6 +565,7 @@ class FilesTest {
       strings = {
         "1,tea,\"two\nlines\"",
         "1,\"two\nlines\",paid",
+        "1,tea,\"Ann Lee\n12, High St\"",
         "1,tea,\"Ann Lee\n12 Main St, Apt 4\nSpringfield, IL\"",
         "1,tea,\"Hello,\n\nit came late, cold, and spilt.\nYours\nAnn\""
       })
