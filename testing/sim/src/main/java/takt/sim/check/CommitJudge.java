@@ -180,7 +180,9 @@ public final class CommitJudge {
           () -> "a parameter of " + job.name() + " changed for a committed batch");
     }
     record = next;
-    next.parameters().stream().filter(one -> !storedValues.contains(one)).forEach(storedValues::add);
+    next.parameters().stream()
+        .filter(one -> !storedValues.contains(one))
+        .forEach(storedValues::add);
   }
 
   /**
