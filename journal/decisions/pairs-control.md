@@ -73,3 +73,18 @@ A batch counts if it was committed over 300 ms after its close. Every digest was
 
 So pairs hide overlapping stalls, and no run met the gate of 1% in every stretch. In the second row the job began on 6 of the 10, fell 11 s behind and gave its pairs up for 30 s. Later both members of a place died
 7 s apart, before the first was replaced. We did not trace the late batches of the freezes. A run on 4 cores was overloaded from its start, and never got its pairs back.
+
+## What is left
+
+In order of worth:
+
+1. A sink can stop for good. `testing/sim/run --pairs 7022` shows it at 03d9843d, and 5338 at f83d2bf2 may be another cause. In 7022 the job is unpaired by then. Two publishers wait for a block of a paired attempt,
+   from the moment when the worker that made it has retired. The block still has copies. That is read from the log, and not traced.
+2. A lone member sends about four times the usual bytes, and its batches are late until it has a partner. A member that lags is not replaced by a spare.
+3. A paired job that starts cold still moves key groups or gives its pairs up, and needs several attempts to get them back.
+4. The threshold for hot keys is fixed for an attempt. To change it, both partners must switch at one batch.
+5. After a whole pair's loss, recent joiners copy their state again, and one job stayed at a single place for 50 s with four workers up.
+6. A checkpoint ends with its attempt. A holder with more lanes than every free worker gets no partner.
+
+The departures from [the invariants](pairs.md) have had no independent review. These fixes have no test that fails without them: `BasisProbe`, a second put in `PendingPuts`, the pass in `GatherPlan.Ask`,
+the pace of joins, and a place's load by its quicker member.
