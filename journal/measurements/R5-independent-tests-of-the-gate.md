@@ -41,6 +41,7 @@ The fraud job read 500 or 1,000 records a second, and wrote six partitions. Two 
 | c6999177 | hedged pairs, in the status from the third round on | With rows held: another producer; a leader and a worker killed; a whole pair struck; stop while a leader dies; an idle job while all brokers restart; export. Also all brokers killed while one sat out, with an old disk. | 220,388 | 1,436, all right |
 | 2b5a7ad3 to c6999177 | twins | Every node upgraded in turn, with backlogs between. Then a leader killed with rows held, and a broker that sat out. | 505,370 | 4,853, all right |
 | f2e02599 | no twin | Five times, the broker that led most partitions sat out. | 67,396 | **14 of 533 lacked a row** |
+| f2e02599 | hedged pairs, in the status in the last three rounds | With rows held: a leader and a worker frozen; all workers killed; a leader's disk emptied as the coordinator died; every node killed; export. Also one broker emptied and one frozen while the third sat out. | 275,857 | 954, all right |
 | f2e02599 | no twin | `release`, `delete` and a shared topic, with rows held. These count rows and their order in each partition, and check no score. | 166,368 rows, each once | |
 
 - In the second and third run the script left `key=txn_id` out of the new job's sink. Takt refused that rightly, and the submit was made by hand while the load went on.
