@@ -144,6 +144,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [The outside check's last runs before ef2796fd](measurements/outside-check-at-ef2796fd.md)
 - [The independent tests of the fixes after 2b5a7ad3](measurements/R5-independent-tests.md)
 - [The independent tests of the gate](measurements/R5-independent-tests-of-the-gate.md)
+- [The independent tests of pairs](measurements/R5-independent-tests-of-pairs.md)
 - [The outside check](measurements/outside-check.md)
 - [The time of the build](measurements/build-time.md)
 - [Three independent tests of c9991584: what held, and leads](measurements/R4-independent-tests.md)
