@@ -32,3 +32,8 @@ Each row shows the code, the values and the state that made it, and was held aga
 ## Not tried
 
 Cut links, frozen nodes, killed brokers, a failing S3 store, eager pairs, large state, high rates, a broadcast table, skips, a short `--retain` on real processes, and the counts of `set --try`.
+
+## A job that a new leader did not take on
+
+It was seen once, after the runs above. The leader was killed in a promotion's pause, and the next one left the shadow waiting for four minutes. No row was wrong.
+The likely cause is read from the code: `JobSupervisor.takeOn` does nothing while a write is under way, here that of the repeated `promote`, and nothing calls it again. It is open.
