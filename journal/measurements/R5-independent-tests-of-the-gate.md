@@ -1,7 +1,7 @@
 # The independent tests of the gate
 
-A tester who wrote none of it struck the gate, the sitting out of slow brokers and the new publisher, on c6999177 and f2e02599.
-No acknowledged record was lost, repeated or answered wrongly. Two things were [found](#what-broke).
+A tester who wrote none of it struck the gate, the sitting out of slow brokers and the new publisher, on c6999177, f2e02599 and 8d94f939.
+No acknowledged record was lost, repeated or answered wrongly. Three things were [found](#what-broke).
 
 ## What the documents promise
 
@@ -24,7 +24,7 @@ No acknowledged record was lost, repeated or answered wrongly. Two things were [
 ## How
 
 Each node was a process in a network namespace of its own: three metastore members, two coordinators, three of Takt's brokers, and three to six workers.
-The fraud job read 500 or 1,000 records a second, and wrote six partitions. Two such clusters shared eight cores of a machine whose load was 70 to 200, so no time is judged.
+The fraud job read 300 to 1,000 records a second, and wrote six partitions. Two such clusters shared eight cores of a machine whose load was 70 to 200, so no time is judged.
 
 - **The record.** A plain Java producer noted each acknowledgement, and a plain consumer followed the sink. At the end the job was stopped, all brokers were killed and started, and both topics were read again.
   The two readings had to be equal, and every score that of a loop which shares no code with Takt.
@@ -43,9 +43,12 @@ The fraud job read 500 or 1,000 records a second, and wrote six partitions. Two 
 | f2e02599 | no twin | Five times, the broker that led most partitions sat out. | 67,396 | **14 of 533 lacked a row** |
 | f2e02599 | hedged pairs, in the status in the last three rounds | With rows held: a leader and a worker frozen; all workers killed; a leader's disk emptied as the coordinator died; every node killed; export. Also one broker emptied and one frozen while the third sat out. | 275,857 | 954, all right |
 | f2e02599 | no twin | `release`, `delete` and a shared topic, with rows held. These count rows and their order in each partition, and check no score. | 166,368 rows, each once | |
+| 2b5a7ad3 to f2e02599 | twins | The upgrade again. | 92,282 | 2,489, all right |
+| 8d94f939 | twins asked for, and refused for load | With rows held: a leader cut off from two workers; one worker killed and one frozen; cancel. | 64,475 | 647, all right |
+| 8d94f939 | two clusters | The second cluster's job was refused beside a running job, a stuck one, and from an outdated export. A job from an export raced the exported job's `resume`, and failed by name. | 33,809 rows, each once | |
 
 - In the second and third run the script left `key=txn_id` out of the new job's sink. Takt refused that rightly, and the submit was made by hand while the load went on.
-- In the upgrade, twins were in step only from the first upgraded worker on. Before that the old sink was up to 50 s behind on the starved cores. No held row was seen until the last node was upgraded.
+- In both upgrades, twins were in step only once the coordinators were upgraded, so none ran while the brokers and the metastore were. In the first, the old sink was up to 50 s behind on the starved cores. No held row was seen until the last node was upgraded.
 
 ## What broke
 
@@ -57,8 +60,11 @@ The first witness is unchanged, and still fails there. [The guarantees](../../do
 **`delete --drop-unpublished` opens nothing while the brokers are down.** It prints `deleted` and exits with 0, and the rows stay held once the brokers are back.
 Only an event says that `takt release` is needed. This is not fixed, and [the manual](../../docs/kafka.md#the-gate) now says so.
 
+**A refusal calls a running job ended.** If another cluster's job runs, but its sink is stuck with rows held, a submit is rightly refused. The message says that the job `has ended`, and offers
+`takt release` if it is lost. Beside a running job that would open rows out of order. This is not fixed.
+
 ## Not tried
 
 - A loss of power. A kill keeps the page cache, so these runs do not test that a leader's sync beside its followers is finished before it acknowledges.
 - High rates, many partitions, TLS, eager pairs, `order=partition`, compacted sinks, share groups and a full disk.
-- Jobs of two clusters on one topic, and so the rule by which a job that was held up loses its turn.
+- A job that loses its turn while its whole cluster is frozen.
