@@ -8,7 +8,7 @@ Each row shows the code, the values and the state that made it, and was held aga
 | Find | State |
 | --- | --- |
 | A shadow that was far behind [missed values](../bugs/R5-a-shadow-missed-values.md). After its promotion, 129 rows were wrong. | Fixed. The same run then had no wrong row in 6,579. |
-| The leader was killed 0.4 s into a promotion's pause, with twins and an archive. The live job went on, but the shadow waited "for workers to load the job" for minutes, so each repeat was refused. | Open, and seen once. |
+| The leader was killed 0.4 s into a promotion's pause, with twins and an archive. The live job went on, but the shadow waited "for workers to load the job" for minutes, so each repeat was refused. | Open, and seen once. `stop` and `resume` of the shadow mended it. A guess: the repeat's write was under way when `JobSupervisor.takeOn` ran, which then does nothing. The simulator did not repeat that. |
 | The manual said that a Parquet sink takes new outputs. It refuses them. | The manual is mended. |
 | No restored job goes on in a Parquet sink, even if that ends exactly at the archive's checkpoint. The manual did not say so. | It now does. |
 
@@ -17,6 +17,8 @@ Each row shows the code, the values and the state that made it, and was held aga
 | Promise | Run |
 | --- | --- |
 | Each payment has one right row through promotions | Hedged pairs, a Parquet folder, calls with keys, values and model files set in between. Two promotions, one with a killed worker and its disk emptied, one with a killed leader, and then a rollback: 65,960 rows. No key was stored twice, or got two answers. |
+| The same, with Parquet in S3 | Two promotions, each with an emptied disk, and a killed metastore member or leader: 50,965 rows, 25,489 windows and 1,796 answers. Replays on both sides of the first matched. |
+| A restore after a promotion goes on in Kafka | A worker was killed in the promotion, and then all workers and coordinators: 19,691 rows, 9,714 windows and 833 answers. Keys from before the restored job's first batch got 410. |
 | An archive has the promoted job | SeaweedFS, a Parquet sink in it with `roll=5m`, and a file parameter of the shadow's own. The cluster was killed, and the job restored into another place while workers were killed: 30,669 rows. |
 | Slips cost nothing | A `stop`, `delete` or `set` in the pause, and exports, a delete and a rollback just after it, were refused or did no harm. A value that throws was refused. |
 | A seed is not needed again | It was deleted and all workers killed, before and after the promotion of a seeded shadow: 8,160 rows. |
