@@ -78,6 +78,10 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private final SlowCatchUp catchUp = new SlowCatchUp();
   private final OpenRequests requests = new OpenRequests();
   private boolean writing;
+
+  /** Whether its turn to be taken on has come, and waits for a write. */
+  private boolean awaitsTakeOn;
+
   private boolean checking;
   private boolean deleting;
   private boolean onlyPublishes;
@@ -675,7 +679,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   private void takeOn() {
-    boolean isIdle = !writing && attempts.first() == null;
+    awaitsTakeOn = writing;
+    // A request brings its own attempt.
+    boolean isIdle = !writing && attempts.first() == null && request == null;
     if (isIdle && tolerantWait.lasts()) {
       restart(tolerantWait.request());
     } else if (isIdle && record().state().isActive()) {
@@ -688,6 +694,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   private void proceed() {
+    if (awaitsTakeOn) {
+      takeOn();
+    }
     if (writing || !scope.isOpen()) {
       return;
     }
