@@ -24,7 +24,7 @@ public final class History {
     try (Admin admin = Admin.create(brokers)) {
       var topic = new NewTopic(TOPIC, Optional.of(4), Optional.empty());
       admin.createTopics(List.of(topic)).all().get();
-      produce(brokers);
+      produce(args[0]);
 
       // The history keeps its own times. From here on, the brokers stamp each record.
       var resource = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
@@ -35,11 +35,14 @@ public final class History {
     System.out.println("Wrote " + PAYMENTS + " payments.");
   }
 
-  private static void produce(Map<String, Object> brokers) throws Exception {
+  private static void produce(String brokers) throws Exception {
+    // A new partition may refuse a first request and take a second, and then never takes the first.
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", brokers, "max.in.flight.requests.per.connection", 1);
     long nowMs = System.currentTimeMillis();
     List<Future<?>> sent = new ArrayList<>();
     var text = new StringSerializer();
-    try (var producer = new KafkaProducer<>(brokers, text, text)) {
+    try (var producer = new KafkaProducer<>(settings, text, text)) {
       for (int id = 1; id <= PAYMENTS; id++) {
         long timeMs = nowMs - (PAYMENTS - id) * GAP_MS;
         String card = Integer.toString(cardOf(id));

@@ -123,7 +123,11 @@ public final class SharedBroker {
     return createTopic(newName(), partitions, Map.of());
   }
 
-  /** Returns once the broker describes this topic, and not a deleted one of the same name. */
+  /**
+   * Returns once the broker leads this topic, and not a deleted one of the same name. It describes
+   * a topic sooner. It would then refuse a producer's first request and take the second, after
+   * which the first is out of order until the producer gives up.
+   */
   public static String createTopic(String name, int partitions, Map<String, String> settings)
       throws Exception {
     var topic = new NewTopic(name, partitions, (short) 1).configs(settings);
@@ -131,6 +135,7 @@ public final class SharedBroker {
     while (TOPICS.describe(name).filter(known -> known.topicId().equals(id)).isEmpty()) {
       Thread.sleep(10);
     }
+    var unused = TOPICS.offsets(name, partitions, OffsetSpec.latest());
     return name;
   }
 
