@@ -253,7 +253,7 @@ Where [the last table](#what-c9991584-had-admitted) has an id, its state there i
 | N251 | a replay waited for ever at a library's own `ZipException` | [replay waited at a namesake](bugs/N251-replay-waited-at-a-namesake.md) | `RejectRuleTest` | fixed |
 | N252 | the skip for a bad record that a join had kept rejected its sound partner | [skip of a sound partner](bugs/N252-skip-of-a-sound-partner.md) | `PoisonedPairsTest` | fixed |
 | N253 | of two enums that were stored alike, the second replayed with other codes | [enums stored alike](bugs/N253-enums-stored-alike.md) | `EnumKeysTest` | fixed |
-| P55 | the upgrade from 721f7938 stops all nodes | [protocol 4](decisions/protocol-4.md) | `VersionsTest` | open |
+| P55 | the upgrade from 721f7938 stops all nodes | [protocol 4](decisions/protocol-4.md) | `VersionsTest` | over: 0.6.0 is reached from 0.5.0 one node at a time, and older releases stop all nodes once |
 
 # Bugs found in 721f7938
 
@@ -580,7 +580,7 @@ These rows replace the state that the tables above give. U names what only its j
 | N271 | Once any block is lost everywhere, no worker that is down can be retired without `--force`, which checks nothing. | open |
 | N1 | With one of two hosts down, jobs stop after 45 minutes with 24 partitions, and 6 with 300. | open |
 | E18 | A restarted metastore member waits while another of three is down, so nothing commits. | open |
-| P55, L1 | The upgrade from 721f7938 stops all nodes, for the second release in a row. | open |
+| P55, L1 | The upgrade from 721f7938 stops all nodes, for the second release in a row. | over, since the last two upgrades go one node at a time |
 | N973 | An overloaded broker without TLS took no new connection for minutes. | open; [its likely cause is fixed](bugs/R4-N973-overloaded-broker-took-no-connection.md) |
 | N58 | Starved brokers can lose their quorum and turn all clients away. | open; [fixed in part](bugs/R4-N58-starved-brokers-lost-their-quorum.md) |
 | N78, N9 | Brokers that need over 2 s for a request other than a fetch, or 5 s for a handshake, count as away. | [fixed](bugs/R4-N78-slow-brokers.md) |
@@ -682,3 +682,6 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | a job whose watermark came of an upgrade took no other code | [trial of a later watermark](bugs/R5-trial-of-a-later-watermark.md) | fixed |
 |  | a backfill passed partly deleted cuts, or an id with two schemas; `12.000` beside `1.200.000` was twelve | [three fixes' remainders](bugs/R5-what-a-second-look-at-three-fixes-found.md) | refused |
 |  | a shadow that was far behind missed values | [a shadow missed values](bugs/R5-a-shadow-missed-values.md) | fixed |
+|  | a shadow took history from before its live job as new | [history before the live job](bugs/R5-history-before-the-live-job.md) | refused |
+|  | a new leader never took a job on | [a job was not taken on](bugs/R5-a-job-was-not-taken-on.md) | fixed |
+|  | a test of ranges timed out by chance | [a producer outran a new partition](bugs/R5-a-producer-outran-a-new-partition.md) | fixed |

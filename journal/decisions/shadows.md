@@ -8,7 +8,7 @@
 | the design had | what was built | why |
 | --- | --- | --- |
 | A shadow that takes each batch's cuts from the live job's manifests | An ordinary job whose plan ends at the live job's last commit | Stored cuts already give every job on a topic the same batches. A promotion compares both jobs' offsets, so it does not rest on that. The price: no shadow of a job with `cuts=none`. |
-| Its own batch numbers, and a `clockShift` wherever state reads the clock | The live job's origin | A topic's batch 0 opens at its oldest record, whatever `start=` a job has. So history has numbers already. History in another source is not covered. |
+| Its own batch numbers, and a `clockShift` wherever state reads the clock | The live job's origin | We took it that a topic's batch 0 opens at its oldest record, whatever `start=` a job has, so that history has numbers already. [That was wrong](../bugs/R5-history-before-the-live-job.md). History in another source is not covered. |
 | A copy of the checkpoint into the live job's blocks, reserved by `incoming` in the head | One new index that names the shadow's chunks | Nothing is copied, so no format changes, and the live job's checkpoints go on meanwhile. The price: the stopped shadow stays for a retention. |
 | `isFirst` and a carry in the checkpoint | A list of promotions in the record, and the last manifest's carry rewritten in the same write | Seven places read a manifest's carry. An imported job's first manifest does the same. |
 | A rollback as an ordinary upgrade | That, but `--drop` must also name the states that the promotion ended | The upgrade would let them begin empty unasked. |

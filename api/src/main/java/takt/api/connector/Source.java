@@ -116,6 +116,14 @@ public interface Source extends Closeable {
    */
   default void checkStart(List<Position> resumed) throws IOException {}
 
+  /**
+   * Called at a shadow's submit. Its batch 0 opens when its live job's did, whatever {@link
+   * #origin} says, so no batch has the time of an earlier record.
+   *
+   * @throws IllegalArgumentException with a message for the user, if it would read such records
+   */
+  default void checkOrigin(long originMs) throws IOException {}
+
   /** What the user should know of this source, a line each. Called once, at submit. */
   default List<String> notices() throws IOException {
     return List.of();

@@ -53,6 +53,9 @@ class ShadowTest {
       cluster.topics.createIfMissing(
           "payments", 1, Map.of("message.timestamp.type", "LogAppendTime"));
       send(0, 3, 7);
+      // The live job's clock is rounded down to a batch, and must begin after these.
+      long sentMs = System.currentTimeMillis();
+      BenchCluster.await("the next batch", () -> System.currentTimeMillis() > sentMs + 200);
       run(
           "submit",
           "pay",
@@ -74,7 +77,11 @@ class ShadowTest {
                   "--sink",
                   cluster.address("decisions")))
           .contains("leave out --sink");
-      run("submit", "pay2", second.toString(), "--source", topic, "--shadow-of", "pay");
+      assertThat(
+              refusal("submit", "pay2", second.toString(), "--source", topic, "--shadow-of", "pay"))
+          .contains("has about 3 records from before", "start=2", "accept=early_records");
+      String whole = topic + "&accept=early_records";
+      run("submit", "pay2", second.toString(), "--source", whole, "--shadow-of", "pay");
       send(3, 5, 7);
       send(5, 6, 8);
       BenchCluster.await("the shadow's rows", () -> cluster.client.job("pay2").records() == 6);

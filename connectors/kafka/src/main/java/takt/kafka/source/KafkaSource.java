@@ -118,6 +118,11 @@ final class KafkaSource implements Source {
   }
 
   @Override
+  public void checkOrigin(long originMs) throws IOException {
+    EarlyRecords.refuseBefore(originMs, pinned, topic.topics());
+  }
+
+  @Override
   public List<String> notices() throws IOException {
     return bounded() || Timestamps.of(topic.topics(), pinned.topic()) == Timestamps.BROKERS
         ? List.of()

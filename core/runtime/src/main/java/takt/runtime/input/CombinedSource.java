@@ -198,6 +198,13 @@ public final class CombinedSource implements Source {
   }
 
   @Override
+  public void checkOrigin(long originMs) throws IOException {
+    for (var member : members) {
+      member.source().checkOrigin(originMs);
+    }
+  }
+
+  @Override
   public List<String> notices() throws IOException {
     List<String> notices = new ArrayList<>();
     for (var member : members) {

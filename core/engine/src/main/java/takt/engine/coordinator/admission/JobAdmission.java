@@ -151,15 +151,15 @@ public record JobAdmission(LeaderTerm term, Jobs jobs) {
                   job -> {
                     keepsTime.set(job.program().feedsBack());
                     values.check(job.program());
-                    if (shadow != null) {
-                      shadow.check(job, pinned.source());
-                    }
                     if (importer != null) {
                       importer.check(job, pinned.source());
                       EarlierFields.requireFor(
                           submission, importer.from(), pinned.source(), term.context().loader());
                     }
                     try {
+                      if (shadow != null) {
+                        shadow.check(job, pinned.source());
+                      }
                       job.source().checkStart(importer == null ? List.of() : importer.cuts());
                       job.source().notices().forEach(notices);
                     } catch (IOException e) {

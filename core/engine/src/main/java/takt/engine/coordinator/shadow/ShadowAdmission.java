@@ -1,5 +1,6 @@
 package takt.engine.coordinator.shadow;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -100,7 +101,7 @@ public final class ShadowAdmission {
   }
 
   /** Refuses other input than the live job's, and a program that cannot take its values. Blocks. */
-  public void check(LoadedJob job, Endpoint pinned) {
+  public void check(LoadedJob job, Endpoint pinned) throws IOException {
     Source source = job.source();
     Program program = job.program();
     require(!program.iterates(), "an iterative job cannot be a shadow");
@@ -112,6 +113,7 @@ public final class ShadowAdmission {
             && source.cutsRepeatably(),
         "a shadow reads its live job's sources with their stored cuts, and may only start earlier in them; job %s reads %s"
             .formatted(seen.spec().name(), seen.spec().source().label()));
+    source.checkOrigin(seen.originMs());
     Parameter.valuesAt(seen.parameters(), Long.MAX_VALUE)
         .forEach(
             (name, json) -> {
