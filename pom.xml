@@ -34,6 +34,7 @@
     <module>testing/support</module>
     <module>dist</module>
     <module>starter</module>
+    <module>starter/model-life</module>
   </modules>
 
   <properties>

@@ -51,7 +51,7 @@
         <exclude>**/.mypy_cache/**</exclude>
         <exclude>deploy/test</exclude>
         <exclude>deploy/trial/**</exclude>
-        <exclude>starter/target/**</exclude>
+        <exclude>starter/**/target/**</exclude>
       </excludes>
     </fileSet>
     <fileSet>
