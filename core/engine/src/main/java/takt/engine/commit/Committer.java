@@ -226,7 +226,10 @@ public final class Committer {
             this::editsDropped);
     blocks = new CommitterBlocks(scope, puts, job, host.members().seat());
     outage = new OutageCopies(scope, puts.blocks(), job.id());
-    maybeStartSealing();
+    // One that joins is yet to be told of the log's last manifest, which a sealer would have twice.
+    if (!start.joins()) {
+      maybeStartSealing();
+    }
     scope.every(
         CommitTuning.EXPIRY_MS,
         () -> {
@@ -329,7 +332,12 @@ public final class Committer {
     CheckpointOrder its = news.order();
     beginsWithCheckpoint &= news.term() == null || (its == null && news.limit() <= news.done());
     // The second keeps the order, so that it can finish the checkpoint in the first one's place.
-    if (sealer == null && news.term() != null && its != null && its.batch() > orderedThrough) {
+    boolean fitsHead = news.checkpointed() >= log.head().checkpoint().batch();
+    if (sealer == null
+        && news.term() != null
+        && fitsHead
+        && its != null
+        && its.batch() > orderedThrough) {
       order = its;
       orderedOn = news.checkpointed();
       orderedThrough = its.batch();

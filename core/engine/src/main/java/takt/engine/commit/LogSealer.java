@@ -98,6 +98,7 @@ final class LogSealer {
     busy = true;
     List<Manifest> sealed = List.copyOf(unsealed);
     unsealed.clear();
+    requireWholeTail(sealed);
     Manifest last = sealed.get(sealed.size() - 1);
     List<Change> deletions =
         Arrays.stream(tail)
@@ -118,6 +119,17 @@ final class LogSealer {
                       head.tailBytes() - tailBytes);
           log.edit(new LogWriter.Edit(change, deletions, () -> expire(List.of())));
         });
+  }
+
+  /** Once a page is in the log, a manifest that it lacks or has twice cannot be put right. */
+  private void requireWholeTail(List<Manifest> manifests) {
+    long next = log.head().tail()[0];
+    for (Manifest manifest : manifests) {
+      next = manifest.batch() == next ? manifest.lastBatch() + 1 : Long.MIN_VALUE;
+    }
+    if (next != log.head().committed() + 1) {
+      throw new IllegalStateException("the manifests to seal are not those of the log's tail");
+    }
   }
 
   /**

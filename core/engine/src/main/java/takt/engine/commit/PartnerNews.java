@@ -27,7 +27,8 @@ public record PartnerNews(
   public static final long NONE = Long.MIN_VALUE;
 
   /**
-   * @param digest of its rows. The partner names it only for rows with the same.
+   * @param digest of its rows and of the cuts that they were made from, which decide their order.
+   *     The partner names it only for rows with the same.
    * @param tookMs from the put until it was durable
    */
   public record Stored(BlockRef block, long digest, long tookMs) {}

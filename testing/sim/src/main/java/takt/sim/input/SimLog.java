@@ -50,6 +50,8 @@ public final class SimLog {
   private final Kind kind;
   private final long seed;
   private final List<SimMachine> cutOff = new ArrayList<>();
+  private final List<SimMachine> wrongGuessers = new ArrayList<>();
+  private final List<SimMachine> failing = new ArrayList<>();
   private final Set<Runnable> waiting = new LinkedHashSet<>();
   private final List<SimMachine> misled = new ArrayList<>();
   private Records records = this::randomRecord;
@@ -112,14 +114,31 @@ public final class SimLog {
     wrongGuess = then;
   }
 
-  /** Whether the cut that is being made is that one. */
+  /** Likewise for all cuts that a machine makes from now on. */
+  public void guessWrongOn(SimMachine machine) {
+    wrongGuessers.add(machine);
+  }
+
+  /** Whether the cut that is being made is such a one. */
   boolean takeWrongGuess() {
+    if (wrongGuessers.contains(sim.currentMachine())) {
+      return true;
+    }
     Consumer<SimMachine> then = wrongGuess;
     wrongGuess = null;
     if (then != null) {
       then.accept(requireNonNull(sim.currentMachine()));
     }
     return then != null;
+  }
+
+  /** Has a machine's next read fail. */
+  public void failOnceOn(SimMachine machine) {
+    failing.add(machine);
+  }
+
+  boolean takeFailure() {
+    return failing.remove(sim.currentMachine());
   }
 
   /** From now on, its readers give batches whose cuts are never confirmed. */

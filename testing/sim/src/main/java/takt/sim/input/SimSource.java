@@ -232,7 +232,7 @@ record SimSource(
     }
 
     private void hand(Position from, long end, RecordSink into) throws IOException {
-      if (log.isOutOfReach()) {
+      if (log.isOutOfReach() || log.takeFailure()) {
         throw new IOException("the log is out of reach");
       }
       require(!closed, "a closed reader was used");

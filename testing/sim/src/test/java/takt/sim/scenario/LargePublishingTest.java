@@ -13,6 +13,7 @@ import takt.engine.publish.Publishing;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.sink.SimSink;
+import takt.sim.workload.Fraud;
 import takt.sim.workload.Row;
 import takt.sim.workload.Workload;
 
@@ -92,6 +93,18 @@ class LargePublishingTest {
         .as("further passes")
         .isGreaterThan(values > 2 ? before : 0);
     assertThat(sink.mostPacked()).isBetween(1, MEMORY_BYTES / ROW_BYTES);
+  }
+
+  /** Its ask must not be taken for one that has crossed the answer to the pass before. */
+  @Test
+  void aFurtherPassWaitsForNoTimer() {
+    Settings settings = Runs.settings(10, 1_000, Settings.Shuffling.AUTOMATIC);
+    run = Runs.paced(trial, new Fraud(500), Traffic.steady(8, 3, 40), settings);
+    sink = Sinks.add(trial, run.owner(), new SimSink.Layout(1, true, 1_000, 2, 2_000));
+    run.until(2);
+    long sinceMs = trial.sim().millis();
+    trial.await(() -> sink.nextListed() == 3, 60_000, () -> "not all is published");
+    assertThat(trial.sim().millis() - sinceMs).isLessThanOrEqualTo(350);
   }
 
   @Test

@@ -3,30 +3,35 @@ package takt.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.Job;
+import takt.api.StateSpec;
 import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
+import takt.engine.protocol.Control;
 import takt.engine.protocol.Hold;
 import takt.engine.protocol.Pairing;
+import takt.runtime.Programs;
 import takt.runtime.Step;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
+import takt.sim.workload.Row;
 import takt.sim.workload.Timed;
 import takt.sim.workload.Workload;
 import takt.simworld.SimMachine;
@@ -35,8 +40,54 @@ import takt.testsupport.KnownBug;
 
 /** New code takes over the live state at a batch. Each revision has digests of its own. */
 class LiveUpgradeTest {
-  /** A hold's first bytes, which are its tag. */
-  private static final byte[] HOLD = MessageCodec.encode(new Hold(0, 0, Fence.NONE, 0, 0));
+  /** Counts records, and from its second revision on counts each twice. */
+  private record Doubled(LongSupplier lastOld) implements Workload {
+    record Count(long n) {}
+
+    static void loadIn(Trial trial) {
+      trial
+          .cluster()
+          .loader()
+          .wrapPrograms(
+              (spec, usual) ->
+                  Programs.compile(
+                      adding(1 + spec.code().revision()), Map.of(), Simulation::strandNanos));
+    }
+
+    private static Job adding(long step) {
+      return (pipeline, options) ->
+          pipeline
+              .source(Count.class)
+              .keyBy(record -> 0L)
+              .map(
+                  StateSpec.of("count", Long.class),
+                  Count.class,
+                  (record, count, context) -> {
+                    count.set(count.orElse(0L) + step);
+                    return new Count(count.get());
+                  })
+              .output("counts");
+    }
+
+    @Override
+    public Job job() {
+      return adding(1);
+    }
+
+    @Override
+    public Record decode(long bits) {
+      return new Count(bits);
+    }
+
+    @Override
+    public PlainLoop newLoop(long intervalMs) {
+      long[] count = {0};
+      return (batch, records, parameters) ->
+          records.stream()
+              .map(each -> Row.of("counts", count[0] += batch > lastOld.getAsLong() ? 2 : 1))
+              .toList();
+    }
+  }
 
   private Trial trial = Runs.cluster(1, 8);
 
@@ -159,6 +210,42 @@ class LiveUpgradeTest {
     assertThat(run.finish().ledger().record().spec().code().revision()).isEqualTo(1);
   }
 
+  /** The member has halted by the time it hears of the upgrade, and its partner is then lost. */
+  @Test
+  void norIsStateKeptThatTheOldCodeMadeAfterTheHold() {
+    trial = new Trial(new Simulation(1), Shape.of(5).withPairs(Pairing.Sending.HEDGED));
+    long[] lastOld = {Long.MAX_VALUE};
+    Doubled.loadIn(trial);
+    Settings onePair = Settings.DEFAULT.withTwin(Settings.Twin.ON).withSpread(2);
+    Run run = Runs.paced(trial, new Doubled(() -> lastOld[0]), Traffic.steady(1, 150, 4), onePair);
+    run.until(60);
+    assertThat(side(1)).hasSize(1);
+    SimMachine first = side(0).get(0);
+    SimMachine loose = side(1).get(0);
+    String[] receiver = {""};
+    boolean[] hasHalted = {false};
+    trial.sim().logTo(line -> hasHalted[0] |= line.contains("cannot go on"));
+    trial.sim().network().tap((from, to, bytes) -> receiver[0] = to);
+    trial
+        .sim()
+        .network()
+        .setLost(
+            bytes ->
+                !hasHalted[0]
+                    && receiver[0].equals(loose.address())
+                    && Set.of(Hold.class, Control.Load.class).contains(MessageCodec.typeOf(bytes)));
+    lastOld[0] = upgrade(run, 1);
+    run.until(lastOld[0]);
+    trial.sim().metastore().setReachable(loose, false);
+    trial.sim().network().cut(first, loose);
+    run.until(lastOld[0] + 1);
+    run.owner().job().log().failOnceOn(loose);
+    first.kill();
+    trial.sim().after(300, trial.sim().metastore()::heal);
+    run.finish();
+    assertThat(hasHalted).containsExactly(true);
+  }
+
   private Run submitPaired() {
     trial = new Trial(new Simulation(1), Shape.of(8).withPairs(Pairing.Sending.HEDGED));
     return submit(Settings.Twin.ON, 250).until(60);
@@ -255,7 +342,7 @@ class LiveUpgradeTest {
   }
 
   private static boolean isHold(byte[] message) {
-    return Arrays.equals(message, 0, Math.min(2, message.length), HOLD, 0, 2);
+    return MessageCodec.typeOf(message) == Hold.class;
   }
 
   private Run submit(Settings.Twin twin, int batches) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,9 +21,11 @@ import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
 import takt.engine.protocol.Pairing.Sending;
 import takt.sim.check.MemberJudge;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
+import takt.sim.sink.SimSink;
 import takt.sim.workload.Enriched;
 import takt.sim.workload.Row;
 import takt.sim.workload.Tallies;
@@ -68,6 +71,31 @@ class PairedBatchesTest {
     public PlainLoop newLoop(long intervalMs) {
       return (batch, records, parameters) ->
           records.stream().map(each -> Row.of("bits", each.bits())).toList();
+    }
+  }
+
+  /** Many of its rows are alike, so other records can give the same ones in another order. */
+  private record Parities() implements Workload {
+    record Parity(long value) {}
+
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Parity.class)
+              .map(Parity.class, bits -> new Parity(bits.value() & 1))
+              .output("parities");
+    }
+
+    @Override
+    public Record decode(long bits) {
+      return new Parity(bits);
+    }
+
+    @Override
+    public PlainLoop newLoop(long intervalMs) {
+      return (batch, records, parameters) ->
+          records.stream().map(each -> Row.of("parities", each.bits() & 1)).toList();
     }
   }
 
@@ -143,6 +171,55 @@ class PairedBatchesTest {
     awaitPairs();
     finishesOnTimeInOneAttempt();
     assertThat(logged).anyMatch(line -> line.contains(COPIED));
+  }
+
+  /** The first members read each batch one record early, and store their rows at once. */
+  @Test
+  void noBlockOfAWrongGuessIsNamedThoughItHasTheRightRows() {
+    submit(3, hedged(6), new Parities(), 1, 60);
+    Sinks.add(trial, run.owner(), new SimSink.Layout(1, false, 1_000, 1, 1 << 20));
+    awaitStart();
+    IntStream.range(0, job().pairs().size()).forEach(rank -> log().guessWrongOn(member(rank, 0)));
+    run.until(25);
+    IntStream.range(0, job().pairs().size()).forEach(rank -> member(rank, 0).kill());
+    run.finish();
+  }
+
+  /** No leader makes it the second meanwhile, so it goes on to seal the log. */
+  @Test
+  void aFirstCommitterThatJoinsAnewSealsEachBatchOnce() {
+    heapBytes = 32 << 20;
+    start(6, hedged(4), new Wide(), 100, 120);
+    SimMachine first = machineOf(job().committer());
+    List<SimNode> coordinators = trial.cluster().coordinators();
+    coordinators.forEach(each -> each.machine().freeze());
+    loseMessagesOf(first);
+    trial.await(() -> !run.ledger().head().pages().isEmpty(), 9_000, () -> "nothing is sealed");
+    assertThat(logged).anyMatch(line -> line.contains(COPIED));
+    coordinators.forEach(each -> each.machine().thaw());
+    run.finish();
+    trial.audit();
+  }
+
+  /** All the first one's news of a checkpoint comes after that has counted. */
+  @Test
+  void aSecondCommitterTakesOverNoOrderThatIsCarriedOut() {
+    start(4, hedged(8), new Timed(30, 2000), 8, 250);
+    List<String> root =
+        job().pairs().stream().filter(its -> its.contains(job().committer())).findAny().get();
+    SimMachine first = machineOf(root.get(0));
+    List<SimNode> coordinators = trial.cluster().coordinators();
+    coordinators.forEach(each -> each.machine().freeze());
+    var cut = sim.network().cut(first, machineOf(root.get(1)));
+    trial.await(() -> checkpointed() >= 0, 8_000, () -> "no checkpoint counts");
+    long counted = checkpointed();
+    run.until(run.ledger().head().committed() + 2);
+    first.freeze();
+    cut.heal();
+    coordinators.forEach(each -> each.machine().thaw());
+    run.until(240);
+    assertThat(run.ledger().head().writtenBy()).isEqualTo(attempt);
+    assertThat(checkpointed()).isGreaterThan(counted);
   }
 
   @Test
@@ -246,7 +323,16 @@ class PairedBatchesTest {
     return Shape.of(workers).withPairs(Sending.HEDGED);
   }
 
+  private long checkpointed() {
+    return run.ledger().head().checkpoint().batch();
+  }
+
   private void start(long seed, Shape shape, Workload workload, int partitions, int batches) {
+    submit(seed, shape, workload, partitions, batches);
+    awaitStart();
+  }
+
+  private void submit(long seed, Shape shape, Workload workload, int partitions, int batches) {
     sim = new Simulation(seed);
     sim.setHeapBytes(heapBytes);
     sim.logTo(Boolean.getBoolean("sim.log") ? System.out::println : logged::add);
@@ -255,6 +341,9 @@ class PairedBatchesTest {
     Settings settings = Runs.settings(50, 3_000, Shuffling.GRID).withTwin(Settings.Twin.ON);
     run = Runs.paced(trial, workload, Traffic.steady(partitions, batches, 4), settings);
     judge = new MemberJudge(run.ledger());
+  }
+
+  private void awaitStart() {
     run.until(10);
     awaitPairs();
     sinceMs = sim.unixMs();
@@ -279,7 +368,10 @@ class PairedBatchesTest {
   }
 
   private SimMachine member(int rank, int side) {
-    String id = job().pairs().get(rank).get(side);
+    return machineOf(job().pairs().get(rank).get(side));
+  }
+
+  private SimMachine machineOf(String id) {
     return trial.cluster().workers().stream()
         .filter(worker -> worker.id().equals(id))
         .findFirst()

@@ -308,6 +308,8 @@ public final class Attempt implements Committer.Host {
     if (!context.layout.isPaired()) {
       context.scope.run(schedule::liftHold);
     } else if (schedule.closed() > lastBatch) {
+      // One that has halted needs this too: its bases now name code that it has not run.
+      isAstray = true;
       context.scope.run(() -> goAstray("it has run on with the code before an upgrade"));
     } else {
       context.scope.run(() -> context.transport.revisedAfter(lastBatch));

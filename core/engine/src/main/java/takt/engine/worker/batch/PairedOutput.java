@@ -17,6 +17,7 @@ import takt.engine.log.Holdup;
 import takt.engine.policy.LagTuning;
 import takt.engine.policy.PairTuning;
 import takt.engine.protocol.Milestone;
+import takt.runtime.codec.Hashes;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
@@ -33,6 +34,7 @@ final class PairedOutput {
     final Consumer<List<BlockRef>> done;
     final List<BlockId> puts = new ArrayList<>();
     final long turn;
+    final long digest;
     @Nullable ByteBuf bytes;
     EventLoop.Timer next = EventLoop.Timer.NONE;
 
@@ -40,6 +42,9 @@ final class PairedOutput {
       this.sums = sums;
       this.turn = turn;
       this.done = done;
+      // A job of one stage has no levels, but there a place's rows follow from its own input.
+      long[] words = {context.basis.at(sums.batch), sums.made.digests().input()};
+      digest = Hashes.of(sums.outputDigest(), words, 0, words.length);
     }
 
     void put() {
@@ -67,7 +72,7 @@ final class PairedOutput {
       if (open.containsKey(sums.batch)) {
         hedge.took(tookMs);
         isAhead = true;
-        context.partner.stored(new PartnerNews.Stored(block, sums.outputDigest(), tookMs));
+        context.partner.stored(new PartnerNews.Stored(block, digest, tookMs));
         sums.took(context.holdup(Holdup.Kind.STORE, tookMs, sums.stages() - 1));
         finish(List.of(block));
       }
@@ -119,7 +124,7 @@ final class PairedOutput {
     PartnerNews.Stored theirs = ofPartner.remove(sums.batch);
     if (sums.batch <= committed) {
       rows.finish(List.of());
-    } else if (theirs != null && theirs.digest() == sums.outputDigest()) {
+    } else if (theirs != null && theirs.digest() == rows.digest) {
       rows.finish(List.of(theirs.block()));
     } else if (context.members.isFirst() || isAhead) {
       rows.put();
@@ -138,7 +143,7 @@ final class PairedOutput {
     Rows rows = open.get(batch);
     if (rows == null) {
       ofPartner.put(batch, theirs);
-    } else if (theirs.digest() == rows.sums.outputDigest()) {
+    } else if (theirs.digest() == rows.digest) {
       rows.finish(List.of(theirs.block()));
     }
   }
