@@ -5,19 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import takt.base.Fence;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.JobState;
 import takt.engine.job.Promotion;
 import takt.engine.job.Settings;
 import takt.engine.log.Head;
 import takt.engine.protocol.Machine;
+import takt.engine.protocol.Pairing.Sending;
 import takt.sim.archive.ArchiveJudge;
 import takt.sim.archive.SimBucket;
 import takt.sim.cluster.SimCluster;
@@ -103,19 +107,35 @@ class PromotionFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aStormLosesAndRepeatsNoRow(long seed) {
+    storm(seed, false);
+  }
+
+  /** A shadow has no pairs, so the live job's partners have none of the state that it takes. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norIfTheLiveJobHasPairs(long seed) {
+    storm(seed, true);
+  }
+
+  private static void storm(long seed, boolean hasPairs) {
     Simulation sim = new Simulation(seed);
     if (Boolean.getBoolean("sim.log")) {
       sim.logTo(System.out::println);
     }
     RandomGenerator random = sim.newRandom();
-    Shape shape = Shape.random(random, random.nextInt(1, 7));
+    Shape shape =
+        hasPairs
+            ? Shape.random(random, random.nextInt(4, 10)).onHostsOf(1).withPairs(Sending.HEDGED)
+            : Shape.random(random, random.nextInt(1, 7));
     Trial trial =
         new Trial(sim, seed % 4 == 3 ? shape.on(new Machine(new BitSet(), 8_000)) : shape);
     Settings settings =
         Runs.settings(
                 Settings.AUTOMATIC, Pick.of(random, 0L, 500L, 3000L), Settings.Shuffling.AUTOMATIC)
             .withTwin(
-                shape.workers() > 3 && random.nextBoolean() ? Settings.Twin.ON : Settings.Twin.OFF);
+                hasPairs || (shape.workers() > 3 && random.nextBoolean())
+                    ? Settings.Twin.ON
+                    : Settings.Twin.OFF);
     SimBucket archive = seed % 3 == 1 ? new SimBucket(sim, "s3://sim/pay") : null;
     Shadowed jobs = Shadowed.ofReleases(trial, 4000, settings, archive);
     jobs.live.ledger().allowClockError(2 * Storm.COORDINATOR_SKEW_MS);
@@ -130,10 +150,13 @@ class PromotionFaultsTest {
     long endMs = sim.millis() + random.nextLong(5_000, 20_000);
     Storm storm = new Storm(trial, faults, Pick.scaled(random, 300, 4_000), endMs);
 
+    Runnable calmDown = hasPairs ? Hiccups.begin(trial) : () -> {};
+
     sim.runFor(random.nextLong(3_000));
     boolean[] isOver = {false};
     insist(jobs, isOver);
     sim.runFor(Math.max(0, endMs - sim.millis()));
+    calmDown.run();
     storm.end().run();
     isOver[0] = true;
     jobs.awaitAnswer();
@@ -144,6 +167,37 @@ class PromotionFaultsTest {
         () -> "" + jobs.live);
     long first = jobs.promote();
     jobs.until(Shadowed.LIVE, first + 30);
+
+    end(jobs, sink);
+  }
+
+  @Test
+  void aPromotedJobHasItsPairsAgainAndEitherMemberHasTheShadowsState() {
+    Trial trial = new Trial(new Simulation(1), Shape.of(6).withPairs(Sending.HEDGED));
+    Shadowed jobs =
+        Shadowed.ofReleases(trial, 2000, Settings.DEFAULT.withTwin(Settings.Twin.ON), null);
+    SimSink sink = Sinks.add(trial, jobs.live, SINK);
+    jobs.submitShadowAfter(20);
+    jobs.until(Shadowed.SHADOW, 25);
+    jobs.until(Shadowed.LIVE, jobs.promote() + 5);
+    Supplier<ClusterView.Job> live =
+        () ->
+            Runs.clusterView(trial).jobs().stream()
+                .filter(job -> job.record().spec().name().equals(Shadowed.LIVE))
+                .findAny()
+                .orElseThrow();
+    trial.await(() -> live.get().twinInStep(), 10_000, () -> "it has " + live.get());
+    Fence attempt = jobs.live.ledger().record().fence();
+    List<String> firsts = live.get().pairs().stream().map(pair -> pair.get(0)).toList();
+    assertThat(firsts).hasSize(3);
+    for (SimNode worker : trial.cluster().workers()) {
+      if (firsts.contains(worker.id())) {
+        worker.machine().kill();
+        worker.start();
+      }
+    }
+    jobs.until(Shadowed.LIVE, jobs.live.ledger().head().committed() + 30);
+    assertThat(jobs.live.ledger().head().writtenBy()).isEqualTo(attempt);
 
     end(jobs, sink);
   }
