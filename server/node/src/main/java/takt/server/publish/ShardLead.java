@@ -20,6 +20,6 @@ interface ShardLead {
   /** Shard 0 has all batches before this one, and they are this cluster's. Blocks. */
   void raiseTo(long nextBatch) throws IOException;
 
-  /** Returns once shard 0 has said so of this batch or a later one. */
+  /** Returns once shard 0 has said so of this batch or a later one; see {@link LeadWait}. */
   void await(long nextBatch) throws IOException, InterruptedException;
 }

@@ -127,7 +127,8 @@ final class ShardPublisher implements RepeatingTask.Work {
               log.disk(),
               LogFiller.memoryBytes(log.job()) / shards,
               batch -> !takesTurns || batch % shards == shard);
-      ShardLead lead = shards > 1 ? new StoredLead(log, route) : ShardLead.NONE;
+      ShardLead lead =
+          shards > 1 ? new StoredLead(log, route, new LeadWait(watched::waitsFor)) : ShardLead.NONE;
       new ShardPump(reader, order, writer, permit, lead, shard, sink.shards(), this::wholeBefore)
           .run(this::isAwaited, isFirstOfSeveral() ? title::won : () -> {});
     }

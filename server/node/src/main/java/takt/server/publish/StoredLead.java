@@ -11,15 +11,15 @@ import takt.engine.publish.ShardBound;
  * holds from semantics V6, since a node of an earlier release would not raise it.
  */
 final class StoredLead implements ShardLead {
-  private static final long LONGEST_PAUSE_MS = 50;
-
   private final JobLog log;
   private final String path;
+  private final LeadWait wait;
   private Metastore.@Nullable Found stored;
   private long known;
 
-  StoredLead(JobLog log, SinkRoute route) {
+  StoredLead(JobLog log, SinkRoute route, LeadWait wait) {
     this.log = log;
+    this.wait = wait;
     path = route.leadPath(log.job().id());
   }
 
@@ -42,9 +42,13 @@ final class StoredLead implements ShardLead {
 
   @Override
   public void await(long nextBatch) throws IOException, InterruptedException {
-    for (int tries = 0; !covers(nextBatch); tries++) {
-      Thread.sleep(Math.min(tries, LONGEST_PAUSE_MS));
-      read();
+    if (!covers(nextBatch)) {
+      wait.await(
+          nextBatch,
+          () -> {
+            read();
+            return covers(nextBatch);
+          });
     }
   }
 

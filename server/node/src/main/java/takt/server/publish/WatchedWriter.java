@@ -61,6 +61,11 @@ final class WatchedWriter implements ShardWriter {
     failure = null;
   }
 
+  /** Says why the shard stands still between two calls. That holds until its next commit. */
+  void waitsFor(String what) {
+    failure = new Stall(what, false);
+  }
+
   /** For any thread. */
   Optional<Stall> stall() {
     Open call = open;
