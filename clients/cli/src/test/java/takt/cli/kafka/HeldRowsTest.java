@@ -68,7 +68,10 @@ class HeldRowsTest {
     holdRows("left");
     takt("cancel", "left");
     assertThatThrownBy(() -> submit("next", "left"))
-        .hasMessageContainingAll("job 'left' has ended", "takt release");
+        .hasMessageContainingAll(
+            "job 'left' holds rows back",
+            "If it still runs",
+            "Only if it is lost, use 'takt release'");
 
     takt("delete", "left", "--drop-unpublished");
     assertThat(cluster.consume("left", (int) end("left"))).doesNotHaveDuplicates();

@@ -107,9 +107,10 @@ record SinkTurn(
     SinkHistory.Holder holder = history.holder(id(), ownName, ENDING).orElse(null);
     if (holder != null) {
       throw new IllegalArgumentException(
-          ("%s has ended with rows in topic '%s' that are held back until their earlier batches are whole,"
-                  + " and new rows would wait behind them. Resume that job and stop it, or delete it with"
-                  + " --drop-unpublished. If it is lost, use 'takt release'")
+          ("%s holds rows back in topic '%s' until their earlier batches are whole, and new rows would"
+                  + " wait behind them. If it still runs, on another cluster, mend its sink and stop it."
+                  + " If it has ended, resume it and stop it, or delete it with --drop-unpublished."
+                  + " Only if it is lost, use 'takt release', which opens the rows out of order")
               .formatted(
                   holder.job().isEmpty() ? "a job" : "job '" + holder.job() + "'", holder.topic()));
     }
