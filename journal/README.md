@@ -159,6 +159,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [What the redesigns after 721f7938 added and deleted](measurements/size-of-the-redesigns.md)
 - [What the way in from Kafka costs](measurements/way-in.md)
 - [What work costs in the simulator](measurements/simulator-costs.md)
+- [Where the time goes on 600 machines](measurements/where-the-time-goes.md)
 
 ## Bugs
 

@@ -2,7 +2,9 @@ package takt.base;
 
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.LongBuffer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's clock, threads, network, disk and randomness. Protocol code uses nothing else of the
@@ -24,6 +26,11 @@ public interface World {
    */
   default LongBuffer lastingWords() {
     return LongBuffer.allocate(LASTING_WORDS);
+  }
+
+  /** Takes the lines of the node's trace without blocking, or is null if it keeps none. */
+  default @Nullable Consumer<String> trace() {
+    return null;
   }
 
   Metastore metastore();

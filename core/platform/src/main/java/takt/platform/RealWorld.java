@@ -71,6 +71,7 @@ public final class RealWorld implements World, AutoCloseable {
   private @Nullable FolderLock lock;
   private @Nullable Disk disk;
   private @Nullable Path trail;
+  private volatile @Nullable TraceFile trace;
   private volatile byte @Nullable [] reserve;
   private volatile boolean rehearsing;
   private volatile Runnable startRehearsal = () -> {};
@@ -215,6 +216,16 @@ public final class RealWorld implements World, AutoCloseable {
   @Override
   public LongBuffer lastingWords() {
     return trail == null ? World.super.lastingWords() : LastingWords.in(trail);
+  }
+
+  /** Has the attempts that begin from now on write a trace to this file. */
+  public void traceTo(Path file) {
+    trace = new TraceFile(file, TraceFile.FULL_BYTES, strand("trace")::execute);
+  }
+
+  @Override
+  public @Nullable Consumer<String> trace() {
+    return trace;
   }
 
   @Override

@@ -19,6 +19,7 @@ import takt.engine.log.Holdup;
 import takt.engine.meta.Scope;
 import takt.engine.policy.LagTuning;
 import takt.engine.policy.ShuffleTuning;
+import takt.engine.protocol.BatchTrace;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Members;
 import takt.engine.protocol.PlaceMembers;
@@ -74,6 +75,8 @@ public final class FrameTransport {
    */
   public record Arrived(Collection<ShuffleFrame> frames, Holdup slowest) {}
 
+  public final BatchTrace trace;
+
   final Cargo cargo;
 
   private final Scope scope;
@@ -106,6 +109,7 @@ public final class FrameTransport {
     job = setting.job();
     routes = setting.routes();
     World world = scope.world();
+    trace = new BatchTrace(world, clock, job);
     cargo = new Cargo(world.allocator(), routes.self(), routes::nextToLane);
     peers = new Peers(setting.members(), routes.pairing(), setting.roster());
     ringBytes = peers.isPaired ? ringBytes(world) : 0;
@@ -142,6 +146,11 @@ public final class FrameTransport {
 
   public ShuffleRoutes routes() {
     return routes;
+  }
+
+  /** The seat of the worker that made a frame. */
+  int senderOf(ShuffleFrame frame) {
+    return peers.senderOf(frame);
   }
 
   public void onTransit(Transits listener) {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import takt.base.MessageCodec;
 import takt.engine.log.Holdup;
+import takt.engine.protocol.BatchTrace;
 import takt.runtime.ShuffleBuffer;
 
 /**
@@ -276,6 +277,26 @@ public final class RangeShuffle<N extends Record> {
     hop.note = hop.note == null ? merged : party.join(hop.note, merged);
     hop.mark = last;
     slowest = slowest.max(arrived.slowest());
+    if (transport.trace.isOn()) {
+      trace(hop, first, arrived);
+    }
+  }
+
+  private void trace(Hop hop, long first, FrameTransport.Arrived arrived) {
+    ShuffleFrame latest = null;
+    for (ShuffleFrame frame : arrived.frames()) {
+      latest = latest == null || frame.sentAtMs() > latest.sentAtMs() ? frame : latest;
+    }
+    transport.trace.note(
+        BatchTrace.Step.HOP,
+        first,
+        hop.mark,
+        stage,
+        isSecondRound ? 1 : 0,
+        hop.number,
+        latest == null ? -1 : transport.senderOf(latest),
+        arrived.slowest().fromSeat(),
+        arrived.slowest().ms());
   }
 
   private void maybeDeliver(Hop hop) {

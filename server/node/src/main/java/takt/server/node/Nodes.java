@@ -102,9 +102,27 @@ public final class Nodes {
     return dir.resolve("incarnation");
   }
 
+  /**
+   * A trace shows where each batch's time goes on each worker. It is off because it writes about 10
+   * kB a second for each job, which nobody reads in ordinary use. Turn it on when {@code takt
+   * explain} does not say enough. See journal/measurements/where-the-time-goes.md.
+   */
+  private static boolean traces() {
+    String asked = System.getenv().getOrDefault("TAKT_TRACE", "");
+    return switch (asked) {
+      case "", "off" -> false;
+      case "on" -> true;
+      default -> throw new SetupException("TAKT_TRACE is '" + asked + "'; use on or off");
+    };
+  }
+
   public static HealthPort.Check startWorker(Place place, String host, int lanes)
       throws IOException {
+    boolean traces = traces();
     RealWorld world = place.open();
+    if (traces) {
+      world.traceTo(place.dir.resolve("trace"));
+    }
     // The rest is for frames in flight, blocks on their way to disk, and a second job.
     long keptBytes = Math.min(KEPT_BYTES_A_LANE * lanes, PlatformDependent.maxDirectMemory() / 3);
     Machine machine = new Machine(Cores.allowed(), Runtime.getRuntime().maxMemory(), Kernels.own());

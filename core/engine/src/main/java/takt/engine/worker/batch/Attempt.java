@@ -605,6 +605,7 @@ public final class Attempt implements Committer.Host {
   }
 
   private void actOn(CommitNews news) {
+    context.traceCommits(actedOn == null ? -1 : actedOn.done(), news.done());
     actedOn = news;
     verification.heard(news.done(), news.basis());
     verification.advance(schedule.computedThrough(), settledThrough());

@@ -16,6 +16,7 @@ import takt.engine.policy.CommitTuning;
 import takt.engine.policy.FailureTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
+import takt.engine.protocol.BatchTrace;
 import takt.engine.protocol.Members;
 import takt.engine.protocol.Pairing;
 import takt.engine.protocol.PlaceMembers;
@@ -62,6 +63,7 @@ public final class AttemptContext {
   public final MergeTree tree;
   public final Basis basis;
   public final PartnerLink partner;
+  final BatchTrace trace;
   final OutputGate gate;
   final @Nullable PairedOutput pairedOutput;
   final DelayReporter delays;
@@ -118,6 +120,7 @@ public final class AttemptContext {
     delays =
         new DelayReporter(
             scope, job, seat, layout.places().length, node.coordinators()::tellLeader);
+    trace = transport.trace;
     transport.onTransit(delays::received);
     if (layout.isPaired()) {
       transport.checkRevisions(this::revisionAt);
@@ -302,6 +305,20 @@ public final class AttemptContext {
   /** 0 for a job without a schedule. */
   long sinceCloseMs(long batch) {
     return job.mode().paced() ? node.clock().millis() - job.closesAtMs(batch) : 0;
+  }
+
+  void traceCommits(long after, long through) {
+    if (trace.isOn()) {
+      trace.note(
+          BatchTrace.Step.COMMITTED,
+          Math.max(after, start.committed().batch()) + 1,
+          through,
+          seat,
+          members.rank(),
+          layout.places().length,
+          layout.isPaired() ? members.side() : -1,
+          members.partner());
+    }
   }
 
   Holdup holdup(Holdup.Kind kind, long ms, int stage) {

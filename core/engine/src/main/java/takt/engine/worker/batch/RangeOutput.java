@@ -12,6 +12,7 @@ import takt.engine.job.Endpoint;
 import takt.engine.log.Holdup;
 import takt.engine.meta.Countdown;
 import takt.engine.policy.CommitTuning;
+import takt.engine.protocol.BatchTrace;
 import takt.engine.protocol.Milestone;
 import takt.store.BlockId;
 
@@ -68,6 +69,7 @@ final class RangeOutput {
     int shelf = discards ? 0 : context.outputShelf(++turn);
     for (BatchSums batch : batches) {
       batch.passed(Milestone.COMPUTED, context.sinceCloseMs(batch.batch));
+      context.trace.note(BatchTrace.Step.COMPUTED, batch.batch, batch.batch);
       if (discards || batch.outputBytes() == 0) {
         store(batch, false, shelf, stored);
       } else {
@@ -128,6 +130,7 @@ final class RangeOutput {
       receipts.addAll(unreported.remove().receipts);
     }
     if (through > Long.MIN_VALUE) {
+      receipts.forEach(its -> context.trace.note(BatchTrace.Step.STORED, its.batch(), its.batch()));
       listener.stored(through, receipts);
     }
   }

@@ -16,6 +16,7 @@ import takt.engine.commit.Progress;
 import takt.engine.commit.RangeReceipt;
 import takt.engine.commit.Receipt;
 import takt.engine.log.Holdup;
+import takt.engine.protocol.BatchTrace;
 import takt.engine.protocol.Milestone;
 import takt.engine.protocol.RecentMilestones;
 import takt.engine.shuffle.FrameKeys;
@@ -203,6 +204,7 @@ final class ReceiptTree {
     whole.clear();
     slowestLink = Holdup.NONE;
     passedOn = through;
+    context.trace.note(BatchTrace.Step.REPORTED, first, through, committer == null ? 0 : 1);
     if (committer != null) {
       if (context.job.mode().paced()) {
         for (Receipt receipt : merged.batches()) {

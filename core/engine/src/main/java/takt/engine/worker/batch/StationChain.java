@@ -11,6 +11,7 @@ import takt.base.EventLoop;
 import takt.base.World;
 import takt.engine.log.Holdup;
 import takt.engine.policy.CommitTuning;
+import takt.engine.protocol.BatchTrace;
 import takt.engine.protocol.Milestone;
 import takt.engine.shuffle.Shuffle;
 import takt.engine.worker.host.Lanes;
@@ -255,6 +256,12 @@ final class StationChain {
       BatchSums sums = open.add(stages, stage, isSecond, index, part);
       sums.took(context.holdup(Holdup.Kind.STAGE, task.msABatch(), stage));
       context.delays.computed(sums.stagesMs());
+      if (context.trace.isOn()) {
+        long givenMs = context.trace.afterCloseMs(batch, task.givenAtMs());
+        long busyMicros = part.busyNanos() / 1000;
+        context.trace.note(
+            BatchTrace.Step.RAN, batch, batch, stage, isSecond ? 1 : 0, givenMs, busyMicros);
+      }
       if (stage > 0) {
         later.get(stage - 1).entrance.addHandedOut(batch, result.handedOut());
       } else if (readsSource) {
