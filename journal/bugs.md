@@ -685,3 +685,4 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | a shadow took history from before its live job as new | [history before the live job](bugs/R5-history-before-the-live-job.md) | refused |
 |  | a new leader never took a job on | [a job was not taken on](bugs/R5-a-job-was-not-taken-on.md) | fixed |
 |  | a test of ranges timed out by chance | [a producer outran a new partition](bugs/R5-a-producer-outran-a-new-partition.md) | fixed |
+|  | with pairs, a wrong guess of a cut failed a sound job as impure | [a split under another basis](bugs/R6-a-split-under-another-basis.md) | fixed |

@@ -80,7 +80,6 @@ In order of worth:
 
 1. A sink can stop for good. `testing/sim/run --pairs 7022` shows it at 03d9843d, and 5338 at f83d2bf2 may be another cause. In 7022 the job is unpaired by then. Two publishers wait for a block of a paired attempt,
    from the moment when the worker that made it has retired. The block still has copies. That is read from the log, and not traced.
-   A sound job can also fail as impure: `--pairs 731963` at 4bb04948 says that partners split hot keys differently.
 2. A lone member sends about four times the usual bytes, and its batches are late until it has a partner. A member that lags is not replaced by a spare.
 3. A paired job that starts cold still moves key groups or gives its pairs up, and needs several attempts to get them back.
 4. The threshold for hot keys is fixed for an attempt. To change it, both partners must switch at one batch.

@@ -48,6 +48,11 @@ public final class RangeShuffle<N extends Record> {
     /** The note of two ranges that follow each other. */
     N join(N earlier, N later);
 
+    /** What a relay says of a range, in which it may have passed over batches without a frame. */
+    default N passedOn(N taken, long first, long last) {
+      return taken;
+    }
+
     /** Gets the shuffle buffers for this worker's lanes, valid until their batch is forgotten. */
     void delivered(long first, long last, Shuffle.Delivery<N> delivery);
 
@@ -205,7 +210,7 @@ public final class RangeShuffle<N extends Record> {
       note = party.own(first, last);
     } else {
       before.shares.forEach(share -> cargo.forward(share, first));
-      note = requireNonNull(before.note);
+      note = party.passedOn(requireNonNull(before.note), first, last);
       before.clear();
     }
     byte[] body = MessageCodec.encode(note);

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Job;
 import takt.api.StateSpec;
+import takt.api.Tally;
 import takt.base.Fence;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
@@ -118,6 +121,23 @@ class PairedBatchesTest {
     }
   }
 
+  private record Counting() implements Mute {
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Key.class)
+              .keyBy(Key::value)
+              .scan(
+                  StateSpec.of("counts", Long.class),
+                  new Tally<Key, Long>(0L, (key, context) -> 1L, Long::sum),
+                  Key.class,
+                  (key, count) -> key)
+              .filter(key -> false)
+              .output("nothing");
+    }
+  }
+
   @Test
   void everyPromiseHoldsThroughStorms() {
     long agreements =
@@ -157,6 +177,39 @@ class PairedBatchesTest {
       trial.cluster().workers().forEach(worker -> worker.start());
       sim.runFor(500);
     }
+    run.finish();
+    assertThat(logged)
+        .anyMatch(line -> line.contains("other cuts") || line.contains("different cuts"));
+  }
+
+  /**
+   * A batch's last record has the key of the next batch's first, so only a member that takes it for
+   * the next batch's splits that key. In a backlog, one frame has that batch and an earlier one, in
+   * which all members split. A lone member's frames reach both the misled and the others.
+   */
+  @Test
+  void aWrongGuessThatSplitsAKeyIsNotTakenForImpureCode() {
+    start(2, hedged(6).splittingEagerly(), new Counting(), 3, 60);
+    member(1, 1).kill();
+    Set<SimMachine> guesser = new HashSet<>(Set.of(member(0, 0)));
+    long first = run.ledger().head().committed() + 20;
+    SimLog calm = log().calmIn(sim);
+    log()
+        .setRecords(
+            (partition, offset) -> {
+              long batch = offset / 4 - first;
+              if (batch < 0) {
+                return calm.record(partition, offset);
+              } else if (batch == 2 && guesser.remove(sim.currentMachine())) {
+                log().guessWrongOnce(machine -> {});
+              }
+              boolean repeats = offset % 4 == 0 || (offset % 4 == 2 && batch == 1);
+              return (repeats ? offset - 1 : offset) << 8 | partition;
+            });
+    sim.runFor(run.ledger().record().closesAtMs(first) - sim.unixMs());
+    trial.cluster().workers().forEach(worker -> worker.machine().freeze());
+    sim.runFor(450);
+    trial.cluster().workers().forEach(worker -> worker.machine().thaw());
     run.finish();
     assertThat(logged)
         .anyMatch(line -> line.contains("other cuts") || line.contains("different cuts"));

@@ -1,7 +1,5 @@
 package takt.engine.worker.batch;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -229,10 +227,13 @@ final class MarkedEntrance implements Entrance {
       return split == null ? Long.MAX_VALUE : split;
     }
 
-    /** A note says nothing of the batches that were passed over. */
+    /**
+     * That a batch has no second round is a claim too, which a receiver with another basis there
+     * must not take. So the levels also cover the batches that were passed over.
+     */
     @Override
-    public boolean accepts(Note note, long batch) {
-      return super.accepts(note, requireNonNull(allSplits.floorKey(batch)));
+    public Note passedOn(Note taken, long from, long last) {
+      return new Note(taken.splits(), taken.partials(), levels(from, last));
     }
 
     @Override
