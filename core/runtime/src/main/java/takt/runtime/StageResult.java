@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param setAside records of hot keys, for the next stage's {@linkplain Lane#runSplit second round}
  * @param asideDigest covers the origins and keys of those records
  * @param handedOut for this stage's second round; not empty if this lane owns a key that is split
- * @param splitKeys names the keys of this lane that senders have split
+ * @param splitKeys names the keys of this lane that senders have split, and how
  * @param rows output rows; the rows of several results may be joined end to end
  * @param records how many input records stage 0 took; 0 in other stages
  * @param rejects how many of the rows are rejects

@@ -30,6 +30,7 @@ import takt.runtime.codec.Words;
 import takt.runtime.input.CombinedSource;
 import takt.runtime.rows.RowEncoder;
 import takt.runtime.scan.Handouts;
+import takt.runtime.scan.Ranges;
 import takt.runtime.scan.Splitter;
 import takt.runtime.shuffle.Arrivals;
 import takt.runtime.shuffle.Inbox;
@@ -194,7 +195,14 @@ public final class Stage {
 
   /** See {@link StageResult#splitKeys}. */
   public void noteSplit(long key) {
+    if (splitKeys.size == 0 && !lane.ranges.equals(Ranges.FINEST)) {
+      splitKeys.add(lane.ranges.name());
+    }
     splitKeys.add(key);
+  }
+
+  public Ranges ranges() {
+    return lane.ranges;
   }
 
   /** Leaves out of the operator's records an arrival that is none, or that a helper will count. */
@@ -478,7 +486,7 @@ public final class Stage {
     entrance = null;
     if (splitter != null) {
       splitter.frame.begin(step);
-      splitter.begin(lane.splitting, lane.partOfRecords(depth));
+      splitter.begin(lane.splitting, lane.ranges, lane.partOfRecords(depth));
     }
     tapes.forEach(Tape::discard);
     resets.forEach(Runnable::run);

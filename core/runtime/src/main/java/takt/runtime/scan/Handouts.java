@@ -91,7 +91,7 @@ public final class Handouts {
     if (isSum && words[start] == NOTICE_OFFSET && Envelope.partition(header) == 0) {
       return true;
     }
-    long range = Ranges.of(words, start);
+    long range = stage.ranges().of(words, start);
     Share share = shares.find(hash, range, words, start);
     Words encoded = new Words(words, valueAt, start + Envelope.words(header));
     Object value = null;
@@ -152,10 +152,10 @@ public final class Handouts {
    *
    * @param below how far the records' offsets lie below the origins that they stand for
    */
-  public static Router.Diversion toHelpers(int[] helpers, int below) {
+  public static Router.Diversion toHelpers(int[] helpers, Ranges ranges, int below) {
     return (words, starts, keyHashes, count, to) -> {
       for (int i = 0; i < count; i++) {
-        long range = Ranges.of(Envelope.partition(words[starts[i] + 1]), words[starts[i]] + below);
+        long range = ranges.of(Envelope.partition(words[starts[i] + 1]), words[starts[i]] + below);
         to.put(i, Ranges.helper(helpers, keyHashes[i], range));
       }
       return true;

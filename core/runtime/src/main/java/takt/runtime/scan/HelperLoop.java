@@ -98,7 +98,7 @@ public final class HelperLoop implements Operator.Task {
       begin(hash, words, start, new Words(words, valueAt, end));
       return 0;
     }
-    Share share = shares.find(hash, Ranges.of(words, start), words, start);
+    Share share = shares.find(hash, stage.ranges().of(words, start), words, start);
     if (share == null) {
       // In a replay the key's owner may have survived, and then needs nothing done.
       if (stage.state().isReplaying()) {
@@ -148,7 +148,7 @@ public final class HelperLoop implements Operator.Task {
 
   /** Takes the states around a range, as {@link Handouts} lays them out. */
   private void begin(long hash, long[] words, int start, Words value) {
-    long range = Ranges.of(Envelope.partition(words[start + 1]), words[start] + 1);
+    long range = stage.ranges().of(Envelope.partition(words[start + 1]), words[start] + 1);
     Share share = shares.add(hash, range, words, start);
     int before = (int) value.next();
     share.state.add(words, value.take(before), before);

@@ -14,13 +14,20 @@ import takt.runtime.codec.Words;
  * on their order, and two lanes that send the same records guess alike.
  */
 final class HotKeys {
-  private static final int MOST_SAMPLED = 1024;
-  private static final int SLOTS = 2 * MOST_SAMPLED;
+  private static final int MOST_SAMPLED = 4096;
 
   /** A hot key has this many times a lane's even share of the records, or else most of them. */
   private static final double EVEN_SHARES = 2.5;
 
   private static final double MOST = 0.6;
+
+  /** With this many even shares, the next part of what is too much for a lane is enough. */
+  private static final double LOPSIDED_SHARES = 8;
+
+  private static final double LOPSIDED_PART = 0.2;
+
+  /** A sum costs its owner about what a record does, so it must stand for more than one. */
+  private static final double RECORDS_A_SUM = 2;
 
   /** A replay runs flat out, so a key's owner gets its records about this many times as fast. */
   private static final int PACE_OF_A_REPLAY = 8;
@@ -33,8 +40,8 @@ final class HotKeys {
   /** The leading bits that are zero in the sample's lots. */
   private long zeros;
 
-  private final long[] hashes = new long[SLOTS];
-  private final int[] counts = new int[SLOTS];
+  private long[] hashes = {};
+  private int[] counts = {};
 
   /** The hashes of the hot keys. */
   final Words found = new Words();
@@ -79,44 +86,63 @@ final class HotKeys {
   }
 
   /**
-   * Looks at the batch's sample, and returns whether any key is hot.
+   * Looks at the batch's sample, and returns whether any key is hot. A key is hot if it is too much
+   * for a lane, or if it is many lanes' shares and a good part of that: its owner then sets the
+   * pace of all, on any core and with code of any warmth. Once one key is, the second round is paid
+   * for, and so all keys are split whose owners gain by it.
    *
    * @param part the part of all senders' records that this one is likely to have
    */
-  boolean find(Splitting splitting, double part, Step step) {
+  boolean find(Splitting splitting, Ranges ranges, double part, Step step) {
     found.clear();
     filter = 0;
     if (sampled < 2) {
       return false;
+    } else if (splitting.hotRecordsPerMs() == Splitting.EAGER) {
+      return collect(2, 2);
     }
+    // All of these are parts of the sender's records.
     double sent = Math.scalb((double) sampled, Long.bitCount(zeros));
     int pace = step.purpose() == Step.Purpose.REPLAY ? PACE_OF_A_REPLAY : 1;
-    double hotRecords = part * splitting.hotRecordsPerMs() * step.intervalMs() / pace;
-    double share =
-        Math.max(Math.min(MOST, EVEN_SHARES / splitting.helpers().length), hotRecords / sent);
+    double tooMuch = part * splitting.hotRecordsPerMs() * step.intervalMs() / pace / sent;
+    double even = 1.0 / splitting.helpers().length;
+    double uneven = Math.min(MOST, EVEN_SHARES * even);
+    int sums = ranges.count(splitting.partitions().size());
+    double gainful = Math.max(uneven, RECORDS_A_SUM * sums / sent);
+    double lopsided = Math.max(Math.max(gainful, LOPSIDED_SHARES * even), LOPSIDED_PART * tooMuch);
+    double share = Math.min(Math.max(uneven, tooMuch), lopsided);
     // Any one of hundreds of senders can start a split, so chance must seldom be enough.
     double hits = share * sampled + 2 * Math.sqrt(share * sampled * Math.max(0, 1 - share)) + 2;
-    int needed = splitting.hotRecordsPerMs() == Splitting.EAGER ? 2 : (int) hits;
-    if (needed <= sampled) {
-      count(needed);
-    }
-    return found.size > 0;
+    return hits < sampled + 1 && collect((int) hits, (int) Math.min(hits, gainful * sampled + 2));
   }
 
-  private void count(int needed) {
-    Arrays.fill(counts, 0);
+  /** Finds the keys that were sampled {@code enough} times, if any was {@code needed} times. */
+  private boolean collect(int needed, int enough) {
+    int mask = 4 * Integer.highestOneBit(sampled - 1) - 1;
+    if (counts.length <= mask) {
+      hashes = new long[mask + 1];
+      counts = new int[mask + 1];
+    }
+    Arrays.fill(counts, 0, mask + 1, 0);
+    int most = 0;
     for (int i = 0; i < sampled; i++) {
       long hash = keys[i];
-      int slot = (int) hash & (SLOTS - 1);
+      int slot = (int) hash & mask;
       while (counts[slot] != 0 && hashes[slot] != hash) {
-        slot = (slot + 1) & (SLOTS - 1);
+        slot = (slot + 1) & mask;
       }
       hashes[slot] = hash;
-      if (++counts[slot] == needed) {
+      most = Math.max(most, ++counts[slot]);
+      if (counts[slot] == enough) {
         found.add(hash);
         filter |= 1L << hash;
       }
     }
+    if (most < needed) {
+      found.clear();
+      filter = 0;
+    }
+    return most >= needed;
   }
 
   boolean has(long keyHash) {

@@ -40,7 +40,7 @@ public final class RangeSummer implements Summer {
   }
 
   @Override
-  public boolean add(long keyHash, long[] words, int start) {
+  public boolean add(long keyHash, long range, long[] words, int start) {
     long header = words[start + 1];
     int key = edge.keyAt(start, header);
     int valueAt = key + edge.keyWords(words, key);
@@ -52,7 +52,6 @@ public final class RangeSummer implements Summer {
     } catch (Throwable failure) {
       return false;
     }
-    long range = Ranges.of(words, start);
     Share share = shares.find(keyHash, range, words, start);
     if (share == null || Envelope.compare(words, start, share.head, 0) < 0) {
       share = begin(keyHash, range, words, start);

@@ -36,6 +36,7 @@ public final class Splitter {
   private final @Nullable Summer[] summers;
 
   private Splitting splitting = Splitting.NEVER;
+  private Ranges ranges = Ranges.FINEST;
   private double part;
   private long asideDigest;
 
@@ -51,18 +52,19 @@ public final class Splitter {
   /**
    * @param itsPart the part of all senders' records that this one is likely to have
    */
-  public void begin(Splitting how, double itsPart) {
+  public void begin(Splitting how, Ranges cuts, double itsPart) {
     hot.nextBatch();
     sums.clearAndTrim();
     asideDigest = 0;
     splitting = how;
+    ranges = cuts;
     part = itsPart;
   }
 
   /** The lanes that own the batch's hot keys, once all its records have been sampled. */
   public BitSet ownersOfHotKeys(Routing routing) {
     BitSet owners = new BitSet();
-    if (hot.find(splitting, part, frame.step())) {
+    if (hot.find(splitting, ranges, part, frame.step())) {
       int[] laneOfGroup = routing.laneOfGroup();
       for (int i = 0; i < hot.found.size; i++) {
         int lane = laneOfGroup[Hashes.group(hot.found.array[i], laneOfGroup.length)];
@@ -97,8 +99,9 @@ public final class Splitter {
       for (int i = 0; i < count; i++) {
         if (hot.has(keyHashes[i])) {
           Summer summer = summers[Envelope.edge(words[starts[i] + 1])];
-          if (summer != null && summer.add(keyHashes[i], words, starts[i])) {
-            to.put(i, Ranges.helper(splitting.helpers(), keyHashes[i], words, starts[i]));
+          long range = ranges.of(words, starts[i]);
+          if (summer != null && summer.add(keyHashes[i], range, words, starts[i])) {
+            to.put(i, Ranges.helper(splitting.helpers(), keyHashes[i], range));
             asideDigest += Hashes.finish(HotKeys.lotOf(keyHashes[i], words, starts[i]));
           }
         }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import takt.api.connector.Semantics;
 import takt.runtime.Splitting;
 import takt.runtime.Step;
 import takt.runtime.input.PartitionSet;
@@ -22,7 +23,10 @@ class HotKeysTest {
   @ParameterizedTest
   @CsvSource({
     // purpose, lanes, records a second, batch in ms, the top key's share, senders that find it
-    "LIVE,   600,  4000000, 100, 0.08,   0",
+    "LIVE,   300,  4000000, 100, 0.08, 300",
+    "LIVE,   300,  1000000, 100, 0.08,   0",
+    "LIVE,   600,  4000000, 100, 0.02,   0",
+    "LIVE,    64,  4000000, 100, 0.08,   0",
     "LIVE,   600,  4000000,  10, 0.08,   0",
     "LIVE,    16, 30000000, 100, 0.08,   0",
     "LIVE,     8,   100000, 100, 0.9,    0",
@@ -49,14 +53,39 @@ class HotKeysTest {
       long[] hashes = random.longs(count).map(h -> random.nextDouble() < share ? 7 : h).toArray();
       HotKeys hot = new HotKeys();
       IntStream.range(0, count).forEach(offset -> offer(hot, hashes[offset], offset));
-      found += hot.find(splitting, 1.0 / lanes, step) && hot.has(7) ? 1 : 0;
+      found +=
+          hot.find(splitting, Ranges.of(splitting, Semantics.LATEST), 1.0 / lanes, step)
+                  && hot.has(7)
+              ? 1
+              : 0;
     }
     assertThat(found).isEqualTo(finders);
   }
 
+  /** The second key would not pay for a second round by itself. */
+  @ParameterizedTest
+  @CsvSource({"300, true", "0, false"})
+  void onceOneKeyIsSplitSoAreAllWhoseOwnersGain(int ofTop, boolean isSplit) {
+    Splitting splitting =
+        new Splitting(
+            IntStream.range(0, 300).toArray(),
+            PartitionSet.of(600),
+            Splitting.USUAL_RECORDS_PER_MS,
+            new long[0]);
+    HotKeys hot = new HotKeys();
+    for (int i = 0; i < 4000; i++) {
+      offer(hot, i < 30 ? -1 : i < 90 ? -2 : i < 90 + ofTop ? -3 : i, i);
+    }
+    Ranges ranges = Ranges.of(splitting, Semantics.LATEST);
+    Step step = new Step(0, 100, new byte[0], Map.of(), 0, Step.Purpose.LIVE);
+    hot.find(splitting, ranges, 1.0 / 300, step);
+    assertThat(List.of(hot.has(-1), hot.has(-2), hot.has(-3)))
+        .containsExactly(false, isSplit, isSplit);
+  }
+
   /** With two sightings enough, every difference between two samples would show. */
   @ParameterizedTest
-  @ValueSource(ints = {900, 1025, 40_000})
+  @ValueSource(ints = {900, 4097, 40_000})
   void theGuessDependsNeitherOnTheRecordsOrderNorOnEarlierBatches(int count) {
     long[] hashes = new SplittableRandom(count).longs(count, 0, 2000).toArray();
     List<Integer> offsets = new ArrayList<>(IntStream.range(0, count).boxed().toList());
@@ -74,6 +103,7 @@ class HotKeysTest {
     offsets.forEach(offset -> offer(hot, hashes[offset], offset));
     hot.find(
         new Splitting(new int[] {0, 1}, PartitionSet.of(1), Splitting.EAGER, new long[0]),
+        Ranges.FINEST,
         1,
         new Step(0, 100, new byte[0], Map.of()));
     return Arrays.stream(hot.found.array, 0, hot.found.size).sorted().boxed().toList();

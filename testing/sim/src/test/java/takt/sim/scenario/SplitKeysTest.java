@@ -72,10 +72,13 @@ class SplitKeysTest {
   }
 
   /** Some blocks are the first ones and some are made again, so each must have the same rows. */
-  @Test
-  void lostBlocksAreMadeAgainWithTheRowsThatTheirHelpersMade() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostBlocksAreMadeAgainWithTheRowsThatTheirHelpersMade(boolean hasWideRanges) {
     Trial trial = eagerCluster(7);
-    Run run = run(trial, new Tallies(3), Shuffling.DIRECT).finish();
+    Traffic traffic = hasWideRanges ? Traffic.steady(70, 20, 1) : TRAFFIC;
+    Settings settings = Runs.settings(50, 3_000, Shuffling.DIRECT);
+    Run run = Runs.paced(trial, new Tallies(3), traffic, settings).finish();
     List<SimNode> workers = trial.cluster().workers();
     workers.forEach(worker -> worker.machine().kill());
     for (SimNode worker : workers.subList(0, 5)) {
