@@ -2,6 +2,7 @@ package takt.platform;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import java.io.IOException;
@@ -34,12 +35,23 @@ final class MessageReader {
     this.receiver = receiver;
   }
 
-  /** Has a socket without TLS read the bulk of a long message straight into its place. */
-  RecvByteBufAllocator inPlace() {
+  /**
+   * Gives a socket its buffers, so that one read takes a usual frame.
+   *
+   * @param isPlain without TLS, the bulk of a long message is read straight into its place
+   * @param beforeReads runs each time that the socket has become readable
+   */
+  RecvByteBufAllocator buffers(boolean isPlain, Runnable beforeReads) {
     return new DefaultMaxMessagesRecvByteBufAllocator(16) {
       @Override
       public ExtendedHandle newHandle() {
         return new MaxMessageHandle() {
+          @Override
+          public void reset(ChannelConfig config) {
+            super.reset(config);
+            beforeReads.run();
+          }
+
           @Override
           public int guess() {
             return READ_BYTES;
@@ -49,6 +61,8 @@ final class MessageReader {
           public ByteBuf allocate(ByteBufAllocator pool) {
             if (message == null || message.writableBytes() < READ_BYTES) {
               return pool.ioBuffer(READ_BYTES);
+            } else if (!isPlain) {
+              return pool.ioBuffer(2 * READ_BYTES);
             }
             int size = Math.min(message.writableBytes(), DIRECT_READ_BYTES);
             // Not retainedSlice: a recycled slice could come back as another buffer.

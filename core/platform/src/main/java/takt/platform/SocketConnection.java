@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannelConfig;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -21,11 +22,11 @@ import takt.base.Protocol;
 final class SocketConnection extends ChannelInboundHandlerAdapter implements Handshake.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
 
-  /** Long, since a cold JVM on a busy core is slow. A dead path is found sooner, by TCP. */
   /** A handshake takes milliseconds, and a crowd of clients would hold the loop up with theirs. */
   private static final Executor HANDSHAKES =
       Executors.newSingleThreadExecutor(Daemons.named("handshakes"));
 
+  /** Long, since a cold JVM on a busy core is slow. A dead path is found sooner, by TCP. */
   private static final long HANDSHAKE_TIMEOUT_MS = 10_000;
 
   /** Shorter messages are copied together, so that they share a system call and a TLS record. */
@@ -57,9 +58,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
     this.link = link;
     dialed = link != null;
     reader = new MessageReader(channel.alloc(), this::deliver);
-    if (tls == null) {
-      channel.config().setRecvByteBufAllocator(reader.inPlace());
-    } else {
+    channel.config().setRecvByteBufAllocator(reader.buffers(tls == null, this::deferAck));
+    if (tls != null) {
       SslHandler handler = tls.newHandler(channel.alloc(), HANDSHAKES);
       handler.setCloseNotifyFlushTimeoutMillis(100);
       channel.pipeline().addLast(handler);
@@ -76,6 +76,18 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
                 this));
     channel.pipeline().addLast(this);
     deadline = network.loop().schedule(HANDSHAKE_TIMEOUT_MS, () -> close("it did not answer"));
+  }
+
+  /**
+   * Lets TCP's acknowledgement ride on the next message the other way, if one leaves within 40 ms.
+   * After each pause Linux would send it in a packet of its own as soon as a message is read, and
+   * that costs both ends nearly as much as a frame. It forgets this option whenever it has waited
+   * in vain.
+   */
+  private void deferAck() {
+    if (channel.isActive() && channel.config() instanceof EpollSocketChannelConfig config) {
+      config.setTcpQuickAck(false);
+    }
   }
 
   /** Whether the peer may already count on this connection. */
