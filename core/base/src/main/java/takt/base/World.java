@@ -97,6 +97,12 @@ public interface World {
   /** Lets go of memory that was set aside, so that a thread that has run out can go on. */
   default void releaseReserve() {}
 
+  /**
+   * Says that a pause would delay the least now, so that garbage is collected if that is nearly
+   * due. For the loop's thread only.
+   */
+  default void mayPauseNow() {}
+
   /** Starts a thread for work that computes or blocks. */
   Strand strand(String name);
 }

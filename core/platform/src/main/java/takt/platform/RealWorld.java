@@ -57,6 +57,7 @@ public final class RealWorld implements World, AutoCloseable {
       Executors.newCachedThreadPool(NettyLoop.threads("blocking"));
 
   private @Nullable CpuMeter cpu;
+  private @Nullable EarlyCollector collector;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
   private final Set<Strand> strands = ConcurrentHashMap.newKeySet();
@@ -330,6 +331,14 @@ public final class RealWorld implements World, AutoCloseable {
   @Override
   public void releaseReserve() {
     reserve = null;
+  }
+
+  @Override
+  public void mayPauseNow() {
+    if (collector == null) {
+      collector = EarlyCollector.ofThisProcess();
+    }
+    collector.maybeCollect();
   }
 
   @Override

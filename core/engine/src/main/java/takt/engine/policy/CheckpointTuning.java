@@ -119,6 +119,9 @@ public final class CheckpointTuning {
   /** An overdue slice ends at this size, however many steps it may take. */
   public static final long MAX_SLICE_BYTES = 16 << 20;
 
+  /** A slice that is due waits this long for a lull, and then goes beside the batches. */
+  public static final long LULL_PATIENCE_MS = 400;
+
   /** How soon a checkpoint that has to wait looks again. */
   public static final long POLL_MS = 50;
 

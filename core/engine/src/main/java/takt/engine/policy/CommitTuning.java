@@ -169,5 +169,8 @@ public final class CommitTuning {
    */
   public static final int SHELVES_TRIED = 4;
 
+  /** A lull ends this long before the next close, since what is begun in it has to end too. */
+  public static final long LULL_MARGIN_MS = 15;
+
   private CommitTuning() {}
 }

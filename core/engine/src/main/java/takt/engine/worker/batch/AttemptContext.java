@@ -64,6 +64,7 @@ public final class AttemptContext {
   public final Basis basis;
   public final PartnerLink partner;
   final BatchTrace trace;
+  public final Lull lull;
   final OutputGate gate;
   final @Nullable PairedOutput pairedOutput;
   final DelayReporter delays;
@@ -129,6 +130,7 @@ public final class AttemptContext {
     tree = new MergeTree(transport);
     gate = new OutputGate(scope, node.clock(), job);
     partner = new PartnerLink(this);
+    lull = new Lull(scope, node.clock(), job);
     pairedOutput = layout.isPaired() ? new PairedOutput(this) : null;
     int keyGroups = layout.laneOfGroup().length;
     groups = new BitSet[lanes.count()];

@@ -82,6 +82,7 @@ final class ReceiptTree {
       awaitsChildren = false;
       passedOn = batch;
       receipts.headMap(batch, true).clear();
+      context.lull.doneThrough(Math.min(batch, ownThrough()));
       maybePassOn();
     }
   }
@@ -223,5 +224,6 @@ final class ReceiptTree {
     } else {
       context.tree.passUp(FrameKeys.receiptFrom(self, first), merged);
     }
+    context.lull.doneThrough(through);
   }
 }

@@ -37,8 +37,9 @@ import takt.store.placement.Shelves;
 
 /**
  * Writes this worker's part of one checkpoint while batches run. Each lane saves its state in short
- * slices, which are paced so that the disks stay free for output. A checkpoint can outlast an
- * attempt: it pauses between attempts, and goes on in the next.
+ * slices, which are paced so that the disks stay free for output, and fall in the worker's {@link
+ * takt.engine.worker.batch.Lull}s as far as it has any. A checkpoint can outlast an attempt: it
+ * pauses between attempts, and goes on in the next.
  */
 public final class CheckpointTaker {
   private record Slice(List<ShuffleBuffer> chunks, boolean last) {}
@@ -151,6 +152,7 @@ public final class CheckpointTaker {
    */
   public void write(AttemptContext context, BooleanSupplier behind, Consumer<IndexParts> atRoot) {
     turn = new Turn(context, behind, atRoot);
+    context.lull.onBeginning(scope.guard(this::proceed));
     dueMs = scope.millis();
     long beganAtMs = Math.max(order.atMs(), context.job.dueAtMs(order.batch()));
     // That lies ahead only if the cluster's time has been set back.
@@ -192,7 +194,11 @@ public final class CheckpointTaker {
     boolean isBehind = now.behind().getAsBoolean();
     slowdown.look(scope.millis(), isBehind, (double) slowestSpreadMs / order.spreadMs());
     dueMs = isBehind ? Math.max(dueMs, (double) scope.millis()) : dueMs;
-    long aheadMs = (long) Math.ceil(dueMs - scope.millis());
+    boolean awaitsLull =
+        now.context().job.hasSchedule() && !isBehind && !now.context().lull.isNow();
+    long aheadMs =
+        (long) Math.ceil(dueMs - scope.millis())
+            + (awaitsLull ? CheckpointTuning.LULL_PATIENCE_MS : 0);
     if (aheadMs > 0) {
       restFor(Math.min(aheadMs, CheckpointTuning.POLL_MS));
       return;
