@@ -60,6 +60,14 @@ public record ShuffleFrame(
     return FrameKeys.batchOf(lastKey());
   }
 
+  /** What it is for, in a word. */
+  public String purpose() {
+    if (key < 0) {
+      return key == FrameKeys.NEWS ? "news" : "partners";
+    }
+    return FrameKeys.hasRecords(key) ? "records" : "receipts";
+  }
+
   /** What it takes in memory. */
   public long keptBytes() {
     return BARE_BYTES + body.length + ShuffleBuffers.sizeBytes(shuffleBuffers);

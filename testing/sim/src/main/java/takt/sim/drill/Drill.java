@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.engine.job.Settings;
 import takt.runtime.Splitting;
@@ -79,6 +81,14 @@ public final class Drill {
     CUT_OFF,
     KILL_TEN,
     FREEZE_TEN,
+    /** Ten freeze for 8 s, and 12 s more pass. */
+    TEN_AWAY,
+    /** Ten are killed and start again after 5 s, and 20 s more pass. */
+    TEN_RESTART,
+    /** Both members of a place are killed. */
+    KILL_PAIR,
+    /** One host loses power with the leading coordinator, and the metastore elects for 1 s. */
+    ZONE,
     /** One host loses power. */
     HOST,
     /** The leading coordinator is cut off for 5 s. */
@@ -97,7 +107,10 @@ public final class Drill {
   private final SimCluster cluster;
   private final DrillInput load;
   private final CommitJudge ledger;
+  private final RemedyWatch remedies;
   private final DrillMeter meter;
+  private final @Nullable TrafficMeter traffic;
+  private final Set<String> frozen = new HashSet<>();
   private final List<SimNode> struck = new ArrayList<>();
   private final Set<String> paused = new HashSet<>();
   private final List<Runnable> stutters = new ArrayList<>();
@@ -151,9 +164,9 @@ public final class Drill {
     ledger.allowClockError(150);
     LongSupplier firstNotOutput =
         kafka ? addSink(owner)::nextListed : () -> owner.ledger().head().committed() + 1;
-    meter =
-        new DrillMeter(
-            cluster, ledger, firstNotOutput, new RemedyWatch(cluster, ledger, this::wasStruck));
+    remedies = new RemedyWatch(cluster, ledger, this::wasStruck);
+    meter = new DrillMeter(cluster, ledger, firstNotOutput, remedies);
+    traffic = options.traffic ? new TrafficMeter(sim) : null;
   }
 
   /** Strikes each time that the job is on time again, or patience has run out. */
@@ -210,6 +223,9 @@ public final class Drill {
     Period period = meter.take(name.toLowerCase(Locale.ROOT), caughtUp);
     periods.add(period);
     out.accept(period.toString());
+    if (traffic != null) {
+      traffic.take().forEach(line -> out.accept("  " + line));
+    }
   }
 
   private void strike(Event event) {
@@ -273,11 +289,35 @@ public final class Drill {
       case CUT_OFF -> strike(1, machine -> sim.network().isolate(List.of(machine)));
       case KILL_TEN -> strike(10, SimMachine::kill);
       case FREEZE_TEN -> strike(10, SimMachine::freeze);
+      case TEN_AWAY -> {
+        IntStream.range(0, 10).forEach(each -> pause(8_000));
+        sim.runFor(20_000);
+      }
+      case TEN_RESTART -> {
+        strike(10, SimMachine::kill);
+        sim.runFor(5_000);
+        struck.forEach(SimNode::start);
+        sim.runFor(20_000);
+        struck.clear();
+      }
+      case KILL_PAIR -> {
+        List<String> pair = remedies.pairs().get(random.nextInt(remedies.pairs().size()));
+        cluster.workers().stream()
+            .filter(node -> pair.contains(node.id()))
+            .forEach(node -> strike(node, SimMachine::kill));
+      }
       case HOST -> {
         String host = sound().host();
         cluster.workers().stream()
             .filter(node -> node.host().equals(host))
             .forEach(node -> strike(node, SimMachine::losePower));
+      }
+      case ZONE -> {
+        strike(Event.HOST);
+        strike(requireNonNull(cluster.leader()), SimMachine::losePower);
+        cluster.nodes().forEach(node -> sim.metastore().setReachable(node.machine(), false));
+        sim.runFor(1_000);
+        sim.metastore().heal();
       }
       case LEADER -> {
         SimMachine leader = requireNonNull(cluster.leader()).machine();
@@ -320,7 +360,13 @@ public final class Drill {
     SimNode worker = sound();
     paused.add(worker.id());
     worker.machine().freeze();
-    sim.after(durationMs, worker.machine()::thaw);
+    frozen.add(worker.id());
+    sim.after(
+        durationMs,
+        () -> {
+          frozen.remove(worker.id());
+          worker.machine().thaw();
+        });
   }
 
   private void strike(int workers, Consumer<SimMachine> fault) {
@@ -338,8 +384,18 @@ public final class Drill {
     return paused.contains(worker) || struck.stream().anyMatch(node -> node.id().equals(worker));
   }
 
+  /** One whose partner runs, if there are any. */
   private SimNode sound() {
-    List<SimNode> sound = soundWorkers();
+    Set<String> away = new HashSet<>(frozen);
+    struck.forEach(node -> away.add(node.id()));
+    Set<String> spared =
+        remedies.pairs().stream()
+            .filter(pair -> pair.size() == 1 || pair.stream().anyMatch(away::contains))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    List<SimNode> covered =
+        soundWorkers().stream().filter(node -> !spared.contains(node.id())).toList();
+    List<SimNode> sound = covered.isEmpty() ? soundWorkers() : covered;
     return sound.get(random.nextInt(sound.size()));
   }
 

@@ -39,6 +39,7 @@ final class DrillMeter {
   private long lastLateMs;
   private long lastOutputMs;
   private long records;
+  private int late;
   private long messagesBefore;
   private long bytesBefore;
 
@@ -71,6 +72,7 @@ final class DrillMeter {
     sinceMs = sim.millis();
     lastLateMs = sinceMs;
     records = 0;
+    late = 0;
     messagesBefore = sim.network().messagesSent();
     bytesBefore = sim.network().bytesSent();
   }
@@ -92,6 +94,7 @@ final class DrillMeter {
             sim.millis(),
             caughtUp,
             lastLateMs - sinceMs,
+            late,
             List.copyOf(lagsMs),
             Period.Quantiles.of(latenciesMs),
             Period.Quantiles.of(closeToCommitMs),
@@ -149,6 +152,7 @@ final class DrillMeter {
     if (afterCloseMs + intervalMs >= LATE_MS || lastOutputMs == 0) {
       lastLateMs = sim.millis();
     }
+    late += afterCloseMs + intervalMs >= LATE_MS ? 1 : 0;
     lastOutputMs = sim.millis();
   }
 

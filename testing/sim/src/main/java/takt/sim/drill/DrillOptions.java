@@ -73,6 +73,14 @@ public final class DrillOptions {
   @Option(names = "--stolen", description = "The percent that the median host keeps (default: 8).")
   double stolenPercent = 8;
 
+  @Option(names = "--slowness", description = "How many times as long all work takes (default: 1).")
+  double slowness = 1;
+
+  // Gains the causes of a slow drill. Off because it decodes each message once more. Turn it on to
+  // trace late batches, as journal/decisions/pairs-under-faults.md did.
+  @Option(names = "--traffic", description = "Prints what workers send, by its cause.")
+  boolean traffic;
+
   @Option(names = "--per-host", description = "How many workers fail together (default: 1).")
   int perHost = 1;
 

@@ -75,7 +75,7 @@ final class Hardware {
       return new SimCpu(sim, Costs.RENTED, COORDINATOR_CORES, 1, 0);
     }
     double stolen = options.stolenPercent * StrictMath.exp(STOLEN_SIGMA * random.nextGaussian());
-    double slowness = 1 + random.nextDouble(-SPEED_SPREAD, SPEED_SPREAD);
+    double slowness = options.slowness * (1 + random.nextDouble(-SPEED_SPREAD, SPEED_SPREAD));
     return new SimCpu(
         sim, Costs.RENTED, options.cores, slowness, (int) Math.min(MOST_STOLEN_PERCENT, stolen));
   }

@@ -12,6 +12,7 @@ import takt.simworld.Work;
  * what is committed, or with a sink, what that lists as whole.
  *
  * @param catchUpMs until the last late batch
+ * @param late how many batches were
  * @param lagsMs at the end of each second, how long ago the first batch closed that is not output
  * @param latency from a record's arrival to its output, for those that were output
  * @param commit from a batch's close to its commit
@@ -24,6 +25,7 @@ public record Period(
     long untilMs,
     boolean caughtUp,
     long catchUpMs,
+    int late,
     List<Long> lagsMs,
     Quantiles latency,
     Quantiles commit,
@@ -85,7 +87,7 @@ public record Period(
         lagsMs.stream()
             .map(lag -> text("%.1f", lag / 1e3))
             .collect(Collectors.joining(" ", "seconds behind: ", "")));
-    lines.add("latency " + latency + "; close to commit " + commit);
+    lines.add(late + " late; latency " + latency + "; close to commit " + commit);
     lines.add(
         text(
             "%d batches, %.2f million records a second; a batch has %.0f messages and %.1f MB",

@@ -36,6 +36,7 @@ final class RemedyWatch {
   private final Set<Fence> attempts = new HashSet<>();
   private final List<String> events = new ArrayList<>();
   private final long sinceUnixMs;
+  private List<List<String>> pairs = List.of();
   private Roster roster;
   private Remedies counted = Remedies.NONE;
 
@@ -54,6 +55,11 @@ final class RemedyWatch {
     Remedies taken = counted;
     counted = Remedies.NONE;
     return taken;
+  }
+
+  /** The members of each place, as of the last look. */
+  List<List<String>> pairs() {
+    return pairs;
   }
 
   List<String> takeEvents() {
@@ -89,6 +95,7 @@ final class RemedyWatch {
         (view, failure) -> {
           if (view != null) {
             view.events().forEach(this::heard);
+            view.jobs().forEach(job -> pairs = job.pairs());
           }
           cluster.sim().after(ASK_MS, this::ask);
         });
