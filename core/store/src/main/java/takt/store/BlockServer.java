@@ -146,6 +146,11 @@ public final class BlockServer {
     pace.giveWay();
   }
 
+  /** Holds repair to a share of its full pace for a moment, so that a job stays on time. */
+  public void allowRepair(double share) {
+    pace.allow(share);
+  }
+
   /** How long these bytes should take in the background, where no batch waits for them. */
   public long backgroundMsFor(long sizeBytes) {
     return pace.msFor(sizeBytes);

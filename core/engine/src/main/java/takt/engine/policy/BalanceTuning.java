@@ -80,6 +80,15 @@ public final class BalanceTuning {
   /** They are also ready once a round takes this part of the last one's time, or more. */
   public static final double STEADY_ROUND = 0.8;
 
+  /** A copy that may have only a share of its pace gets about that share of this, for each lane. */
+  public static final long COPY_BYTES_A_MS = 80_000;
+
+  /** That share grows by this factor with each round. */
+  public static final double ROUND_QUICKENING = 1.5;
+
+  /** A low pace adds no more than this to the rest after a piece, however large that is. */
+  public static final long LONGEST_COPY_REST_MS = 2000;
+
   /** What one lane may have copied that its takers have not loaded yet. */
   public static final long OPEN_COPY_BYTES = 8 << 20;
 

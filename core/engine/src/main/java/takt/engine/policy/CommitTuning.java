@@ -160,8 +160,20 @@ public final class CommitTuning {
    */
   public static final double DELAY_DECAY = 0.95;
 
-  /** Repair slows down while the oldest uncommitted batch has been due for this long. */
-  public static final long REPAIR_BEHIND_MS = 40;
+  /** Repair has its full pace while batches are committed this soon after their close. */
+  public static final long AMPLE_MS = 40;
+
+  /**
+   * It has its least from this delay on, plus what the interval has beyond 100 ms. That leaves a
+   * batch as much again for a fault.
+   */
+  public static final long TIGHT_MS = 160;
+
+  /** That is 2 MB a second of blocks, and 4 of state. */
+  public static final double LEAST_REPAIR_SHARE = 0.05;
+
+  /** A member with no partner in step leaves most of the blocks' repair to their other holders. */
+  public static final double LONE_REPAIR_SHARE = 0.25;
 
   /**
    * How many shelves a worker tries for a batch's rows, to find one with a second holder in its own

@@ -32,6 +32,10 @@ public final class Repair {
 
   private static final int MOST_OFFERED = 1024;
   private static final long HURRY_GAP_MS = 20;
+
+  /** At a lower pace offers are up to this many times as short, and as rare. */
+  private static final int MOST_THINNING = 5;
+
   private static final long IDLE_GAP_MS = 250;
 
   /**
@@ -102,7 +106,7 @@ public final class Repair {
     }
     isHurrying = true;
     loop.schedule(
-        HURRY_GAP_MS,
+        HURRY_GAP_MS * thinning(),
         () -> {
           isHurrying = false;
           List<RepairPeer> due =
@@ -117,6 +121,10 @@ public final class Repair {
           }
           hurry();
         });
+  }
+
+  private int thinning() {
+    return (int) Math.min(MOST_THINNING, 1 / pace.share());
   }
 
   private boolean isUrgent(RepairPeer peer) {
@@ -135,17 +143,18 @@ public final class Repair {
     long nowMs = loop.millis();
     List<Span> spans = new ArrayList<>();
     List<BlockRef> refs = new ArrayList<>();
+    int most = MOST_OFFERED / thinning();
     for (Debt debt : peer.debts) {
       if (nowMs < debt.notBeforeMs) {
         continue;
       }
       for (Map.Entry<IndexRun, Integer> owed : debt.owed.entrySet()) {
-        if (refs.size() == MOST_OFFERED) {
+        if (refs.size() == most) {
           break;
         }
         IndexRun run = owed.getKey();
         int fromRow = owed.getValue();
-        int toRow = Math.min(run.ripe(nowMs), fromRow + MOST_OFFERED - refs.size());
+        int toRow = Math.min(run.ripe(nowMs), fromRow + most - refs.size());
         if (toRow > fromRow) {
           spans.add(new Span(debt, run, fromRow, toRow));
         }
@@ -160,7 +169,7 @@ public final class Repair {
       return false;
     }
     Pending pending =
-        new Pending(nextTicket++, spans, refs.size(), refs.size() == MOST_OFFERED, peer.mustHear);
+        new Pending(nextTicket++, spans, refs.size(), refs.size() == most, peer.mustHear);
     peer.pending = pending;
     peer.lastOfferMs = nowMs;
     peer.nextOfferMs = nowMs + WorkerRoutes.backoffMs(500, peer.unanswered, 4000);

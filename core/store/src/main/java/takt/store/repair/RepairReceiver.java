@@ -50,6 +50,7 @@ public final class RepairReceiver {
     expected.values().removeIf(untilMs -> nowMs >= untilMs);
     long expectedBytes = expected.keySet().stream().mapToLong(BlockRef::sizeBytes).sum();
     boolean hasRoom = expectedBytes < WINDOW_BYTES && pacedUntilMs < nowMs + BURST_MS;
+    long replyBytes = (long) (REPLY_BYTES * Math.min(1, 2 * pace.share()));
     long askedBytes = 0;
     List<Status> statuses = new ArrayList<>();
     Set<Long> trimmedJobs = new TreeSet<>();
@@ -59,7 +60,7 @@ public final class RepairReceiver {
         trimmedJobs.add(ref.id().job());
       } else if (status == Status.ABSENT) {
         // A block beyond the reply's share travels alone, so that no message gets too large.
-        boolean fits = askedBytes == 0 || askedBytes + ref.sizeBytes() <= REPLY_BYTES;
+        boolean fits = askedBytes == 0 || askedBytes + ref.sizeBytes() <= replyBytes;
         if (hasRoom && fits && !expected.containsKey(ref)) {
           askedBytes += ref.sizeBytes();
           expected.put(ref, nowMs + PROMISE_MS + pace.msFor(4L * ref.sizeBytes()));

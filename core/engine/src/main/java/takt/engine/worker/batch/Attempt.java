@@ -27,6 +27,7 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.Intervals;
+import takt.engine.policy.LagTuning;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
@@ -65,6 +66,7 @@ public final class Attempt implements Committer.Host {
   private final StatePreparation preparation;
   private final CopySender copies;
   private final PartnerCopy partnerCopy;
+  private final Headroom headroom;
   private final Verification verification;
   private final Consumer<Attempt> onAstray;
   private final @Nullable Committer committer;
@@ -137,7 +139,8 @@ public final class Attempt implements Committer.Host {
             ? new Committer(failing, node.clock(), puts, start, layout, context.program, this)
             : null;
     schedule = new BatchSchedule(context, committer, verification, this::maybeVerify);
-    partnerCopy = new PartnerCopy(context, this::done, schedule::atRest);
+    headroom = new Headroom(context.job);
+    partnerCopy = new PartnerCopy(context, this::done, schedule::atRest, headroom);
     batchGroupEnd = start.plan().batchGroupEnd();
     done = start.firstDone();
     startedMs = scope.millis();
@@ -632,6 +635,7 @@ public final class Attempt implements Committer.Host {
     }
     if (verification.verified() > done) {
       done = verification.verified();
+      headroom.done(done, context.node.clock().millis());
       context.transport.forgetThrough(FrameKeys.receipt(done));
       if (replay != null) {
         replay.confirmed(done);
@@ -660,9 +664,7 @@ public final class Attempt implements Committer.Host {
       report();
     }
     wasInStep = isInStep();
-    if (isBehind(CommitTuning.REPAIR_BEHIND_MS)) {
-      context.node.store().giveWay();
-    }
+    paceRepair();
     if (!news.trimMarks().equals(trimMarks)) {
       trimMarks = news.trimMarks();
       context.node.store().trim(news.trimMarks());
@@ -671,6 +673,19 @@ public final class Attempt implements Committer.Host {
         || (replay != null && replay.awaitsNews())
         || context.start.runsNoBatch()) {
       context.tree.expectNews();
+    }
+  }
+
+  private void paceRepair() {
+    if (isBehind(LagTuning.BEHIND_MS)) {
+      context.node.store().giveWay();
+    } else {
+      boolean isLone =
+          context.layout.isPaired() && !context.members.latest().isLive(context.members.partner());
+      context
+          .node
+          .store()
+          .allowRepair(headroom.share() * (isLone ? CommitTuning.LONE_REPAIR_SHARE : 1));
     }
   }
 

@@ -54,7 +54,13 @@ public final class CopySender {
             targets ->
                 copiers.add(
                     new LaneCopier(
-                        context, scope, targets, committed, checkpoint, this::maybeReportReady)));
+                        context,
+                        scope,
+                        targets,
+                        committed,
+                        checkpoint,
+                        () -> 1,
+                        this::maybeReportReady)));
     proceed();
     maybeReportReady();
     scope.every(

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import takt.base.Roster;
@@ -34,6 +35,7 @@ final class LaneCopier {
   private final List<CopyAhead.Target> targets;
   private final LongSupplier committed;
   private final OpenCheckpoint checkpoint;
+  private final DoubleSupplier share;
   private final Runnable roundEnded;
   private final Map<Integer, Long> reachedByGroup = new HashMap<>();
   private final Deque<Made> heldBack = new ArrayDeque<>();
@@ -43,6 +45,7 @@ final class LaneCopier {
 
   private long openBytes;
   private int next;
+  private int rounds;
   private boolean isCopying;
   private boolean isNearlyUpToDate;
   private boolean isLastRound;
@@ -61,13 +64,18 @@ final class LaneCopier {
   private long lastRoundMs = Long.MAX_VALUE;
   private long movedAtMs;
 
+  /**
+   * @param share the part of the full pace that it may have
+   */
   LaneCopier(
       AttemptContext context,
       Scope scope,
       List<CopyAhead.Target> targets,
       LongSupplier committed,
       OpenCheckpoint checkpoint,
+      DoubleSupplier share,
       Runnable roundEnded) {
+    this.share = share;
     this.context = context;
     this.scope = scope;
     this.targets = targets;
@@ -100,6 +108,7 @@ final class LaneCopier {
           roundMs <= BalanceTuning.SHORT_ROUND_MS
               || roundMs >= BalanceTuning.STEADY_ROUND * lastRoundMs;
       lastRoundMs = roundMs;
+      rounds++;
       owesARound = !owesARound && savedFor < checkpoint.checkpointBatch();
       roundEnded.run();
     }
@@ -218,7 +227,6 @@ final class LaneCopier {
         target.seat(), piece, copied.newestBatch(), scope.world().loop().nanos() - sinceNanos);
   }
 
-  /** Rests as long as the copy took, so that it takes half of a lane's time at most. */
   private void made(Made made) {
     long sizeBytes = ShuffleBuffers.sizeBytes(made.piece().chunks());
     open.put(made.piece().reached(), sizeBytes);
@@ -226,10 +234,22 @@ final class LaneCopier {
     heldBack.add(made);
     next++;
     scope.after(
-        made.tookNanos() / 1_000_000,
+        restMs(made.tookNanos() / 1e6, sizeBytes * scope.world().recordScale()),
         () -> {
           isCopying = false;
           proceed();
         });
+  }
+
+  /**
+   * At the full pace a copy takes half of a lane's time. At a lower one its bytes count too, since
+   * sending them costs more than making them. Each round is quicker than the last, so that rounds
+   * shrink however fast the state changes.
+   */
+  private long restMs(double tookMs, long sizeBytes) {
+    double pace = share.getAsDouble() * StrictMath.pow(BalanceTuning.ROUND_QUICKENING, rounds);
+    double fullMs = Math.max(2 * tookMs, (double) sizeBytes / BalanceTuning.COPY_BYTES_A_MS);
+    double moreMs = fullMs * Math.max(0, 1 / pace - 1);
+    return (long) (tookMs + Math.min(moreMs, BalanceTuning.LONGEST_COPY_REST_MS));
   }
 }

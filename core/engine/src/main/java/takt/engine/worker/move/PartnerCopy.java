@@ -13,16 +13,19 @@ import takt.engine.policy.Intervals;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.worker.batch.AttemptContext;
+import takt.engine.worker.batch.Headroom;
 import takt.engine.worker.batch.Rest;
 
 /**
- * Copies a member's state to a partner that is {@link Joining}, while batches run. It goes in paced
- * rounds, as for a move. Once those are short, each lane copies its last changes in one task
- * between two batches, and that snapshot is sent when its batch is verified.
+ * Copies a member's state to a partner that is {@link Joining}, while batches run. It goes in
+ * rounds as for a move, at the pace of its {@link Headroom}. Once those are short, each lane copies
+ * its last changes in one task between two batches, and that snapshot is sent when its batch is
+ * verified.
  */
 public final class PartnerCopy {
   private final AttemptContext context;
   private final LongSupplier verified;
+  private final Headroom headroom;
   private final Consumer<Consumer<Rest>> atRest;
   private final List<LaneCopier> copiers = new ArrayList<>();
   private final List<CopyAhead.Piece> lastPieces = new ArrayList<>();
@@ -39,7 +42,11 @@ public final class PartnerCopy {
    * @param atRest calls back at the next moment at which all lanes are between the same two batches
    */
   public PartnerCopy(
-      AttemptContext context, LongSupplier verified, Consumer<Consumer<Rest>> atRest) {
+      AttemptContext context,
+      LongSupplier verified,
+      Consumer<Consumer<Rest>> atRest,
+      Headroom headroom) {
+    this.headroom = headroom;
     this.context = context;
     this.verified = verified;
     this.atRest = atRest;
@@ -99,7 +106,13 @@ public final class PartnerCopy {
       if (!targets.isEmpty()) {
         copiers.add(
             new LaneCopier(
-                context, scope, targets, verified, OpenCheckpoint.NONE, this::maybeEndRounds));
+                context,
+                scope,
+                targets,
+                verified,
+                OpenCheckpoint.NONE,
+                headroom::share,
+                this::maybeEndRounds));
       }
     }
     scope.every(
