@@ -26,6 +26,18 @@ public final class PairTuning {
    */
   public static final long LATE_FIRST_MS = 2_000;
 
+  /** One that stays late for this long makes way for a spare, if there is one. */
+  public static final long LATE_MEMBER_MS = 10_000;
+
+  /** It then takes no place for this long. */
+  public static final long REPLACED_MS = 60_000;
+
+  /**
+   * One worker in so many is kept as a spare, since a worker that restarts takes a quarter of a
+   * minute to be ready, and is cold. Of 600, that and the grid leave 24.
+   */
+  public static final int WORKERS_A_SPARE = 32;
+
   /** A worker that came up within this time joins only where no other can. */
   public static final long COLD_MS = 60_000;
 

@@ -141,12 +141,22 @@ public final class PairTeam {
     Partners partners = new Partners(term.roster());
     int pairs = partners.mostPairs(all);
     int places =
-        obstacle(candidates, holders).isEmpty() && pairs > 0 ? Pairing.placesWithin(pairs) : 0;
+        obstacle(candidates, holders).isEmpty() && pairs > 0 ? placesFor(pairs, candidates) : 0;
     if (now != null && awaitsWorkers(now, pairs)) {
+      members.and(candidates);
+      all.or(members);
       int held = Pairing.placesFrom(Math.max(1, holders.cardinality()));
       places = held <= all.cardinality() ? Math.max(places, held) : places;
     }
     return places == 0 ? null : new Choice(firsts(places, all, holders, partners), all);
+  }
+
+  /** Some workers are kept as spares, but no place is given up to have spares again. */
+  private int placesFor(int pairs, BitSet candidates) {
+    int workers = candidates.cardinality();
+    int wanted = (workers - workers / PairTuning.WORKERS_A_SPARE) / 2;
+    int held = running == null ? 0 : running.members().places();
+    return Pairing.placesWithin(Math.min(pairs, Math.max(wanted, held)));
   }
 
   /** Why the job should have no second copy, as pairs or as twins. */

@@ -94,6 +94,7 @@ final class PairKeeper {
     Members members = crew.members();
     event(why + "; " + idOf(members.partnerOf(seat)) + " goes on alone");
     invitations.remove(seat);
+    lateSinceMs.remove(seat);
     change(members.with(members.slotOf(seat), Members.NONE, false));
     return true;
   }
@@ -146,12 +147,26 @@ final class PairKeeper {
       change(members.with(state.slot(), seat, false));
     } else if (members.isLive(seat) && !state.hasState()) {
       lostState(seat, state.slot());
-    } else if (!state.inStep() && isInStep(members.partnerOf(seat))) {
-      long sinceMs = lateSinceMs.computeIfAbsent(seat, unused -> scope.millis());
-      if (scope.millis() - sinceMs >= PairTuning.LATE_FIRST_MS) {
+    } else if (state.hasState() && !state.inStep() && isInStep(members.partnerOf(seat))) {
+      long lateMs = scope.millis() - lateSinceMs.computeIfAbsent(seat, unused -> scope.millis());
+      if (lateMs >= PairTuning.LATE_MEMBER_MS && hasSpareFor(members.partnerOf(seat))) {
+        troubledUntilMs.put(seat, scope.millis() + PairTuning.REPLACED_MS);
+        goOnWithout(seat, idOf(seat) + " does not keep up");
+      } else if (lateMs >= PairTuning.LATE_FIRST_MS) {
         letPartnerLead(seat);
       }
     }
+  }
+
+  /** Whether a worker could join a member now. Places that have only one come first. */
+  private boolean hasSpareFor(int member) {
+    if (crew.seats().cardinality() < crew.members().seats().length
+        || !readyWorkers.lag().allows(Remedy.START_TWIN)) {
+      return false;
+    }
+    Partners partners = new Partners(term.roster());
+    int lanes = lanesOf(crew.members().slotOf(member) / Members.SIDES);
+    return spares().stream().anyMatch(seat -> partners.fits(seat, member, lanes));
   }
 
   /**
@@ -186,17 +201,27 @@ final class PairKeeper {
     }
   }
 
-  private void invite() {
+  /** The workers of the job's team that could take a place. */
+  private BitSet spares() {
     BitSet free = new BitSet();
     readyWorkers.sessions().keySet().stream()
         .filter(seat -> !crew.has(seat) && !isTroubled(seat))
         .forEach(free::set);
     PairTeam.Choice team =
         free.isEmpty() ? null : readyWorkers.pairTeam(crew.now().onFirsts().holders());
-    if (team == null) {
+    free.and(team == null ? new BitSet() : team.all());
+    return free;
+  }
+
+  private int lanesOf(int rank) {
+    return requireNonNull(crew.now().layout().pairing()).lanes()[rank];
+  }
+
+  private void invite() {
+    BitSet free = spares();
+    if (free.isEmpty()) {
       return;
     }
-    free.and(team.all());
     for (int seat : free.stream().toArray()) {
       Heartbeat.Member former = stateOf(seat);
       if (former != null && crew.members().seats()[former.slot()] == Members.NONE) {
@@ -206,10 +231,9 @@ final class PairKeeper {
     }
     Members members = crew.members();
     Map<Integer, Integer> lanesOfSingles = new TreeMap<>();
-    int[] lanes = requireNonNull(crew.now().layout().pairing()).lanes();
     IntStream.range(0, members.places())
         .filter(rank -> members.seatsOf(rank).length == 1)
-        .forEach(rank -> lanesOfSingles.put(members.first(rank), lanes[rank]));
+        .forEach(rank -> lanesOfSingles.put(members.first(rank), lanesOf(rank)));
     // A new process is cold, and takes longer to copy and to catch up.
     BitSet warm = new BitSet();
     free.stream()
