@@ -48,8 +48,23 @@ public final class ShuffleTuning {
    */
   public static final long LATEST_HEDGE_MS = 40;
 
-  /** A member that was asked sends its next frames too, so that a stall costs one such wait. */
+  /**
+   * A member that was asked in its partner's stead sends its next frames too, for this long or
+   * until the asker has enough.
+   */
   public static final long HEDGE_LASTS_MS = 1000;
+
+  /** A relay costs the sender nothing, so it may last until a silent member has been dropped. */
+  public static final long RELAY_LASTS_MS = 5000;
+
+  /**
+   * What has been under way for this long has waited in a member that stood still, while the job
+   * went on. Such a frame is not relayed, and such an ask for committed batches is not answered.
+   */
+  public static final long STALE_MS = 1000;
+
+  /** A partner that has not answered an ask for a relay by then is passed over until it does. */
+  public static final long RELAY_ANSWER_MS = 20;
 
   /**
    * With pairs, a member keeps this much of the frames that it made for committed batches. The main

@@ -2,7 +2,6 @@ package takt.engine.shuffle;
 
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -20,8 +19,8 @@ final class AwaitedFrames {
   /** The seats that have been asked in their partners' stead. */
   final Set<Integer> hedged = new HashSet<>();
 
-  /** By the rank of its sender, when this worker's partner was asked to pass a frame on. */
-  final Map<Integer, Long> relayAskedAtMs = new HashMap<>();
+  /** The ranks whose frames this worker's partner has been asked to pass on. */
+  final Set<Integer> relayed = new HashSet<>();
 
   boolean isOfRange;
 

@@ -47,14 +47,18 @@ final class FrameAsker {
       long lagMs = wait.lagMs(nowMs);
       boolean isDue;
       if (wait.isMade) {
-        long afterMs = peer.equals(usual) ? 0 : ShuffleTuning.QUICK_ASK_MS;
+        long afterMs = peer.equals(usual) ? 0 : ShuffleTuning.STALL_MS;
         isDue = isOldest && peer.isWorthAsking(wait.waitedMs(nowMs) - afterMs, nowMs);
       } else if (peers.isHedged(wait.key) && (!peer.equals(usual) || isRelayed(wait, peer))) {
         isDue =
             (usual.overdueMs(lagMs, ShuffleTuning.HEDGE_MS) >= 0
                     || (lagMs >= ShuffleTuning.LATEST_HEDGE_MS && wait.lacksFew()))
+                && !peers.members.isJoining(peers.members.seat())
                 && !awaitsRelay(wait, peer)
                 && wait.hedged.add(peer.seat);
+      } else if (peers.hasTwo(peers.members.rankOf(peer.seat))) {
+        // Its frames have another way, and a detour would only add to a slow member's load.
+        isDue = false;
       } else {
         long overdueMs = usual.overdueMs(lagMs, ShuffleTuning.QUICK_ASK_MS);
         isDue = isOldest && wait.isUrgent(nowMs) && peer.isWorthAsking(overdueMs, nowMs);
@@ -81,12 +85,11 @@ final class FrameAsker {
         return false;
       }
       int rank = peers.members.rankOf(peer.seat);
-      Long askedAtMs = wait.relayAskedAtMs.putIfAbsent(rank, nowMs);
-      if (askedAtMs == null) {
+      if (wait.relayed.add(rank)) {
         relay.ask(rank, wait.key);
-        return true;
+        extras.asked(rank, peers.members.partner());
       }
-      return nowMs - askedAtMs < ShuffleTuning.TICK_MS || relay.isGranted(rank, askedAtMs);
+      return !relay.isSilent();
     }
   }
 
@@ -101,8 +104,10 @@ final class FrameAsker {
   private final Collection<AwaitedFrames> waits;
   private final FrameAssemblies assemblies;
   private final PartnerRelay relay;
+  private final ExtraCopies extras;
   private EventLoop.Timer nextTick = EventLoop.Timer.NONE;
   private long nextTickMs = Long.MAX_VALUE;
+  private boolean hasJustWoken;
 
   /**
    * @param waits a view, in the order of their keys
@@ -112,7 +117,9 @@ final class FrameAsker {
       Peers peers,
       Collection<AwaitedFrames> waits,
       FrameAssemblies assemblies,
-      PartnerRelay relay) {
+      PartnerRelay relay,
+      ExtraCopies extras) {
+    this.extras = extras;
     this.relay = relay;
     scope = setting.scope();
     messenger = setting.messenger();
@@ -162,8 +169,16 @@ final class FrameAsker {
 
   private void tick() {
     Look look = new Look();
+    boolean hasStoodStill = look.nowMs - nextTickMs >= ShuffleTuning.STALL_MS;
     long nextLookMs = Long.MAX_VALUE;
     nextTickMs = Long.MAX_VALUE;
+    if (hasStoodStill && peers.isPaired && !hasJustWoken) {
+      // What it lacks probably waits in its sockets, and an ask would bring all of that again.
+      hasJustWoken = true;
+      tickBy(look.nowMs + ShuffleTuning.QUICK_ASK_MS);
+      return;
+    }
+    hasJustWoken = false;
     for (AwaitedFrames wait : waits) {
       if (wait.done != null) {
         boolean slowTurn = wait.takeSlowTurn(look.nowMs);
@@ -214,11 +229,13 @@ final class FrameAsker {
     boolean needsAnswer =
         its.stream().anyMatch(wait -> wait.waitedMs(nowMs) >= FailureTuning.NEEDS_ANSWER_MS);
     int tries = peer.asked(nowMs);
-    boolean isHedge =
+    extras.asked(rank, peer.seat);
+    // Neither a hedge nor a late member's ask says that the link has failed.
+    boolean isDirect =
         !needsAnswer
             && peers.isHedged
-            && peer.seat != peers.members.seatAt(rank, peers.members.side());
-    String via = isHedge ? null : detours.via(peer, tries, its.get(0)::cameDirectlyFrom);
+            && (its.get(0).isMade || peer.seat != peers.members.seatAt(rank, peers.members.side()));
+    String via = isDirect ? null : detours.via(peer, tries, its.get(0)::cameDirectlyFrom);
     return ask(peer, via, keys(rank, its.stream()), needsAnswer);
   }
 

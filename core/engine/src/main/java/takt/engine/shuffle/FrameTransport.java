@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import takt.base.MessageCodec;
 import takt.base.Messenger;
 import takt.base.Network;
@@ -89,6 +90,7 @@ public final class FrameTransport {
   private final FrameAsker asker;
   private final FrameAssemblies assemblies;
   private final PartnerRelay relay;
+  private final ExtraCopies extras;
   private final RangeFrames ranges = new RangeFrames();
   private final NavigableMap<Long, AwaitedFrames> waits = new TreeMap<>();
   private final Map<Class<?>, Consumer<byte[]>> ofPartner = new HashMap<>();
@@ -116,10 +118,12 @@ public final class FrameTransport {
     outbox = new FrameOutbox(scope, messenger, peers, setting.wholeBytes(), ringBytes);
     assemblies = new FrameAssemblies(scope, messenger, routes.self());
     relay = new PartnerRelay(setting, peers, ranges, this::toPartner);
-    asker = new FrameAsker(setting, peers, waits.values(), assemblies, relay);
+    extras = new ExtraCopies(peers, ranges, this::toSeat);
+    asker = new FrameAsker(setting, peers, waits.values(), assemblies, relay, extras);
     if (peers.isHedged) {
       onPartner(PartnerRelay.Wanted.class, relay::heard);
-      onPartner(PartnerRelay.Granted.class, relay::heard);
+      onPartner(PartnerRelay.Granted.class, answer -> relay.granted());
+      onPartner(ExtraCopies.Enough.class, this::hasEnough);
     }
     connect();
     setting.members().onChange(this::connect);
@@ -237,12 +241,25 @@ public final class FrameTransport {
   /** Likewise to the members of any place. */
   public void toPlace(int rank, Record message) {
     for (int seat : peers.members.seatsOf(rank)) {
-      PeerPaths peer = seat == peers.members.seat() ? null : peers.of(seat);
-      if (peer != null) {
-        messenger.send(
-            peer.address,
-            frame(rank, FrameKeys.PARTNER, 0, List.of(), MessageCodec.encode(message)));
-      }
+      toSeat(seat, message);
+    }
+  }
+
+  private void toSeat(int seat, Record message) {
+    int rank = peers.members.rankOf(seat);
+    PeerPaths peer = rank < 0 || seat == peers.members.seat() ? null : peers.of(seat);
+    if (peer != null) {
+      messenger.send(
+          peer.address, frame(rank, FrameKeys.PARTNER, 0, List.of(), MessageCodec.encode(message)));
+    }
+  }
+
+  private void hasEnough(ExtraCopies.Enough word) {
+    PeerPaths peer = peers.of(word.seat());
+    if (word.rank() != routes.self()) {
+      relay.end(word.rank());
+    } else if (peer != null) {
+      peer.hasEnough();
     }
   }
 
@@ -329,8 +346,11 @@ public final class FrameTransport {
       onNews.accept(frame.body());
     } else if (frame.key() == FrameKeys.PARTNER) {
       ofPartner.getOrDefault(MessageCodec.typeOf(frame.body()), body -> {}).accept(frame.body());
-    } else if (isOfUse(frame)) {
-      take(frame, clock.millis() - frame.sentAtMs());
+    } else {
+      extras.arrived(frame, scope.millis());
+      if (isOfUse(frame)) {
+        take(frame, clock.millis() - frame.sentAtMs());
+      }
     }
   }
 
@@ -425,6 +445,11 @@ public final class FrameTransport {
   }
 
   public void receive(Messenger.Route from, ShuffleFrame.Ask ask) {
+    if (peers.isPaired
+        && clock.millis() - ask.atMs() >= ShuffleTuning.STALE_MS
+        && LongStream.of(ask.keys()).allMatch(key -> key <= committed)) {
+      return;
+    }
     if (outbox.resend(from, ask, committed) && from.via() != null) {
       asker.askBack(from, ask.asker());
     }

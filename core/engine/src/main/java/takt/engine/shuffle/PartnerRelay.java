@@ -14,13 +14,13 @@ import takt.engine.policy.ShuffleTuning;
  * twice, just when the job leans on it alone. This way each of its receivers sends one frame more.
  */
 final class PartnerRelay {
-  /** Asks for the frames of a place from a key on, and for some time if the first is here. */
+  /** Asks for the frames of a place from a key on, until there are {@link ExtraCopies.Enough}. */
   @Message(tag = 25)
   record Wanted(int rank, long key) {}
 
   /** Says that they will come as soon as they are here. */
   @Message(tag = 26)
-  record Granted(int rank) {}
+  record Granted() {}
 
   private final Scope scope;
   private final Messenger messenger;
@@ -29,12 +29,10 @@ final class PartnerRelay {
   private final int wholeBytes;
   private final Consumer<Record> toPartner;
 
-  /** The frames that were not here when they were asked for, each until a time. */
-  private final Map<Wanted, Long> wantedOnce = new HashMap<>();
-
-  // By the rank of the frames' place.
+  /** By the rank of the frames' place. */
   private final Map<Integer, Long> wantedUntilMs = new HashMap<>();
-  private final Map<Integer, Long> grantedAtMs = new HashMap<>();
+
+  private long unansweredSinceMs = Long.MAX_VALUE;
 
   PartnerRelay(
       FrameTransport.Setting setting, Peers peers, RangeFrames ranges, Consumer<Record> toPartner) {
@@ -47,37 +45,33 @@ final class PartnerRelay {
   }
 
   void ask(int rank, long key) {
+    unansweredSinceMs = Math.min(unansweredSinceMs, scope.millis());
     toPartner.accept(new Wanted(rank, key));
   }
 
-  /** Whether the partner has answered an ask since a time. */
-  boolean isGranted(int rank, long sinceMs) {
-    return grantedAtMs.getOrDefault(rank, Long.MIN_VALUE) >= sinceMs;
+  /** Whether the partner has left an ask unanswered, and all since. */
+  boolean isSilent() {
+    return unansweredSinceMs <= scope.millis() - ShuffleTuning.RELAY_ANSWER_MS;
   }
 
-  void heard(Granted answer) {
-    grantedAtMs.put(answer.rank(), scope.millis());
+  void granted() {
+    unansweredSinceMs = Long.MAX_VALUE;
   }
 
   void heard(Wanted ask) {
-    long untilMs = scope.millis() + ShuffleTuning.HEDGE_LASTS_MS;
-    toPartner.accept(new Granted(ask.rank()));
-    if (ranges.find(ask.key(), ask.rank()) != null) {
-      wantedUntilMs.put(ask.rank(), untilMs);
-      ranges.forEachFrom(ask.key(), ask.rank(), this::passOn);
-    } else {
-      // Both senders are late, which says nothing of the next frames.
-      wantedOnce.values().removeIf(endMs -> endMs <= scope.millis());
-      wantedOnce.put(ask, untilMs);
-    }
+    toPartner.accept(new Granted());
+    wantedUntilMs.put(ask.rank(), scope.millis() + ShuffleTuning.RELAY_LASTS_MS);
+    ranges.forEachFrom(ask.key(), ask.rank(), this::passOn);
+  }
+
+  void end(int rank) {
+    wantedUntilMs.remove(rank);
   }
 
   void arrived(RangeFrames.Arrival arrival) {
     int rank = arrival.frame.sender();
-    if (peers.isHedged(arrival.frame.key())
-        && (wantedOnce.keySet().removeIf(ask -> ask.rank() == rank && arrival.frame.has(ask.key()))
-            || !peers.isLive(rank, 1 - peers.members.side())
-            || scope.millis() < wantedUntilMs.getOrDefault(rank, Long.MIN_VALUE))) {
+    if (!peers.isLive(rank, 1 - peers.members.side())
+        || scope.millis() < wantedUntilMs.getOrDefault(rank, Long.MIN_VALUE)) {
       passOn(arrival);
     }
   }
@@ -88,6 +82,7 @@ final class PartnerRelay {
     PeerPaths partner = peers.of(peers.members.partner());
     if (partner != null
         && !arrival.wasPassedOn
+        && arrival.tookMs < ShuffleTuning.STALE_MS
         && peers.isHedged(frame.key())
         && frame.seat() == peers.members.seatAt(frame.sender(), peers.members.side())
         && ShuffleBuffers.sizeBytes(frame.shuffleBuffers()) <= wholeBytes) {

@@ -74,6 +74,13 @@ final class PeerPaths {
     hedgesUntilMs = nowMs + ShuffleTuning.HEDGE_LASTS_MS;
   }
 
+  /** Notes that the usual way serves it again. */
+  void hasEnough() {
+    hedgesUntilMs = Long.MIN_VALUE;
+    forFrames = Detour.NONE;
+    seemsCut = false;
+  }
+
   boolean isHedging(long nowMs) {
     return nowMs < hedgesUntilMs;
   }

@@ -71,6 +71,11 @@ final class Peers {
     return members.latest().isLive(members.seatAt(rank, side));
   }
 
+  /** Whether both members of a place compute. */
+  boolean hasTwo(int rank) {
+    return isLive(rank, 0) && isLive(rank, 1);
+  }
+
   /** Whether a {@link PartnerRelay} can bring this worker a place's frames. */
   boolean canBeRelayed(int rank) {
     return isLive(members.rank(), 1 - members.side()) && isLive(rank, 1 - members.side());

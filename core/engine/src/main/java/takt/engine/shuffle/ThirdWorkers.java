@@ -15,12 +15,14 @@ import takt.engine.protocol.PlaceMembers;
 /** Picks the third worker through which to reach a peer. */
 final class ThirdWorkers {
   private final ShuffleRoutes routes;
+  private final Peers peers;
   private final PlaceMembers members;
   private final Supplier<Roster> roster;
   private final RandomGenerator random;
   private final Map<Integer, int[]> between = new HashMap<>();
 
   ThirdWorkers(ShuffleRoutes routes, Peers peers, Supplier<Roster> roster, RandomGenerator random) {
+    this.peers = peers;
     members = peers.members;
     this.routes = routes;
     this.roster = roster;
@@ -34,7 +36,7 @@ final class ThirdWorkers {
    */
   @Nullable String via(PeerPaths to, int tries, IntPredicate reached) {
     int peer = members.rankOf(to.seat);
-    int[] near = between.computeIfAbsent(peer, routes::between);
+    int[] near = sparingLoneMembers(between.computeIfAbsent(peer, routes::between));
     // With only one or two shared neighbours, every fourth try uses any worker, since those few may
     // be out of reach.
     if (near.length > 2 || (near.length > 0 && tries % 4 != 0)) {
@@ -50,6 +52,12 @@ final class ThirdWorkers {
       return third >= 0 && third < all.size() ? all.get(third).address() : null;
     }
     return near.length == 0 && tries % 2 == 1 ? null : anyBut(to.seat);
+  }
+
+  /** Each batch waits for a member that has no partner, so others are taken if there are enough. */
+  private int[] sparingLoneMembers(int[] ranks) {
+    int[] paired = Arrays.stream(ranks).filter(peers::hasTwo).toArray();
+    return paired.length >= 2 ? paired : ranks;
   }
 
   @Nullable String anyVia(PeerPaths peer) {
