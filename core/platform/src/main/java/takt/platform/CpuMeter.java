@@ -115,14 +115,19 @@ final class CpuMeter {
     }
     double elapsed = (now.atMs() - before.atMs()) / TICK_MS;
     double process = (double) (now.processTicks() - before.processTicks());
-    double compiling = Math.min(process, (now.compilingMs() - before.compilingMs()) / TICK_MS);
+    double compilersWanted = (now.compilingMs() - before.compilingMs()) / TICK_MS;
+    double compiling = Math.min(process, compilersWanted);
     double used = (process - compiling) / elapsed;
     double free = (allowed.idle() + Math.max((double) allowed.nice(), compiling)) / elapsed;
     use =
         new CpuUse(
             smoothed(use.usedMillicores(), used),
             smoothed(use.leftMillicores(), Math.max(0, Math.min(free, quotaCores - used))),
-            stolenPercent(now.machine().since(before.machine())));
+            stolenPercent(now.machine().since(before.machine())),
+            smoothed(
+                    10 * use.compilingPercent(),
+                    Math.min(1, compilersWanted / elapsed / quotaCores))
+                / 10);
     return use;
   }
 

@@ -43,16 +43,16 @@ class CpuMeterTest {
   void whatOthersTakeOfItsCoresIsNotLeft() throws IOException {
     CpuMeter meter = meter(NO_QUOTA);
     pass(20, 50, 30, 0);
-    assertThat(meter.use()).isEqualTo(new CpuUse(200, 300, 0));
+    assertThat(meter.use()).isEqualTo(new CpuUse(200, 300, 0, 0));
     pass(40, 60, 0, 0);
-    assertThat(meter.use()).isEqualTo(new CpuUse(300, 150, 0));
+    assertThat(meter.use()).isEqualTo(new CpuUse(300, 150, 0, 0));
   }
 
   @Test
   void aQuotaBoundsWhatIsLeft() throws IOException {
     CpuMeter meter = meter(0.5);
     pass(20, 0, 80, 0);
-    assertThat(meter.use()).isEqualTo(new CpuUse(200, 300, 0));
+    assertThat(meter.use()).isEqualTo(new CpuUse(200, 300, 0, 0));
   }
 
   @Test
@@ -60,7 +60,7 @@ class CpuMeterTest {
     CpuMeter meter = meter(NO_QUOTA);
     compilingMs = 700;
     pass(100, 0, 0, 0);
-    assertThat(meter.use()).isEqualTo(new CpuUse(300, 700, 0));
+    assertThat(meter.use()).isEqualTo(new CpuUse(300, 700, 0, 70));
   }
 
   @Test
@@ -68,7 +68,7 @@ class CpuMeterTest {
     CpuMeter meter = meter(NO_QUOTA);
     nice = 60;
     pass(10, 90, 0, 0);
-    assertThat(meter.use()).isEqualTo(new CpuUse(100, 600, 0));
+    assertThat(meter.use()).isEqualTo(new CpuUse(100, 600, 0, 0));
   }
 
   @Test

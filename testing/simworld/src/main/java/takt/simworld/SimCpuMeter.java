@@ -26,6 +26,7 @@ final class SimCpuMeter {
       busyNanos = busyNowNanos;
       idleNanos = cpu.idleNanos();
     }
-    return new CpuUse(usedMillicores, leftMillicores, machine.stolenPercent());
+    return new CpuUse(
+        usedMillicores, leftMillicores, machine.stolenPercent(), machine.compilingPercent());
   }
 }

@@ -16,6 +16,7 @@ public final class SimMachine {
   private double slowdown = 1;
   private long slowUntilNanos;
   private int stolenPercent;
+  private int compilingPercent;
   private String refusal = "";
 
   final int index;
@@ -175,6 +176,16 @@ public final class SimMachine {
   public void steal(int percent) {
     stolenPercent = percent;
     slowDown(100.0 / (100 - percent));
+  }
+
+  /** Slows the machine down as cold code does, which its processes can tell; 1 is warm. */
+  public void runCold(double factor) {
+    compilingPercent = factor > 1 ? 50 : 0;
+    slowDown(factor);
+  }
+
+  int compilingPercent() {
+    return compilingPercent;
   }
 
   @Override

@@ -11,9 +11,6 @@ public final class TwinTuning {
   /** A job's code counts as cold until an average lane has worked for this long. */
   public static final long COLD_WORK_MS = 10_000;
 
-  /** Cold code excuses a lag up to this, which is what a job may take to catch up after a fault. */
-  public static final long COLD_LAG_MS = 10_000;
-
   /** A copy that was asked for starts at up to this many times the load that lanes should have. */
   public static final int ASKED_LOAD = 3;
 

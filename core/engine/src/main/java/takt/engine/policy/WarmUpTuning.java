@@ -26,6 +26,18 @@ public final class WarmUpTuning {
    */
   public static final long COLD_RATE = 25_000;
 
+  /** A worker is cold while its compilers want this much of its cores. */
+  public static final int COLD_COMPILING_PERCENT = 10;
+
+  /** Cold code excuses a lag up to this, which is what a job may take to catch up after a fault. */
+  public static final long COLD_LAG_MS = 10_000;
+
+  /**
+   * A heavy job's clock waits this long for workers that still load it, since taking them in later
+   * makes batches late.
+   */
+  public static final long HEAVY_GATHER_MS = 12_000;
+
   /** A job with this many workers does not miss one that finishes its rehearsal first. */
   public static final int MANY_WORKERS = 16;
 

@@ -366,7 +366,8 @@ public final class Balancer {
   private @Nullable RestartRequest relieveBusiestLane(
       AttemptLayout layout, LaneLoads loads, Moment moment) {
     long busiest = loads.busiestMicrosASecond();
-    if (busiest < BalanceTuning.BUSY_MICROS_A_SECOND) {
+    if (busiest < BalanceTuning.BUSY_MICROS_A_SECOND
+        || readyWorkers.cold().has(layout.placeOfLane(loads.busiestLane()))) {
       overloadedLane = -1;
       return null;
     }

@@ -3,6 +3,7 @@ package takt.engine.coordinator.balance;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.policy.SpreadTuning;
 import takt.engine.policy.TwinTuning;
+import takt.engine.policy.WarmUpTuning;
 
 /**
  * Judges by measurements whether a job can spare half of its workers for a second copy. It gives
@@ -17,9 +18,15 @@ final class RoomForTwo {
    * @param isOnHalf whether the sample's workers are those of one copy
    * @param isUsual whether the load is that of the input, with no backlog
    * @param isAskedFor whether the user wants the copy at any cost but an overload
+   * @param isCompiling whether most of the sample's workers are {@link ColdWorkers}
    */
   record Look(
-      Need.Sample sample, double busiest, boolean isOnHalf, boolean isUsual, boolean isAskedFor) {
+      Need.Sample sample,
+      double busiest,
+      boolean isOnHalf,
+      boolean isUsual,
+      boolean isAskedFor,
+      boolean isCompiling) {
     /** Whether one copy's workers would have their slack. */
     boolean fits() {
       double factor = Math.max(sample.cpuFactor(), sample.memoryFactor()) * (isOnHalf ? 1 : 2);
@@ -54,8 +61,9 @@ final class RoomForTwo {
     boolean lacksMemory = Need.isShort(sample.memoryFactor());
     // Compilers take all the time that is left, so only the lanes' own share counts while they run.
     isCold =
-        workedMs < TwinTuning.COLD_WORK_MS
-            && sample.busy() < SpreadTuning.STEP * SpreadTuning.BUSY_AIM;
+        look.isCompiling()
+            || (workedMs < TwinTuning.COLD_WORK_MS
+                && sample.busy() < SpreadTuning.STEP * SpreadTuning.BUSY_AIM);
     hasOneBusyLane = !lacksCpu && look.busiest() >= TwinTuning.ONE_BUSY_LANE;
     boolean hasNoSlack = lacksMemory || (lacksCpu && look.isUsual() && !isCold);
     if ((lag.allows(Remedy.GIVE_TWINS_UP) && !isExcused()) || (hasNoSlack && !look.isAskedFor())) {
@@ -85,7 +93,7 @@ final class RoomForTwo {
   }
 
   private boolean isExcused() {
-    return hasOneBusyLane || (isCold && lag.lagMs() < TwinTuning.COLD_LAG_MS);
+    return hasOneBusyLane || (isCold && lag.lagMs() < WarmUpTuning.COLD_LAG_MS);
   }
 
   /**

@@ -1,7 +1,9 @@
 package takt.engine.coordinator.balance;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,9 @@ public final class SlowWorkers {
   private final DelayEvidence evidence = new DelayEvidence();
   private final LoadExcuse excuse;
   private final Set<Integer> out = new TreeSet<>();
+
+  /** When each worker with a charge was last cold, for as long as that time's delays count. */
+  private final Map<Integer, Long> coldAtMs = new TreeMap<>();
 
   /** Whether the job has not yet been on time for a while since a worker was left out. */
   private boolean onTrial;
@@ -76,6 +81,11 @@ public final class SlowWorkers {
     out.removeIf(seat -> !readyWorkers.exclusions().has(seat));
     out.forEach(this::probe);
     List<Charge> charges = evidence.charges(Control.HeldUp.harmfulMs(record));
+    charges.stream()
+        .map(Charge::seat)
+        .filter(readyWorkers.cold()::has)
+        .forEach(seat -> coldAtMs.put(seat, nowMs));
+    coldAtMs.values().removeIf(atMs -> nowMs - atMs > StragglerTuning.WINDOW_MS);
     if (!onTime || charges.stream().anyMatch(charge -> charge.seconds() > 1)) {
       troubledAtMs = nowMs;
     }
@@ -110,6 +120,7 @@ public final class SlowWorkers {
 
   private boolean isNearlyProved(Charge charge) {
     return charge.seconds() > 1
+        && !coldAtMs.containsKey(charge.seat())
         && charge.seconds() < StragglerTuning.SLOW_SECONDS
         && !excuse.holdsNow(charge.seat(), true);
   }
@@ -121,8 +132,9 @@ public final class SlowWorkers {
   private boolean isProved(Charge charge, boolean cold) {
     // A backlog that is older than the charge is not this worker's doing, and may explain it.
     boolean inBacklog = readyWorkers.lag().behindForMs() > 1000L * charge.seconds() + BACKLOG_MS;
+    boolean compiles = coldAtMs.containsKey(charge.seat());
     if (charge.pausedSeconds()
-        >= (cold || onTrial || inBacklog
+        >= (cold || compiles || onTrial || inBacklog
             ? StragglerTuning.DOUBTFUL_SECONDS
             : StragglerTuning.PAUSED_SECONDS)) {
       return true;
@@ -133,6 +145,7 @@ public final class SlowWorkers {
         charge.seconds() >= StragglerTuning.DOUBTFUL_SECONDS
             || (!cold && charge.seconds() >= StragglerTuning.SLOW_SECONDS + heardSeconds);
     return isOften
+        && !compiles
         && !onTrial
         && readyWorkers.lag().allows(Remedy.EVICT_SLOW_WORKER)
         && !excuse.holds(charge.seat(), inBacklog, scope.millis());

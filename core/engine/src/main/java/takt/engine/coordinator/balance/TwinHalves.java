@@ -156,7 +156,8 @@ public final class TwinHalves {
             spread.room().busiest(job.get().id(), holders),
             isInOneHalf(holders),
             lag.steadyMs() >= BalanceTuning.MEASURED_MS + heardMs,
-            isAskedFor()));
+            isAskedFor(),
+            new ColdWorkers(term, job, lag).hasMostOf(holders)));
   }
 
   private BitSet choose(BitSet candidates, boolean isOdd, BitSet holders) {

@@ -19,6 +19,7 @@ import takt.base.Fence;
 import takt.base.Roster;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.balance.ColdWorkers;
 import takt.engine.coordinator.balance.Lag;
 import takt.engine.coordinator.balance.MemoryNeed;
 import takt.engine.coordinator.balance.PairTeam;
@@ -48,6 +49,7 @@ public record ReadyWorkers(
     TwinHalves halves,
     PairTeam pairs,
     MemoryNeed memory,
+    ColdWorkers cold,
     Lag lag) {
   static ReadyWorkers of(LeaderTerm term, Scope scope, Supplier<JobRecord> job) {
     Lag lag = new Lag(scope.millis(), job.get().spec().settings().intervalMs());
@@ -64,6 +66,7 @@ public record ReadyWorkers(
         halves,
         new PairTeam(term, job, halves, lag),
         new MemoryNeed(term, scope, job.get().id(), job.get().mode(), spread::startWithState),
+        new ColdWorkers(term, job, lag),
         lag);
   }
 
@@ -190,6 +193,8 @@ public record ReadyWorkers(
             StarvedWorkers.of(term.roster(), term.context().heartbeatTable(), holders), holders);
     // No hop waits for a starved worker that has a partner.
     out.andNot(pairs.covered());
+    // A host keeps back most from a machine whose compilers fill its idle time.
+    holders.stream().filter(out::get).filter(cold::has).forEach(out::clear);
     Arrays.stream(term.roster().seats(standing -> standing == Roster.Standing.UP))
         .filter(term.membership()::isLeaving)
         .forEach(out::set);
@@ -243,7 +248,9 @@ public record ReadyWorkers(
     long loadMs =
         loading == 0
             ? 0
-            : RecoveryTuning.GATHER_MS + RecoveryTuning.LOAD_MS_A_WORKER * ready.size();
+            : Math.max(
+                warmingUp().findAny().isPresent() ? WarmUpTuning.HEAVY_GATHER_MS : 0,
+                RecoveryTuning.GATHER_MS + RecoveryTuning.LOAD_MS_A_WORKER * ready.size());
     return waitedMs
         >= Math.min(
             RecoveryTuning.LONGEST_WAIT_MS,

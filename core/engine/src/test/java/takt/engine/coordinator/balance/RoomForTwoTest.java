@@ -51,7 +51,7 @@ class RoomForTwoTest {
       lagMs = losingMs < 0 ? 0 : lagMs + losingMs;
       lag.review(nowMs, lagMs, nowMs, true, false);
       Need.Sample sample = new Need.Sample(100, busy, available, 0);
-      room.review(nowMs, new RoomForTwo.Look(sample, busy, true, lagMs == 0, false));
+      room.review(nowMs, new RoomForTwo.Look(sample, busy, true, lagMs == 0, false, false));
     }
   }
 }
