@@ -140,11 +140,14 @@ public final class JvmFlags {
             "-Dio.netty.allocator.maxOrder=11",
             "-Dio.netty.allocator.numDirectArenas=" + (cores + 1));
     if (cores == 1) {
-      // The optimizing compiler wants some 15 s of the only core, and batches must not wait for it.
+      // Batches must not wait for the optimizing compiler.
       // The JVM warns that raising priorities needs root, though this only lowers one.
       flags.addAll(
           List.of(
               "-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=7", "-XX:-PrintWarnings"));
+    }
+    if (Runtime.getRuntime().availableProcessors() == 1) {
+      flags.addAll(OneCoreCompiling.FLAGS);
     }
     if (hasHugePages()) {
       flags.add("-XX:+UseTransparentHugePages");

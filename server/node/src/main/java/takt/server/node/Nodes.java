@@ -129,6 +129,7 @@ public final class Nodes {
     NodeFolder folder = new NodeFolder(place.dir);
     WorkerConfig config =
         new WorkerConfig(place.id, host, lanes, keptBytes, machine).after(folder.incarnation());
+    OneCoreCompiling.begin(place.dir);
     Rehearsals rehearsals = place.rehearsals();
     CompletableFuture<Worker> started = new CompletableFuture<>();
     Loader loader =

@@ -1,7 +1,9 @@
 package takt.server.rehearsal;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import takt.client.Batch;
 import takt.client.JobReader;
 import takt.client.Reading;
 import takt.engine.job.Settings;
@@ -11,24 +13,42 @@ import takt.platform.Daemons;
 import takt.server.job.LentProgram;
 
 /**
- * Short jobs on the synthetic log, with shuffles, checkpoints, a reader, twins and lost workers.
+ * Short jobs on the synthetic log, with shuffles, checkpoints, a reader and lost workers. They run
+ * only as quickly as this machine can be on time, since a job that is behind takes other paths.
  */
 final class EnginePlay implements Play {
-  /** Enough for a grid, or for twins. The rounds take these in turn. */
-  private static final int WORKERS = 6;
+  /** The least that gives each copy a grid of two hops. */
+  private static final int WORKERS = 8;
 
-  private static final int RECORDS_A_BATCH = 150;
-
-  /** Every so many rounds have few large batches, for the code that each record takes. */
-  private static final int HEAVY_EVERY = 3;
-
-  private static final int RECORDS_A_HEAVY_BATCH = 8000;
-  private static final long FIRST_INTERVAL_MS = 100;
-  private static final long LEAST_INTERVAL_MS = 10;
-  private static final long LEAST_BATCHES_A_ROUND = 8;
-  private static final int ROUNDS_WITH_A_LOSS = 4;
-  private static final long ROUND_MS = 2000;
+  private static final long FIRST_INTERVAL_MS = 200;
+  private static final long LEAST_INTERVAL_MS = 12;
+  private static final long LONGEST_INTERVAL_MS = 400;
+  private static final long CHECKPOINT_BATCHES = 5;
+  private static final long LEAST_STRETCH_MS = 1000;
   private static final long LONGEST_REST_MS = 3000;
+  private static final long LONGEST_REJOIN_MS = 5000;
+
+  /** What the rounds are for, in the order in which a first job needs that. */
+  private enum Round {
+    /** The code of each message and batch. A worker is lost, and comes back. */
+    PROTECTED(Settings.Twin.ON, WORKERS, 400, 8),
+    /** The code of each record, until the optimizing compiler takes it up. */
+    HEAVY(Settings.Twin.ON, WORKERS / 2, 8000, 30),
+    /** A recovery. */
+    UNPROTECTED(Settings.Twin.OFF, WORKERS, 400, 6);
+
+    final Settings.Twin twin;
+    final int workers;
+    final int recordsABatch;
+    final int batchesAStretch;
+
+    Round(Settings.Twin twin, int workers, int recordsABatch, int batchesAStretch) {
+      this.twin = twin;
+      this.workers = workers;
+      this.recordsABatch = recordsABatch;
+      this.batchesAStretch = batchesAStretch;
+    }
+  }
 
   private final LentProgram program = new LentProgram(PracticeJob.compile());
   private final int rounds;
@@ -49,46 +69,54 @@ final class EnginePlay implements Play {
 
   @Override
   public void perform(Rehearsal rehearsal) {
-    long intervalMs = FIRST_INTERVAL_MS;
-    for (int round = 0; round < rounds; round++) {
-      if (round % HEAVY_EVERY == 1) {
-        playRound(rehearsal, round, FIRST_INTERVAL_MS, RECORDS_A_HEAVY_BATCH);
-      } else {
-        playRound(rehearsal, round, intervalMs, RECORDS_A_BATCH);
-      }
-      intervalMs = Math.max(LEAST_INTERVAL_MS, intervalMs / 2);
+    List<Round> kinds = List.of(Round.values());
+    long[] intervalsMs = kinds.stream().mapToLong(kind -> FIRST_INTERVAL_MS).toArray();
+    for (int number = 0; number < rounds; number++) {
+      int turn = number % kinds.size();
+      long intervalMs = intervalsMs[turn];
+      intervalsMs[turn] =
+          playRound(rehearsal, kinds.get(turn), number, intervalMs)
+              ? Math.max(LEAST_INTERVAL_MS, intervalMs / 2)
+              : Math.min(LONGEST_INTERVAL_MS, intervalMs * 2);
       long restEndMs = rehearsal.elapsedMs() + LONGEST_REST_MS;
       rehearsal.await(() -> rehearsal.elapsedMs() > restEndMs || !Compilers.areBusy());
     }
   }
 
-  private static void playRound(
-      Rehearsal rehearsal, int round, long intervalMs, int recordsABatch) {
-    String name = "round-" + round;
-    rehearsal.submit(submission(name, round, intervalMs, recordsABatch));
+  /** Returns whether this machine had time to spare. */
+  private static boolean playRound(Rehearsal rehearsal, Round round, int number, long intervalMs) {
+    String name = "round-" + number;
+    rehearsal.submit(submission(name, round, number, intervalMs));
     AtomicLong batches = rehearsal.batches;
     long first = batches.get();
+    AtomicLong delayMs = new AtomicLong();
+    boolean hadTime;
     try (JobReader reader = rehearsal.client().read(name, Reading.from(0).following(true))) {
-      Daemons.start("reader", () -> follow(reader, batches));
+      Daemons.start("reader", () -> follow(reader, batches, delayMs));
       rehearsal.await(() -> batches.get() > first);
-      playHalf(rehearsal);
-      if (round < ROUNDS_WITH_A_LOSS) {
-        rehearsal.restartWorker(round);
+      playStretch(rehearsal, round);
+      hadTime = delayMs.get() < intervalMs;
+      if (round != Round.HEAVY) {
+        rehearsal.restartWorker(number % WORKERS);
+        playStretch(rehearsal, round);
+        long endMs = rehearsal.elapsedMs() + (round == Round.PROTECTED ? LONGEST_REJOIN_MS : 0);
+        rehearsal.await(() -> rehearsal.elapsedMs() >= endMs || rehearsal.isProtected());
       }
-      playHalf(rehearsal);
     }
     rehearsal.remove(name);
+    return hadTime;
   }
 
-  private static void playHalf(Rehearsal rehearsal) {
-    long endMs = rehearsal.elapsedMs() + ROUND_MS / 2;
-    long enough = rehearsal.batches.get() + LEAST_BATCHES_A_ROUND / 2;
+  private static void playStretch(Rehearsal rehearsal, Round round) {
+    long endMs = rehearsal.elapsedMs() + LEAST_STRETCH_MS;
+    long enough = rehearsal.batches.get() + round.batchesAStretch;
     rehearsal.await(() -> rehearsal.elapsedMs() >= endMs && rehearsal.batches.get() >= enough);
   }
 
-  private static void follow(JobReader reader, AtomicLong batches) {
+  private static void follow(JobReader reader, AtomicLong batches, AtomicLong delayMs) {
     try {
-      while (reader.next() != null) {
+      for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
+        delayMs.set(batch.delayMs());
         batches.incrementAndGet();
       }
     } catch (RuntimeException e) {
@@ -96,22 +124,23 @@ final class EnginePlay implements Play {
     }
   }
 
-  private static Submission submission(String name, int round, long intervalMs, int recordsABatch) {
+  private static Submission submission(String name, Round round, int seed, long intervalMs) {
     String source =
         """
         synthetic:{"seed": %s, "partitions": %s, "cards": 1000000, "merchants": 100000,
          "phases": [{"seconds": 600, "rate": %s, "hot_merchant_share": 0.3}]}"""
-            .formatted(round, 2 * WORKERS, recordsABatch * 1000L / intervalMs);
+            .formatted(seed, WORKERS, round.recordsABatch * 1000L / intervalMs);
     Settings settings =
         new Settings(
                 intervalMs,
                 Settings.AUTOMATIC,
                 Rehearsal.KEY_GROUPS,
-                ROUND_MS / 4,
+                Math.max(LEAST_STRETCH_MS / 2, CHECKPOINT_BATCHES * intervalMs),
                 Settings.DAY_MS,
                 Settings.Shuffling.GRID,
                 true)
-            .withTwin(round % 2 == 0 ? Settings.Twin.OFF : Settings.Twin.ON);
+            .withTwin(round.twin)
+            .withSpread(round.workers);
     return new Submission(name, "practice", new byte[0], Map.of(), source, "store", settings);
   }
 }

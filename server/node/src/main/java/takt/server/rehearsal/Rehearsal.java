@@ -21,6 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.job.DeleteOption;
 import takt.engine.job.Submission;
 import takt.engine.protocol.Pairing;
@@ -111,6 +112,13 @@ public final class Rehearsal {
 
   void restartWorker(int index) {
     cluster.restartWorker(index);
+  }
+
+  /** Whether all jobs have their second copies. */
+  boolean isProtected() {
+    CompletableFuture<ClusterView> view = cluster.admin().clusterView();
+    await(view::isDone);
+    return view.join().jobs().stream().allMatch(ClusterView.Job::twinInStep);
   }
 
   /** Throws if the rehearsal is over first. */
