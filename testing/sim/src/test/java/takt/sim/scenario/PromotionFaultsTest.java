@@ -171,6 +171,23 @@ class PromotionFaultsTest {
     end(jobs, sink);
   }
 
+  /** A worker with two lanes was the partner of one with one, and has used both for the shadow. */
+  @Test
+  void aPlaceHasTheLanesThatTheShadowsStateIsOn() {
+    Shape uneven = new Shape(6, 1, 2, 2, 3, 1 << 28, Machine.UNKNOWN, Integer.MAX_VALUE);
+    Trial trial = new Trial(new Simulation(1), uneven.withPairs(Sending.HEDGED));
+    Shadowed jobs =
+        Shadowed.ofReleases(trial, 2000, Settings.DEFAULT.withTwin(Settings.Twin.ON), null);
+    SimSink sink = Sinks.add(trial, jobs.live, SINK);
+    jobs.submitShadowAfter(20);
+    jobs.until(Shadowed.SHADOW, 25);
+    trial.addWorker();
+    trial.sim().runFor(300);
+    jobs.until(Shadowed.LIVE, jobs.promote() + 40);
+
+    end(jobs, sink);
+  }
+
   @Test
   void aPromotedJobHasItsPairsAgainAndEitherMemberHasTheShadowsState() {
     Trial trial = new Trial(new Simulation(1), Shape.of(6).withPairs(Sending.HEDGED));

@@ -40,6 +40,9 @@ final class PairedPlacement {
   /** Those of the team that have answered, and have no place yet. */
   private final BitSet free = new BitSet();
 
+  /** By seat, up to its last lane that has a key group. */
+  private final Map<Integer, Integer> lanesInUse = new HashMap<>();
+
   private final Map<Integer, long[]> keptRunsOfPartners = new HashMap<>();
 
   /** By key group, how far the copy on its taker's partner has come. A move must serve both. */
@@ -64,6 +67,9 @@ final class PairedPlacement {
     holders.answers().forEach(answer -> free.set(answer.seat()));
     free.and(team);
     IntStream.of(single.layout().places()).forEach(free::clear);
+    int stride = single.layout().laneStride();
+    IntStream.of(single.layout().laneOfGroup())
+        .forEach(lane -> lanesInUse.merge(lane / stride, lane % stride + 1, Math::max));
   }
 
   /** Gives the single placement back if no worker would be left to be a partner. */
@@ -218,7 +224,8 @@ final class PairedPlacement {
         .orElse(-1);
   }
 
+  /** A worker may have a shadow's state on more lanes than its last place had. */
   private int lanesOf(int seat) {
-    return roster.member(seat).lanes();
+    return Math.max(roster.member(seat).lanes(), lanesInUse.getOrDefault(seat, 0));
   }
 }
