@@ -65,6 +65,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [One table of remedies](decisions/one-table-of-remedies.md)
 - [Order by partition](decisions/order-by-partition.md)
 - [Publishing behind the gate](decisions/gate-publishing.md)
+- [Pairs: a review of what was built](decisions/pairs-review.md)
 - [Pairs: layouts, members, commits and checkpoints](decisions/pairs-control.md)
 - [Pairs: the invariants](decisions/pairs.md)
 - [Passwords, ranges and new columns](decisions/logins.md)

@@ -686,3 +686,9 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | a new leader never took a job on | [a job was not taken on](bugs/R5-a-job-was-not-taken-on.md) | fixed |
 |  | a test of ranges timed out by chance | [a producer outran a new partition](bugs/R5-a-producer-outran-a-new-partition.md) | fixed |
 |  | with pairs, a wrong guess of a cut failed a sound job as impure | [a split under another basis](bugs/R6-a-split-under-another-basis.md) | fixed |
+|  | with pairs, the log could have a batch twice, and a sink stopped at it | [a manifest sealed twice](bugs/R6-a-manifest-sealed-twice.md) | fixed |
+|  | with pairs, the old code's state outlasted an upgrade | [old code's state](bugs/R6-old-code-state-after-an-upgrade.md) | fixed |
+|  | with pairs, a sink got a batch's rows in a wrong order | [a wrong guesser's block](bugs/R6-a-wrong-guessers-block.md) | fixed |
+|  | with pairs, checkpoints stopped after late news | [an order that was carried out](bugs/R6-an-order-that-was-carried-out.md) | fixed |
+|  | with pairs, a promotion broke the job's supervisor | [too few lanes](bugs/R6-a-place-with-too-few-lanes.md) | fixed |
+|  | a shard waited for shard 0 without end; a refusal called a running job ended | [two words on sinks](bugs/R6-two-words-on-sinks.md) | fixed |

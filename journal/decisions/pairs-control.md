@@ -39,7 +39,7 @@ The balancer and the recovery place key groups on single workers, with much tuni
 Rows and commits follow one rule: the first member writes at once, and the second after 10 ms plus twice the usual time, at most 60 ms unless the job is behind. One that has had to step in writes at once
 until it hears from its partner again, so a frozen first costs that wait only once.
 
-The second member names its partner's block if the digests of their rows agree. That needs no basis.
+The second member names its partner's block if the digests of their rows agree. We thought that this needs no basis, [which was wrong](../bugs/R6-a-wrong-guessers-block.md).
 
 A block is durable on two of three holders, of which its maker is one. A member's output therefore avoids shelves that its partner holds, and a put that is late is made once more, on holders that the first did not have.
 Without the former, any one further stall among a frozen member's two holders delays the batch.
@@ -78,13 +78,11 @@ So pairs hide overlapping stalls, and no run met the gate of 1% in every stretch
 
 In order of worth:
 
-1. A sink can stop for good. `testing/sim/run --pairs 7022` shows it at 03d9843d, and 5338 at f83d2bf2 may be another cause. In 7022 the job is unpaired by then. Two publishers wait for a block of a paired attempt,
-   from the moment when the worker that made it has retired. The block still has copies. That is read from the log, and not traced.
-2. A lone member sends about four times the usual bytes, and its batches are late until it has a partner. A member that lags is not replaced by a spare.
-3. A paired job that starts cold still moves key groups or gives its pairs up, and needs several attempts to get them back.
-4. The threshold for hot keys is fixed for an attempt. To change it, both partners must switch at one batch.
-5. After a whole pair's loss, recent joiners copy their state again, and one job stayed at a single place for 50 s with four workers up.
-6. A checkpoint ends with its attempt. A holder with more lanes than every free worker gets no partner.
+1. A lone member sends about four times the usual bytes, and its batches are late until it has a partner. A member that lags is not replaced by a spare.
+2. A paired job that starts cold still moves key groups or gives its pairs up, and needs several attempts to get them back.
+3. The threshold for hot keys is fixed for an attempt. To change it, both partners must switch at one batch.
+4. After a whole pair's loss, recent joiners copy their state again, and one job stayed at a single place for 50 s with four workers up.
+5. A checkpoint ends with its attempt. A holder with more lanes than every free worker gets no partner.
 
-The departures from [the invariants](pairs.md) have had no independent review. These fixes have no test that fails without them: `BasisProbe`, a second put in `PendingPuts`, the pass in `GatherPlan.Ask`,
+[A review](pairs-review.md) has gone through the departures from the invariants. These fixes have no test that fails without them: `BasisProbe`, a second put in `PendingPuts`,
 the pace of joins, and a place's load by its quicker member.

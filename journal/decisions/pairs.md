@@ -153,8 +153,8 @@ Hedged pairs have about ten messages more for each worker and batch than twins. 
 
 ## What the tests can tell
 
-`testing/sim/run --pairs` ran seeds 0 to 59, 1,000 to 1,099, 5,000 to 5,399 and 7,000 to 7,299, at various commits, and after the mends 9,000 to 9,299, which all passed. No seed committed or verified anything wrong. Five failed: 5,180 crashed a worker that put one name twice, 7,257 and 7,289 are in the table above,
-and in 5,338 and 7,022 a sink stopped taking committed batches, which was not traced. The comparison of bases during a standstill has no test but the storms.
+`testing/sim/run --pairs` ran seeds 0 to 59, 1,000 to 1,099, 5,000 to 5,399 and 7,000 to 7,299, at various commits, and after the mends 9,000 to 9,299, which all passed. No judge saw anything wrong committed or verified. Five failed: 5,180 crashed a worker that put one name twice, 7,257 and 7,289 are in the table above,
+and in 5,338 and 7,022 a sink stopped taking committed batches. [The latter](../bugs/R6-a-manifest-sealed-twice.md) had sealed a batch twice. The comparison of bases during a standstill has no test but the storms.
 
 | with this broken on purpose | what fails |
 | --- | --- |
