@@ -9,6 +9,12 @@ public final class ShuffleTuning {
   public static final int LONGEST_LINE = 8;
 
   /**
+   * A hop costs a paired worker as much as this many frames, and one more for each lane. See
+   * journal/decisions/calm-path.md.
+   */
+  public static final int HOP_FRAMES = 2;
+
+  /**
    * Batches that are run again share a shuffle only up to this many bytes on one worker. That needs
    * little memory, and takes far longer than the shuffle's rounds of messages.
    */

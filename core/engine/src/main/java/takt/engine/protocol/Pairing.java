@@ -49,20 +49,24 @@ public record Pairing(int[] sides, int[] lanes, Sending sending, int hotRecordsP
   }
 
   /**
-   * The sides of a full grid: that with the fewest hops, and among those with the fewest frames. A
-   * job that asks for a grid gets the most hops.
+   * The sides of the full grid whose frames and hops cost a worker the least. A job that asks for a
+   * grid gets the most hops.
+   *
+   * @param lanes of the largest place, since a hop forwards all of its bytes
    */
-  public static int[] sidesOf(int places, Settings.Shuffling shuffling) {
+  public static int[] sidesOf(int places, int lanes, Settings.Shuffling shuffling) {
     boolean asksForGrid = shuffling == Settings.Shuffling.GRID;
     if (places == 1
         || shuffling == Settings.Shuffling.DIRECT
         || (places <= Grid.DIRECT_LIMIT && !asksForGrid)) {
       return new int[] {places};
     }
+    int hopFrames = asksForGrid ? -places : ShuffleTuning.HOP_FRAMES + lanes;
     return factors(places, ShuffleTuning.LONGEST_LINE, MOST_SIDES)
         .min(
-            Comparator.<int[]>comparingInt(sides -> asksForGrid ? -sides.length : sides.length)
-                .thenComparingInt(sides -> Arrays.stream(sides).sum()))
+            Comparator.<int[]>comparingInt(
+                    sides -> Arrays.stream(sides).map(side -> side - 1 + hopFrames).sum())
+                .thenComparingInt(sides -> sides.length))
         .orElse(new int[] {places});
   }
 

@@ -1,6 +1,7 @@
 package takt.engine.shuffle;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public final class ShuffleRoutes {
                 .map(to -> shuffleGrid.next(hop, self, to))
                 .filter(to -> to != self)
                 .distinct()
+                .boxed()
+                .sorted(Comparator.comparing(to -> Math.floorMod(to - self, size())))
+                .mapToInt(to -> to)
                 .toArray());
     Arrays.setAll(
         sources,
@@ -92,6 +96,7 @@ public final class ShuffleRoutes {
     return shuffleGrid.hops();
   }
 
+  /** Each worker begins with the next after itself, so that none gets all of its frames last. */
   int[] targets(int hop) {
     return targets[hop];
   }

@@ -87,12 +87,13 @@ final class PairedPlacement {
       lanes[rank] = lanesOf(members.first(rank));
     }
     int stride = layout.laneStride();
+    int[] sides = Pairing.sidesOf(places, IntStream.of(lanes).max().orElseThrow(), shuffling);
     int[] rates =
         holders.answers().stream().mapToInt(Control.Stopped::hotRecordsPerMs).sorted().toArray();
     int hotRecordsPerMs = rates[rates.length / 2];
     return new Placement(
         AttemptLayout.paired(
-            new Pairing(Pairing.sidesOf(places, shuffling), lanes, sending, hotRecordsPerMs),
+            new Pairing(sides, lanes, sending, hotRecordsPerMs),
             rankOf[layout.places()[layout.committer()]],
             stride,
             IntStream.of(layout.laneOfGroup())
