@@ -1,21 +1,31 @@
 package takt.client;
 
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import takt.base.Fence;
+import takt.store.BlockId;
 import takt.store.BlockRef;
 
 /**
- * The workers whose next blocks will probably be in a reader's shard: those whose last ones were,
- * in either twin. A wrong guess costs a fetch.
+ * The workers whose next blocks will probably be in a reader's shard: for each place that its last
+ * ones were of, the last two that have made one. Those of the attempt before stay too, for a twin.
+ * A wrong guess costs a fetch.
  */
 final class ShardSeats implements IntPredicate {
+  private record Makers(int last, int other) {
+    Makers then(int seat) {
+      return seat == last ? this : new Makers(seat, last);
+    }
+  }
+
   private final int shards;
+  private final Map<Integer, Makers> byPlace = new HashMap<>();
   private Fence latest = Fence.NONE;
-  private Set<Integer> ofLatest = Set.of();
-  private Set<Integer> ofOther = Set.of();
+  private BitSet ofLatest = new BitSet();
+  private BitSet ofOther = new BitSet();
 
   ShardSeats(int shards) {
     this.shards = shards;
@@ -23,17 +33,30 @@ final class ShardSeats implements IntPredicate {
 
   /** Takes the shard's blocks of one batch. */
   void had(List<BlockRef> blocks) {
-    if (blocks.isEmpty()) {
+    if (blocks.isEmpty() || shards == 1) {
       return;
     }
     Fence attempt = blocks.get(0).id().fence();
-    ofOther = attempt.equals(latest) ? ofOther : ofLatest;
-    latest = attempt;
-    ofLatest = blocks.stream().map(block -> block.id().maker()).collect(Collectors.toSet());
+    if (!attempt.equals(latest)) {
+      latest = attempt;
+      ofOther = ofLatest;
+      byPlace.clear();
+    }
+    ofLatest = new BitSet();
+    for (BlockRef block : blocks) {
+      BlockId id = block.id();
+      if (!id.isSubstitute()) {
+        int seat = id.maker();
+        Makers makers = byPlace.getOrDefault(id.place(), new Makers(seat, seat)).then(seat);
+        byPlace.put(id.place(), makers);
+        ofLatest.set(makers.last());
+        ofLatest.set(makers.other());
+      }
+    }
   }
 
   @Override
   public boolean test(int seat) {
-    return shards == 1 || ofLatest.contains(seat) || ofOther.contains(seat);
+    return shards == 1 || (seat >= 0 && (ofLatest.get(seat) || ofOther.get(seat)));
   }
 }

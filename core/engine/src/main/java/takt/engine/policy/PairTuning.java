@@ -62,6 +62,12 @@ public final class PairTuning {
    */
   public static final long LONGEST_HEDGE_MS = 60;
 
+  /**
+   * A member that has a batch's rows waits this long to hear that its partner stores them, if that
+   * one has stored the last. It is a few times what such a message takes.
+   */
+  public static final long HEAD_START_MS = 4;
+
   /** A member puts one batch's rows on at most this many shelves. */
   public static final int MOST_PUTS = 2;
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,9 +22,11 @@ import takt.api.Job;
 import takt.api.StateSpec;
 import takt.api.Tally;
 import takt.base.Fence;
+import takt.base.MessageCodec;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
+import takt.engine.policy.PairTuning;
 import takt.engine.protocol.Pairing.Sending;
 import takt.sim.check.MemberJudge;
 import takt.sim.cluster.SimNode;
@@ -36,6 +41,8 @@ import takt.sim.workload.Timed;
 import takt.sim.workload.Workload;
 import takt.simworld.SimMachine;
 import takt.simworld.Simulation;
+import takt.store.BlockId;
+import takt.store.StoreMessages.Put;
 
 /** How the members of pairs compute. Each commit and each member's state is judged all along. */
 class PairedBatchesTest {
@@ -338,6 +345,40 @@ class PairedBatchesTest {
     assertThat(sentBytes[0]).isBetween(usualBytes / 2, usualBytes * 13 / 10);
     stalled.thaw();
     finishesOnTimeInOneAttempt();
+  }
+
+  @Test
+  void rowsAreStoredOnceAndAtOnceByTheMemberThatHasThem() {
+    start(7, hedged(8), new Passing(false), 4, 200);
+    Map<BlockId, Long> putAfterMs = new HashMap<>();
+    sim.network()
+        .tap(
+            (from, to, message) -> {
+              if (MessageCodec.typeOf(message) == Put.class) {
+                BlockId id = MessageCodec.decode(Put.class, message).ref().id();
+                putAfterMs.putIfAbsent(
+                    id, sim.unixMs() - run.ledger().record().closesAtMs(id.batch()));
+              }
+            });
+    run.until(15);
+    BlockId usual = run.manifests().get(15).blocks().get(0).id();
+    String maker = trial.cluster().roster().member(usual.maker()).id();
+    trial.cluster().workers().stream()
+        .filter(worker -> worker.id().equals(maker))
+        .forEach(worker -> worker.machine().freeze());
+    run.until(17);
+
+    putAfterMs.keySet().removeIf(id -> id.place() != usual.place() || id.batch() < 15);
+    assertThat(putAfterMs.keySet())
+        .extracting(BlockId::batch)
+        .containsOnly(15L, 16L, 17L)
+        .hasSize(3);
+    List<Long> byBatch =
+        putAfterMs.keySet().stream()
+            .sorted(Comparator.comparing(BlockId::batch))
+            .map(putAfterMs::get)
+            .toList();
+    assertThat(byBatch.get(1) - byBatch.get(2)).isEqualTo(PairTuning.HEAD_START_MS);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.EventLoop;
+import takt.base.Message;
 import takt.engine.commit.Hedge;
 import takt.engine.commit.PartnerNews;
 import takt.engine.log.Holdup;
@@ -23,11 +24,16 @@ import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
- * Gets a durable block for each batch of a paired place, from whichever member has one first. The
- * first member stores its rows at once, and the second only if that is late. A put that is late is
- * made again on other holders, so no stall of a few machines holds up a batch.
+ * Gets a durable block for each batch of a paired place. The member that has the rows first stores
+ * them, and its partner only if that is late. The one that stored the last block has a head start,
+ * so that both seldom begin together. A put that is late is made again on other holders, so no
+ * stall of a few machines holds up a batch.
  */
 final class PairedOutput {
+  /** Tells the partner that this member has begun to store a batch's rows. */
+  @Message(tag = 640)
+  record Storing(long batch) {}
+
   /** A batch whose rows this member has, and no block. */
   private final class Rows {
     final BatchSums sums;
@@ -45,6 +51,16 @@ final class PairedOutput {
       // A job of one stage has no levels, but there a place's rows follow from its own input.
       long[] words = {context.basis.at(sums.batch), sums.made.digests().input()};
       digest = Hashes.of(sums.outputDigest(), words, 0, words.length);
+    }
+
+    /** Stores them, or waits for the partner if that has begun to. */
+    void claim() {
+      if (sums.batch <= partnerStores || context.members.isJoining(context.seat)) {
+        next = context.scope.after(waitMs(), this::put);
+      } else {
+        context.transport.toPartner(new Storing(sums.batch));
+        put();
+      }
     }
 
     void put() {
@@ -71,7 +87,8 @@ final class PairedOutput {
     void stored(BlockRef block, long tookMs) {
       if (open.containsKey(sums.batch)) {
         hedge.took(tookMs);
-        isAhead = true;
+        leads = true;
+        lastStored = Math.max(lastStored, sums.batch);
         context.partner.stored(new PartnerNews.Stored(block, digest, tookMs));
         sums.took(context.holdup(Holdup.Kind.STORE, tookMs, sums.stages() - 1));
         finish(List.of(block));
@@ -105,12 +122,18 @@ final class PairedOutput {
   private final NavigableMap<Long, PartnerNews.Stored> ofPartner = new TreeMap<>();
   private long committed;
 
-  /** Whether this member has stored a block since its partner last did. */
-  private boolean isAhead;
+  /** Whether this member has the head start. */
+  private boolean leads;
+
+  private long lastStored = Long.MIN_VALUE;
+  private long partnerStores = Long.MIN_VALUE;
 
   PairedOutput(AttemptContext context) {
     this.context = context;
     committed = context.start.committed().batch();
+    leads = context.members.isFirst();
+    context.transport.onPartner(
+        Storing.class, its -> partnerStores = Math.max(partnerStores, its.batch()));
   }
 
   /**
@@ -126,10 +149,10 @@ final class PairedOutput {
       rows.finish(List.of());
     } else if (theirs != null && theirs.digest() == rows.digest) {
       rows.finish(List.of(theirs.block()));
-    } else if (context.members.isFirst() || isAhead) {
-      rows.put();
+    } else if (leads || sums.batch <= partnerStores) {
+      rows.claim();
     } else {
-      rows.next = context.scope.after(waitMs(), rows::put);
+      rows.next = context.scope.after(PairTuning.HEAD_START_MS, rows::claim);
     }
   }
 
@@ -139,7 +162,7 @@ final class PairedOutput {
       return;
     }
     hedge.took(theirs.tookMs());
-    isAhead = false;
+    leads = batch <= lastStored && context.members.isFirst();
     Rows rows = open.get(batch);
     if (rows == null) {
       ofPartner.put(batch, theirs);
