@@ -47,6 +47,12 @@ final class NettyNetwork implements Network {
    */
   private static final int SILENCE_LIMIT_MS = 5_000;
 
+  /**
+   * An idle link is probed this often. A worker among hundreds has about a hundred of those, and
+   * both ends probe. Some networks forget a path after half a minute without a packet.
+   */
+  private static final int PROBE_SECONDS = 20;
+
   private final NettyLoop loop;
   private final ByteBufAllocator allocator;
   private final Executor lookups;
@@ -272,8 +278,8 @@ final class NettyNetwork implements Network {
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (Epoll.isAvailable()) {
       config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, SILENCE_LIMIT_MS);
-      config.setOption(EpollChannelOption.TCP_KEEPIDLE, 2);
-      config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+      config.setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS);
+      config.setOption(EpollChannelOption.TCP_KEEPINTVL, SILENCE_LIMIT_MS / 1000);
     }
     return new SocketConnection(this, channel, context, link);
   }
