@@ -170,9 +170,9 @@ public final class Messenger implements Network.Receiver {
   }
 
   private ByteBuf encode(Record message) {
-    WireWriter out = new WireWriter(allocator);
+    WireWriter out = new WireWriter();
     MessageCodec.write(message, out);
-    return out.finish();
+    return out.finish(allocator);
   }
 
   private static void warnOfDamage(Route from, DamagedException damage) {

@@ -10,6 +10,9 @@ import io.netty.buffer.ByteBuf;
 public interface Network {
   int MAX_MESSAGE_BYTES = 1 << 30;
 
+  /** To copy a shorter message costs less than to pass it on in parts. */
+  int SHORT_MESSAGE_BYTES = 32 << 10;
+
   /**
    * How others reach this node. A client that does not listen has a unique name, good for replies.
    */

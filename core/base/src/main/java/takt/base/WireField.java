@@ -24,12 +24,7 @@ record WireField(
   private static final byte[] ZEROS = new byte[256];
 
   private static final WireField BYTES =
-      new WireField(
-          (v, out) -> {
-            out.number(((byte[]) v).length);
-            out.bytes().writeBytes((byte[]) v);
-          },
-          WireField::bytes);
+      new WireField((v, out) -> out.bytes((byte[]) v), WireField::bytes);
 
   private static final Map<Type, WireField> PLAIN =
       Map.of(

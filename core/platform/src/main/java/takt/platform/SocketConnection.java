@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.base.ClusterId;
 import takt.base.EventLoop;
+import takt.base.Network;
 import takt.base.Protocol;
 
 /** One socket, from its handshake to its end. Lives on the loop. */
@@ -29,9 +30,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
   /** Long, since a cold JVM on a busy core is slow. A dead path is found sooner, by TCP. */
   private static final long HANDSHAKE_TIMEOUT_MS = 10_000;
 
-  /** Shorter messages are copied together, so that they share a system call and a TLS record. */
-  private static final int COPY_BELOW_BYTES = 2048;
-
+  /** Short messages are copied together, so that they share a system call and a TLS record. */
   private static final int BUNDLE_BYTES = 16 << 10;
 
   private final NettyNetwork network;
@@ -168,10 +167,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Han
       return false;
     }
     if (bundle == null) {
-      bundle = channel.alloc().ioBuffer(size < COPY_BELOW_BYTES ? size + 256 : Integer.BYTES);
+      bundle =
+          channel.alloc().ioBuffer(size < Network.SHORT_MESSAGE_BYTES ? size + 256 : Integer.BYTES);
     }
     bundle.writeInt(size);
-    if (size < COPY_BELOW_BYTES) {
+    if (size < Network.SHORT_MESSAGE_BYTES) {
       bundle.writeBytes(message);
       message.release();
       if (bundle.readableBytes() >= BUNDLE_BYTES) {
