@@ -260,7 +260,9 @@ final class LogFollower {
         own.add(blocks.get(i));
       }
       own.forEach(block -> pieces.add(new ReadItem.Stored(block, manifest.batch())));
-      shardSeats.had(own);
+      if (!blocks.isEmpty()) {
+        shardSeats.had(own);
+      }
       if (manifest.rows().length > 0 && reading.shard() == 0) {
         pieces.add(new ReadItem.Rows(manifest.rows(), null));
       }

@@ -23,6 +23,10 @@ final class ShardSeats implements IntPredicate {
 
   private final int shards;
   private final Map<Integer, Makers> byPlace = new HashMap<>();
+
+  /** Until a batch has had rows, any worker may be among them. So all links open ahead. */
+  private boolean followsAll = true;
+
   private Fence latest = Fence.NONE;
   private BitSet ofLatest = new BitSet();
   private BitSet ofOther = new BitSet();
@@ -31,9 +35,10 @@ final class ShardSeats implements IntPredicate {
     this.shards = shards;
   }
 
-  /** Takes the shard's blocks of one batch. */
+  /** Takes the shard's blocks of a batch that has any. */
   void had(List<BlockRef> blocks) {
-    if (blocks.isEmpty() || shards == 1) {
+    followsAll = shards == 1;
+    if (blocks.isEmpty() || followsAll) {
       return;
     }
     Fence attempt = blocks.get(0).id().fence();
@@ -57,6 +62,6 @@ final class ShardSeats implements IntPredicate {
 
   @Override
   public boolean test(int seat) {
-    return shards == 1 || (seat >= 0 && (ofLatest.get(seat) || ofOther.get(seat)));
+    return followsAll || (seat >= 0 && (ofLatest.get(seat) || ofOther.get(seat)));
   }
 }

@@ -22,6 +22,13 @@ class ShardSeatsTest {
     assertThat(IntStream.range(0, 40).filter(seats)).containsExactly(11, 20, 30);
   }
 
+  @Test
+  void allAreFollowedUntilTheShardIsKnown() {
+    assertThat(IntStream.range(0, 40).filter(seats)).hasSize(40);
+    seats.had(List.of());
+    assertThat(IntStream.range(0, 40).filter(seats)).isEmpty();
+  }
+
   private static BlockRef block(int place, int seat) {
     int index = BlockId.indexOfMember(place, seat);
     return new BlockRef(new BlockId(1, new Fence(1, 1), BlockId.Kind.OUTPUT, 0, 0, index), 1, 0);

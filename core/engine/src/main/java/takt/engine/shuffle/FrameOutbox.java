@@ -109,7 +109,7 @@ final class FrameOutbox {
    *
    * @param isWanted false if it is to be sent only to those who ask
    */
-  void send(int rank, ShuffleFrame frame, boolean isWanted) {
+  void send(int rank, ShuffleFrame frame, boolean isWanted, Reach reach) {
     Made fresh = new Made(frame);
     ShuffleBuffers.retain(frame.shuffleBuffers());
     Made old = made.computeIfAbsent(frame.lastKey(), key -> new HashMap<>()).put(rank, fresh);
@@ -126,7 +126,9 @@ final class FrameOutbox {
     for (int turn = 0; isWanted && turn < Members.SIDES; turn++) {
       int side = turn ^ peers.members.side();
       PeerPaths peer = peers.at(rank, side);
-      if (peer != null && peers.sendsUnasked(frame.key(), fitsRelay, rank, side, peer, nowMs)) {
+      if (peer != null
+          && peers.reaches(reach, rank, side)
+          && peers.sendsUnasked(frame.key(), fitsRelay, rank, side, peer, nowMs)) {
         Sent first = sendFirst(fresh, peer, side, Messenger.Route.to(peer.address), nowMs);
         Messenger.Route detour = peer.detour(frame.key(), nowMs);
         if (detour != null && fresh.sizeBytes <= ShuffleTuning.BOTH_WAYS_BYTES) {

@@ -183,7 +183,11 @@ public final class FrameTransport {
 
   /** Sends a frame, to this worker itself if need be. Its shuffle buffers are retained. */
   public void send(int rank, long key, List<ShuffleBuffer> shuffleBuffers, byte[] body) {
-    send(rank, frame(rank, key, 0, shuffleBuffers, body));
+    send(rank, frame(rank, key, 0, shuffleBuffers, body), Reach.BOTH);
+  }
+
+  void sendNews(int rank, byte[] body, Reach reach) {
+    send(rank, frame(rank, FrameKeys.NEWS, 0, List.of(), body), reach);
   }
 
   /**
@@ -191,10 +195,20 @@ public final class FrameTransport {
    */
   public void sendRange(
       int rank, long key, long lastBatch, List<ShuffleBuffer> shuffleBuffers, byte[] body) {
-    send(rank, frame(rank, key, lastBatch + 1 - FrameKeys.batchOf(key), shuffleBuffers, body));
+    send(rank, range(rank, key, lastBatch, shuffleBuffers, body), Reach.BOTH);
   }
 
-  private void send(int rank, ShuffleFrame frame) {
+  /** Sends this worker's parent the receipt for a range of batches. */
+  public void sendReceipt(long key, long lastBatch, byte[] body, Reach reach) {
+    send(routes.parent(), range(routes.parent(), key, lastBatch, List.of(), body), reach);
+  }
+
+  private ShuffleFrame range(
+      int rank, long key, long lastBatch, List<ShuffleBuffer> shuffleBuffers, byte[] body) {
+    return frame(rank, key, lastBatch + 1 - FrameKeys.batchOf(key), shuffleBuffers, body);
+  }
+
+  private void send(int rank, ShuffleFrame frame, Reach reach) {
     if (rank == routes.self()) {
       receive(frame);
       return;
@@ -207,7 +221,7 @@ public final class FrameTransport {
               + " use a shorter batch interval");
     }
     if (!isForgotten(frame.lastKey())) {
-      outbox.send(rank, frame, !isCommitted(frame.lastKey()));
+      outbox.send(rank, frame, !isCommitted(frame.lastKey()), reach);
     }
   }
 

@@ -92,10 +92,21 @@ public final class MergeTree {
     transport.onNews(body -> handler.accept(MessageCodec.decode(type, body)));
   }
 
-  /** Passes on news that replaces all before it, and ends the wait for it. */
-  public void spreadNews(Record news) {
+  /**
+   * Passes on news that replaces all before it, and ends the wait for it. Partners each tell one
+   * member of a child, and swap those from turn to turn. So one that stands still keeps only every
+   * other piece of news from anybody.
+   *
+   * @param turn a number that partners agree on, and that mostly rises by one
+   */
+  public void spreadNews(Record news, long turn) {
     transport.stopExpectingNews();
-    spread(FrameKeys.NEWS, news);
+    if (routes.children().length > 0) {
+      byte[] body = MessageCodec.encode(news);
+      for (int child : routes.children()) {
+        transport.sendNews(child, body, turn % 2 == 0 ? Reach.OWN_SIDE : Reach.OTHER_SIDE);
+      }
+    }
   }
 
   /** Says that more news is due, so that this worker asks if none comes. */

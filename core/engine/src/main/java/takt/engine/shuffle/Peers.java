@@ -76,6 +76,13 @@ final class Peers {
     return isLive(rank, 0) && isLive(rank, 1);
   }
 
+  boolean reaches(Reach reach, int rank, int side) {
+    return reach == Reach.BOTH
+        || (reach == Reach.OWN_SIDE) == (side == members.side())
+        || !hasTwo(rank)
+        || !hasTwo(members.rank());
+  }
+
   /** Whether a {@link PartnerRelay} can bring this worker a place's frames. */
   boolean canBeRelayed(int rank) {
     return isLive(members.rank(), 1 - members.side()) && isLive(rank, 1 - members.side());

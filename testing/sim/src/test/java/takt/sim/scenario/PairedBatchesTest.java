@@ -23,11 +23,13 @@ import takt.api.StateSpec;
 import takt.api.Tally;
 import takt.base.Fence;
 import takt.base.MessageCodec;
+import takt.engine.commit.CommitNews;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
 import takt.engine.policy.PairTuning;
 import takt.engine.protocol.Pairing.Sending;
+import takt.engine.shuffle.ShuffleFrame;
 import takt.sim.check.MemberJudge;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
@@ -379,6 +381,33 @@ class PairedBatchesTest {
             .map(putAfterMs::get)
             .toList();
     assertThat(byBatch.get(1) - byBatch.get(2)).isEqualTo(PairTuning.HEAD_START_MS);
+  }
+
+  @Test
+  void aMemberHearsOfACommitOnceAndWhileOneOfItsParentsStandsStill() {
+    start(7, hedged(8), new Passing(false), 4, 200);
+    Map<String, List<Long>> heard = new HashMap<>();
+    sim.network()
+        .tap(
+            (from, to, message) -> {
+              if (MessageCodec.typeOf(message) == ShuffleFrame.class) {
+                byte[] body = MessageCodec.decode(ShuffleFrame.class, message).body();
+                if (MessageCodec.typeOf(body) == CommitNews.class) {
+                  long done = MessageCodec.decode(CommitNews.class, body).done();
+                  heard.computeIfAbsent(to, any -> new ArrayList<>()).add(done);
+                }
+              }
+            });
+    run.until(16);
+    assertThat(heard).hasSize(6);
+    heard.values().forEach(its -> assertThat(its).containsOnlyOnce(12L, 13L, 14L, 15L));
+
+    String committer = Runs.clusterView(trial).jobs().get(0).committer();
+    trial.cluster().workers().stream()
+        .filter(worker -> worker.id().equals(committer))
+        .forEach(worker -> worker.machine().freeze());
+    run.until(25);
+    heard.values().forEach(its -> assertThat(its).containsAnyOf(20L, 21L).containsAnyOf(22L, 23L));
   }
 
   @Test

@@ -459,7 +459,7 @@ public final class Attempt implements Committer.Host {
   private void heard(CommitNews news) {
     if (latestNews == null || news.supersedes(latestNews, context.layout.isPaired())) {
       latestNews = news;
-      context.tree.spreadNews(news);
+      context.tree.spreadNews(news, news.done());
       if (context.layout.isPaired()) {
         context.transport.committedThrough(news.done());
       }

@@ -21,6 +21,7 @@ import takt.engine.protocol.Milestone;
 import takt.engine.protocol.RecentMilestones;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.FrameTransport;
+import takt.engine.shuffle.Reach;
 import takt.engine.shuffle.ShuffleFrame;
 
 /**
@@ -215,15 +216,22 @@ final class ReceiptTree {
       }
       committer.finished(merged);
     } else if (context.layout.isPaired()) {
-      context.transport.sendRange(
-          context.transport.routes().parent(),
-          keyAfter(first - 1),
-          through,
-          List.of(),
-          MessageCodec.encode(merged));
+      Reach reach = repeatsPartner(merged, through + 1 - first) ? Reach.OWN_SIDE : Reach.BOTH;
+      context.transport.sendReceipt(
+          keyAfter(first - 1), through, MessageCodec.encode(merged), reach);
     } else {
       context.tree.passUp(FrameKeys.receiptFrom(self, first), merged);
     }
     context.lull.doneThrough(through);
+  }
+
+  /** Whether it only names the partner's blocks, so that the partner's receipt is ahead of it. */
+  private boolean repeatsPartner(RangeReceipt merged, long batches) {
+    return context.transport.routes().children().length == 0
+        && batches
+            == merged.batches().stream()
+                .flatMap(receipt -> receipt.blocks().stream())
+                .filter(block -> block.id().maker() != context.seat)
+                .count();
   }
 }
