@@ -2,8 +2,6 @@ package takt.engine.protocol;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,13 @@ import takt.engine.policy.ClockTuning;
 public final class ClusterClock {
   private static final int SAMPLES = 6;
   private static final long QUICK_MS = 150;
-  private static final long STEADY_MS = 30_000;
+
+  /**
+   * Every batch waits for the worker whose clock is the latest, and a busy one seldom asks well.
+   */
+  private static final long STEADY_MS = 5_000;
+
+  private static final long LEADERS_STEADY_MS = 30_000;
   private static final long UNCONFIRMED_MS = 1000;
 
   /** While every recent answer took longer, the clock may be that far behind. */
@@ -267,13 +271,12 @@ public final class ClusterClock {
     boolean rough =
         !samples.isEmpty()
             && samples.stream().allMatch(sample -> sample.roundTripMicros() > SLOW_ANSWER_MICROS);
-    long steadyMs = isConfirmed() && !isGuess && !rough ? STEADY_MS : UNCONFIRMED_MS;
+    long usualMs = isLeading() ? LEADERS_STEADY_MS : STEADY_MS;
+    long steadyMs = isConfirmed() && !isGuess && !rough ? usualMs : UNCONFIRMED_MS;
     next = loop.schedule(settling ? QUICK_MS : steadyMs, () -> tick(address, count + 1));
   }
 
-  /**
-   * Sets the clock by the recent answer with the shortest round trip, which has the smallest error.
-   */
+  /** Each answer bounds the offset from both sides, so the error is that of the quickest ways. */
   private void onAnswer(Messenger.Route from, TimeIs answer) {
     if (answer.asker() != asker || !from.address().equals(leader)) {
       return;
@@ -285,12 +288,12 @@ public final class ClusterClock {
       samples.clear();
       timeline = answer.timeline();
     }
-    samples.add(new Sample(roundTrip, answer.clusterMicros() - answer.sentMicros() - roundTrip));
+    Sample sample = new Sample(roundTrip, answer.clusterMicros() - answer.sentMicros() - roundTrip);
+    samples.add(sample);
     if (samples.size() > SAMPLES) {
       samples.remove();
     }
-    Sample best = Collections.min(samples, Comparator.comparingLong(Sample::roundTripMicros));
-    offsetMicros = best.correct(offsetMicros, isGuide);
+    offsetMicros = sample.correct(offsetMicros, isGuide);
     aheadMs = answer.aheadMs();
     isGuess = answer.isGuess();
     becomeSet();

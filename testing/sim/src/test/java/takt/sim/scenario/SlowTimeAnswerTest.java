@@ -60,6 +60,26 @@ class SlowTimeAnswerTest {
     assertThat(follower.millis() - leader.millis()).isBetween(-1L, 1L);
   }
 
+  /** On a busy worker the first answers all wait, though not for long. */
+  @Test
+  void aClockThatIsSomeMillisecondsLateIsPutRightWithinSeconds() {
+    Simulation sim = new Simulation(1);
+    ClusterClock leader = clockOf(sim, sim.addMachine("c0").start());
+    SimMachine machine = sim.addMachine("w0");
+    machine.skewClock(-50);
+    SimProcess worker = machine.start();
+    ClusterClock follower = clockOf(sim, worker);
+    leader.set(sim.unixMs(), false);
+    leader.confirm(sim.unixMs());
+    sim.network().setLatency(12_000, 12_000);
+    worker.loop().execute(() -> follower.follow("c0", 1));
+    sim.runFor(2_000);
+    assertThat(leader.millis() - follower.millis()).isGreaterThan(10);
+    sim.network().setLatency(500, 500);
+    sim.runFor(5_000);
+    assertThat(leader.millis() - follower.millis()).isBetween(0L, 1L);
+  }
+
   /** A process that starts on starved cores takes in each of its first answers 400 ms late. */
   @Test
   void aClockThatOnlySlowAnswersHaveSetIsSoonAskedForAgain() {
