@@ -26,6 +26,10 @@ public final class CheckpointOrders implements OpenCheckpoint {
 
   private boolean writes;
 
+  // While this order was due.
+  private boolean wasSecond;
+  private boolean hadPartner;
+
   /**
    * @param behind whether checkpoints should give way to batches
    */
@@ -60,6 +64,7 @@ public final class CheckpointOrders implements OpenCheckpoint {
     }
     order = latest;
     writes = false;
+    wasSecond = false;
     if (context.layout.isPaired() && reached > latest.batch()) {
       abandon();
     } else {
@@ -75,14 +80,24 @@ public final class CheckpointOrders implements OpenCheckpoint {
    */
   public void proceed(long verified) {
     CheckpointOrder now = order;
-    if (now == null || writes || verified < now.batch() || !context.members.isFirst()) {
+    if (now == null || verified < now.batch()) {
+      return;
+    }
+    boolean hasPartner = context.members.latest().isLive(context.members.partner());
+    if (writes && hadPartner && !hasPartner && taker != null) {
+      hadPartner = false;
+      taker.paceAnew();
+    }
+    wasSecond |= !context.members.isFirst();
+    if (writes || !context.members.isFirst()) {
       return;
     }
     writes = true;
+    hadPartner = hasPartner;
     if (taker == null) {
       CheckpointTaker.passUp(context, now, IndexParts.NONE, all -> atRoot.accept(now, all));
     } else {
-      taker.write(context, behind, all -> atRoot.accept(now, all));
+      taker.write(context, wasSecond, behind, all -> atRoot.accept(now, all));
     }
   }
 

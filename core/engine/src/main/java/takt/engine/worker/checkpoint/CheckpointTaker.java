@@ -149,21 +149,33 @@ public final class CheckpointTaker {
   /**
    * Writes until the checkpoint is done or the attempt ends. All its key groups must have run the
    * checkpoint's batch, and that must be committed.
+   *
+   * @param stepsIn whether this was its partner's work until now. It then gets all the time that
+   *     the partner had, since each batch waits for it.
    */
-  public void write(AttemptContext context, BooleanSupplier behind, Consumer<IndexParts> atRoot) {
+  public void write(AttemptContext context, boolean stepsIn, BooleanSupplier behind, Consumer<IndexParts> atRoot) {
     turn = new Turn(context, behind, atRoot);
     context.lull.onBeginning(scope.guard(this::proceed));
-    dueMs = scope.millis();
     long beganAtMs = Math.max(order.atMs(), context.job.dueAtMs(order.batch()));
     // That lies ahead only if the cluster's time has been set back.
     long spentMs = Math.max(0, context.node.clock().millis() - beganAtMs);
-    long leftMs = order.spreadMs() + CheckpointTuning.GRACE_MS - spentMs;
-    slowestSpreadMs = Math.max(1, leftMs);
-    overdueAtMs = scope.millis() + leftMs;
+    paceAfter(stepsIn ? 0 : spentMs);
     lanesLeft = lanes.count();
     idleLanes.clear();
     IntStream.range(0, lanesLeft).forEach(idleLanes::add);
     proceed();
+  }
+
+  /** Makes up for no time that was lost so far. For a member that has just lost its partner. */
+  void paceAnew() {
+    paceAfter(0);
+  }
+
+  private void paceAfter(long spentMs) {
+    long leftMs = order.spreadMs() + CheckpointTuning.GRACE_MS - spentMs;
+    dueMs = scope.millis();
+    slowestSpreadMs = Math.max(1, leftMs);
+    overdueAtMs = scope.millis() + leftMs;
   }
 
   private boolean isDelta() {
