@@ -33,10 +33,16 @@ public final class PairTuning {
   public static final long REPLACED_MS = 60_000;
 
   /**
-   * One worker in so many is kept as a spare, since a worker that restarts takes a quarter of a
-   * minute to be ready, and is cold. Of 600, that and the grid leave 24.
+   * Beyond the first 48 workers, one in so many takes no place. On 600 rented machines about that
+   * many were too slow to hold one alone. With the grid, 600 get 256 places.
    */
-  public static final int WORKERS_A_SPARE = 32;
+  public static final int WORKERS_A_SPARE = 7;
+
+  /** A quick spare is kept for so many places, since the other spares are the slowest workers. */
+  public static final int PLACES_A_QUICK_SPARE = 16;
+
+  /** A place is slow if the hosts of both members keep back this much of their CPU time. */
+  public static final int SLOW_STOLEN_PERCENT = 15;
 
   /** A worker that came up within this time joins only where no other can. */
   public static final long COLD_MS = 60_000;

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
@@ -89,16 +90,13 @@ public final class PairTeam {
         : Members.NONE;
   }
 
-  /** The members whose place has another in step. */
-  public BitSet covered() {
-    BitSet covered = new BitSet();
-    int[] seats = running == null ? new int[0] : running.members().seats();
-    for (int slot = 0; running != null && slot < seats.length; slot++) {
-      if (seats[slot] != Members.NONE && running.members().isLive(seats[slot ^ 1])) {
-        covered.set(seats[slot]);
-      }
+  /** Those of the latest attempt, if that is paired. */
+  public BitSet members() {
+    BitSet seats = new BitSet();
+    if (running != null) {
+      running.members().all().forEach(seats::set);
     }
-    return covered;
+    return seats;
   }
 
   /** The roster, in which each member has only the lanes of its place. */
@@ -133,15 +131,12 @@ public final class PairTeam {
       return null;
     }
     Running now = running;
-    BitSet members = (BitSet) holders.clone();
-    if (now != null) {
-      now.members().all().forEach(members::set);
-    }
+    BitSet members = members();
+    members.or(holders);
     BitSet all = halves.both(candidates, members);
-    Partners partners = new Partners(term.roster());
+    Partners partners = partners();
     int pairs = partners.mostPairs(all);
-    int places =
-        obstacle(candidates, holders).isEmpty() && pairs > 0 ? placesFor(pairs, candidates) : 0;
+    int places = obstacle(candidates, holders).isEmpty() && pairs > 0 ? placesFor(pairs) : 0;
     if (now != null && awaitsWorkers(now, pairs)) {
       members.and(candidates);
       all.or(members);
@@ -152,29 +147,34 @@ public final class PairTeam {
   }
 
   /** Some workers are kept as spares, but no place is given up to have spares again. */
-  private int placesFor(int pairs, BitSet candidates) {
-    int workers = candidates.cardinality();
-    int wanted = (workers - workers / PairTuning.WORKERS_A_SPARE) / 2;
+  private int placesFor(int pairs) {
+    int workers = term.roster().seats(standing -> standing != Roster.Standing.GONE).length;
+    int spares = Math.max(0, workers - 2 * Grid.DIRECT_LIMIT) / PairTuning.WORKERS_A_SPARE;
+    int wanted = (workers - spares) / 2;
     int held = running == null ? 0 : running.members().places();
     return Pairing.placesWithin(Math.min(pairs, Math.max(wanted, held)));
   }
 
   /** Why the job should have no second copy, as pairs or as twins. */
   public Optional<Protection> obstacle(BitSet candidates, BitSet holders) {
-    if (running != null
-        && new Partners(term.roster()).mostPairs(candidates) >= running.members().places()) {
+    if (running != null && partners().mostPairs(candidates) >= running.members().places()) {
       return halves.obstacleToKeepingPairs();
     }
     // To the halves, a job that has its protection already is one whose holders are in one half.
     return halves.obstacle(candidates, running == null ? holders : new BitSet());
   }
 
+  private Partners partners() {
+    return new Partners(term.roster(), term.context().heartbeatTable());
+  }
+
+  /** A lag ends the wait only if it also ends the pairs. Fewer places would add to it. */
   private boolean awaitsWorkers(Running now, int pairs) {
     if (pairs >= now.members().places()) {
       enoughAtMs = term.scope().millis();
       return false;
     }
-    return lag.allows(Remedy.RESERVE_HALF)
+    return (lag.allows(Remedy.RESERVE_HALF) || halves.obstacleToKeepingPairs().isEmpty())
         && term.scope().millis() - enoughAtMs < PairTuning.SHORT_MS;
   }
 

@@ -12,14 +12,21 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import takt.base.Roster;
+import takt.engine.coordinator.membership.HeartbeatTable;
 
-/** Finds partners for workers, on other hosts unless the cluster has only one. */
+/**
+ * Finds partners for workers, on other hosts unless the cluster has only one. A batch waits for the
+ * quicker member of its slowest place, so each place gets one of the quicker half of the workers.
+ * What tells a slow one is the share of its CPU time that its host keeps back.
+ */
 public final class Partners {
   private final Roster roster;
+  private final HeartbeatTable heartbeats;
   private final boolean oneHost;
 
-  public Partners(Roster roster) {
+  public Partners(Roster roster, HeartbeatTable heartbeats) {
     this.roster = roster;
+    this.heartbeats = heartbeats;
     oneHost =
         Arrays.stream(roster.seats(standing -> standing != Roster.Standing.GONE))
                 .mapToObj(this::hostOf)
@@ -34,6 +41,23 @@ public final class Partners {
         && roster.member(seat).lanes() >= lanes;
   }
 
+  /** The higher, the slower. */
+  public int stolenPercent(int seat) {
+    return heartbeats.stolenPercent(roster.member(seat));
+  }
+
+  /** So many of the quickest of these workers. */
+  public BitSet quickest(BitSet seats, int count) {
+    BitSet quickest = new BitSet();
+    seats.stream()
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(this::stolenPercent).thenComparing(Comparator.reverseOrder()))
+        .limit(count)
+        .forEach(quickest::set);
+    return quickest;
+  }
+
   /** How many pairs these workers can form. */
   int mostPairs(BitSet seats) {
     int largest = oneHost ? 0 : sizes(seats).values().stream().reduce(0, Math::max);
@@ -42,7 +66,8 @@ public final class Partners {
 
   /**
    * Orders workers so that each of the first half can find a partner in the second, which is on
-   * another host and has at least as many lanes.
+   * another host and has at least as many lanes. Where all have as many lanes, any order allows
+   * that, and the quickest come first.
    */
   List<Integer> firstsFirst(BitSet seats) {
     Map<String, Integer> sizes = sizes(seats);
@@ -59,12 +84,15 @@ public final class Partners {
         Collections.swap(order, i, i + apart);
       }
     }
+    if (seats.stream().map(seat -> roster.member(seat).lanes()).distinct().count() == 1) {
+      order.sort(Comparator.comparingInt(this::stolenPercent));
+    }
     return order;
   }
 
   /**
    * Gives as many members as it can a partner. It serves the most crowded hosts first, since their
-   * workers have the least choice.
+   * workers have the least choice. Among equals, the slowest member gets the quickest partner.
    *
    * @param lanesByMember the lanes of each one's place
    * @return the partners, by member
@@ -78,7 +106,8 @@ public final class Partners {
     List<Integer> members = new ArrayList<>(new TreeSet<>(lanesByMember.keySet()));
     members.sort(
         Comparator.<Integer>comparingInt(member -> -lanesByMember.getOrDefault(member, 0))
-            .thenComparingInt(crowding));
+            .thenComparingInt(crowding)
+            .thenComparingInt(member -> -stolenPercent(member)));
     Map<Integer, Integer> partners = new TreeMap<>();
     for (int member : members) {
       int lanes = lanesByMember.getOrDefault(member, 0);
@@ -87,7 +116,8 @@ public final class Partners {
           .boxed()
           .min(
               Comparator.comparingInt(crowding)
-                  .thenComparingInt(seat -> roster.member(seat).lanes()))
+                  .thenComparingInt(seat -> roster.member(seat).lanes())
+                  .thenComparingInt(this::stolenPercent))
           .ifPresent(
               partner -> {
                 partners.put(member, partner);

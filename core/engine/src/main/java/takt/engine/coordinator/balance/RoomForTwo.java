@@ -1,5 +1,6 @@
 package takt.engine.coordinator.balance;
 
+import takt.base.Grid;
 import takt.engine.policy.BalanceTuning;
 import takt.engine.policy.SpreadTuning;
 import takt.engine.policy.TwinTuning;
@@ -42,6 +43,10 @@ final class RoomForTwo {
 
   private boolean isCold = true;
   private boolean hasOneBusyLane;
+
+  /** Whether a large grid's lanes are nearly idle. More places would only add to its messages. */
+  private boolean mostlyTalks;
+
   private boolean isGivenUp;
   private long fitsSinceMs = Long.MAX_VALUE;
   private long returnedAtMs = Long.MIN_VALUE / 2;
@@ -65,6 +70,10 @@ final class RoomForTwo {
             || (workedMs < TwinTuning.COLD_WORK_MS
                 && sample.busy() < SpreadTuning.STEP * SpreadTuning.BUSY_AIM);
     hasOneBusyLane = !lacksCpu && look.busiest() >= TwinTuning.ONE_BUSY_LANE;
+    mostlyTalks =
+        !lacksCpu
+            && sample.workers() > Grid.DIRECT_LIMIT
+            && sample.busy() < BalanceTuning.FELT_MICROS_A_SECOND / 1e6;
     boolean hasNoSlack = lacksMemory || (lacksCpu && look.isUsual() && !isCold);
     if ((lag.allows(Remedy.GIVE_TWINS_UP) && !isExcused()) || (hasNoSlack && !look.isAskedFor())) {
       giveUp(nowMs, lacksCpu || lacksMemory);
@@ -93,7 +102,7 @@ final class RoomForTwo {
   }
 
   private boolean isExcused() {
-    return hasOneBusyLane || (isCold && lag.lagMs() < WarmUpTuning.COLD_LAG_MS);
+    return hasOneBusyLane || mostlyTalks || (isCold && lag.lagMs() < WarmUpTuning.COLD_LAG_MS);
   }
 
   /**

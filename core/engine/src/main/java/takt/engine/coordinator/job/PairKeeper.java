@@ -3,10 +3,12 @@ package takt.engine.coordinator.job;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import takt.engine.coordinator.balance.Remedy;
 import takt.engine.coordinator.recovery.Recovery;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PairTuning;
+import takt.engine.policy.StragglerTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
@@ -55,6 +58,7 @@ final class PairKeeper {
   private final Map<Integer, Long> lateSinceMs = new HashMap<>();
 
   private long invitedAtMs;
+  private long swapAtMs = Long.MIN_VALUE;
   private boolean isAnnouncing;
 
   /**
@@ -149,24 +153,59 @@ final class PairKeeper {
       lostState(seat, state.slot());
     } else if (state.hasState() && !state.inStep() && isInStep(members.partnerOf(seat))) {
       long lateMs = scope.millis() - lateSinceMs.computeIfAbsent(seat, unused -> scope.millis());
-      if (lateMs >= PairTuning.LATE_MEMBER_MS && hasSpareFor(members.partnerOf(seat))) {
-        troubledUntilMs.put(seat, scope.millis() + PairTuning.REPLACED_MS);
-        goOnWithout(seat, idOf(seat) + " does not keep up");
-      } else if (lateMs >= PairTuning.LATE_FIRST_MS) {
+      boolean isReplaced =
+          lateMs >= PairTuning.LATE_MEMBER_MS && replace(seat, 100, "does not keep up");
+      if (!isReplaced && lateMs >= PairTuning.LATE_FIRST_MS) {
         letPartnerLead(seat);
       }
     }
   }
 
-  /** Whether a worker could join a member now. Places that have only one come first. */
-  private boolean hasSpareFor(int member) {
+  /** Machines change, and a place whose members have both become slow delays every batch. */
+  private void relieveSlowestPlace() {
+    Members members = crew.members();
+    Partners partners = partners();
+    Comparator<Integer> bySlowness = Comparator.comparingInt(partners::stolenPercent);
+    int quicker =
+        IntStream.range(0, members.places())
+            .mapToObj(
+                rank -> IntStream.of(members.seatsOf(rank)).boxed().min(bySlowness).orElseThrow())
+            .max(bySlowness)
+            .orElseThrow();
+    int stolen = partners.stolenPercent(quicker);
+    int median = members.all().map(partners::stolenPercent).sorted().toArray()[members.places()];
+    if (stolen
+            >= Math.max(PairTuning.SLOW_STOLEN_PERCENT, StragglerTuning.TIMES_THE_MEDIAN * median)
+        && !readyWorkers.cold().has(quicker)) {
+      replace(members.partnerOf(quicker), stolen / 2, "is short of CPU time, as is its partner");
+    }
+  }
+
+  /**
+   * Has the quickest spare take a member's side, and returns whether there was one. Places that
+   * have only one member come first.
+   */
+  private boolean replace(int seat, int mostStolenPercent, String why) {
     if (crew.seats().cardinality() < crew.members().seats().length
-        || !readyWorkers.lag().allows(Remedy.START_TWIN)) {
+        || crew.members().joining().cardinality() >= mostJoining()
+        || !crew.hasLivePartner(seat)) {
       return false;
     }
-    Partners partners = new Partners(term.roster());
-    int lanes = lanesOf(crew.members().slotOf(member) / Members.SIDES);
-    return spares().stream().anyMatch(seat -> partners.fits(seat, member, lanes));
+    int slot = crew.members().slotOf(seat);
+    int partner = crew.members().partnerOf(seat);
+    Partners partners = partners();
+    Optional<Integer> spare =
+        spares().stream()
+            .filter(each -> partners.fits(each, partner, lanesOf(slot / Members.SIDES)))
+            .filter(each -> partners.stolenPercent(each) <= mostStolenPercent)
+            .boxed()
+            .min(Comparator.comparingInt(partners::stolenPercent));
+    if (spare.isPresent()) {
+      troubledUntilMs.put(seat, scope.millis() + PairTuning.REPLACED_MS);
+      goOnWithout(seat, idOf(seat) + " " + why);
+      admit(spare.get(), slot);
+    }
+    return spare.isPresent();
   }
 
   /**
@@ -178,6 +217,9 @@ final class PairKeeper {
     }
     if (mayInvite && crew.seats().cardinality() < crew.members().seats().length) {
       invite();
+    } else if (mayInvite && crew.isWhole() && scope.millis() >= swapAtMs) {
+      swapAtMs = scope.millis() + PairTuning.LATE_MEMBER_MS;
+      relieveSlowestPlace();
     }
     long nowMs = scope.millis();
     invitations.replaceAll(
@@ -213,6 +255,10 @@ final class PairKeeper {
     return free;
   }
 
+  private Partners partners() {
+    return new Partners(term.roster(), term.context().heartbeatTable());
+  }
+
   private int lanesOf(int rank) {
     return requireNonNull(crew.now().layout().pairing()).lanes()[rank];
   }
@@ -239,7 +285,7 @@ final class PairKeeper {
     free.stream()
         .filter(seat -> !term.membership().hasArrivedWithin(seat, PairTuning.COLD_MS))
         .forEach(warm::set);
-    Partners partners = new Partners(term.roster());
+    Partners partners = partners();
     Map<Integer, Integer> chosen = new LinkedHashMap<>(partners.match(lanesOfSingles, warm));
     lanesOfSingles.keySet().removeAll(chosen.keySet());
     chosen.values().forEach(free::clear);

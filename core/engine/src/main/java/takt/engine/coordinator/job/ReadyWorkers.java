@@ -191,8 +191,8 @@ public record ReadyWorkers(
     BitSet out =
         unlessNeeded(
             StarvedWorkers.of(term.roster(), term.context().heartbeatTable(), holders), holders);
-    // No hop waits for a starved worker that has a partner.
-    out.andNot(pairs.covered());
+    // No hop waits for a starved worker that has a partner, and one that has none soon will.
+    out.andNot(pairs.members());
     // A host keeps back most from a machine whose compilers fill its idle time.
     holders.stream().filter(out::get).filter(cold::has).forEach(out::clear);
     Arrays.stream(term.roster().seats(standing -> standing == Roster.Standing.UP))

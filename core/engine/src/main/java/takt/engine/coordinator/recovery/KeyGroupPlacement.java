@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +103,14 @@ final class KeyGroupPlacement {
             .toArray();
     RoutePlaces places = RoutePlaces.of(roster, seats, job.spec().settings().shuffling());
     int committer =
-        Arrays.binarySearch(seats, committerSeat(takers, job.id(), request.avoidSeat(), earlier));
+        Arrays.binarySearch(
+            seats,
+            committerSeat(
+                takers,
+                seat -> term.context().heartbeatTable().stolenPercent(roster.member(seat)),
+                job.id(),
+                request.avoidSeat(),
+                earlier));
     AttemptLayout layout =
         new AttemptLayout(
             seats,
@@ -247,17 +255,28 @@ final class KeyGroupPlacement {
     }
   }
 
-  /** Chooses the committer. It stays where it was if it can, since its code is warm there. */
+  /**
+   * Chooses the committer, at first among the quickest quarter. It stays where it was if it can,
+   * since its code is warm there.
+   */
   private static int committerSeat(
-      int[] takers, long job, int avoidSeat, @Nullable AttemptLayout earlier) {
+      int[] takers,
+      IntUnaryOperator stolenPercent,
+      long job,
+      int avoidSeat,
+      @Nullable AttemptLayout earlier) {
     int[] fit = orElse(Arrays.stream(takers).filter(seat -> seat != avoidSeat).toArray(), takers);
     int before = earlier == null ? -1 : earlier.places()[earlier.committer()];
     if (Arrays.binarySearch(fit, before) >= 0) {
       return before;
     }
-    return before < 0
-        ? fit[Math.floorMod(job, fit.length)]
-        : Arrays.stream(fit).filter(seat -> seat > before).findFirst().orElse(fit[0]);
+    if (before >= 0) {
+      return Arrays.stream(fit).filter(seat -> seat > before).findFirst().orElse(fit[0]);
+    }
+    int most = Arrays.stream(fit).map(stolenPercent).sorted().toArray()[fit.length / 4];
+    int[] quick =
+        Arrays.stream(fit).filter(seat -> stolenPercent.applyAsInt(seat) <= most).toArray();
+    return quick[Math.floorMod(job, quick.length)];
   }
 
   private IntStream lanesOf(int seat) {

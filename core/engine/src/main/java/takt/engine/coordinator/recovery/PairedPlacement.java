@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Roster;
 import takt.engine.coordinator.balance.Partners;
 import takt.engine.job.Settings;
+import takt.engine.policy.PairTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Control;
@@ -53,6 +54,7 @@ final class PairedPlacement {
    */
   PairedPlacement(
       Roster roster,
+      Partners partners,
       FencedJob fenced,
       Placement single,
       PlaceHolders holders,
@@ -63,7 +65,7 @@ final class PairedPlacement {
     this.single = single;
     this.holders = holders;
     this.earlier = earlier;
-    partners = new Partners(roster);
+    this.partners = partners;
     holders.answers().forEach(answer -> free.set(answer.seat()));
     free.and(team);
     IntStream.of(single.layout().places()).forEach(free::clear);
@@ -123,7 +125,9 @@ final class PairedPlacement {
     firsts.addAll(
         free.stream()
             .boxed()
-            .sorted(Comparator.comparing(alike::get))
+            .sorted(
+                Comparator.<Integer, Boolean>comparing(alike::get)
+                    .thenComparing(partners::stolenPercent))
             .limit(places - firsts.size())
             .toList());
     firsts.forEach(free::clear);
@@ -169,10 +173,18 @@ final class PairedPlacement {
         lanesOfEmpty.put(first, lanesOf(first));
       }
     }
-    chosen.putAll(partners.match(lanesOfEmpty, free));
+    chosen.putAll(match(lanesOfEmpty));
     int[] seats = firsts.seats().clone();
     chosen.forEach((first, partner) -> seats[firsts.slotOf(first) ^ 1] = partner);
     return new Members(0, 0, seats, firsts.joining(), firsts.swapped());
+  }
+
+  /** Keeps some quick workers as spares, if the others suffice. */
+  private Map<Integer, Integer> match(Map<Integer, Integer> lanesByMember) {
+    BitSet others = (BitSet) free.clone();
+    others.andNot(partners.quickest(free, lanesByMember.size() / PairTuning.PLACES_A_QUICK_SPARE));
+    Map<Integer, Integer> matched = partners.match(lanesByMember, others);
+    return matched.size() == lanesByMember.size() ? matched : partners.match(lanesByMember, free);
   }
 
   /** The workers of which the attempt needs anything that they hold. */

@@ -15,6 +15,7 @@ import takt.base.Roster;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.balance.PairTeam;
+import takt.engine.coordinator.balance.Partners;
 import takt.engine.coordinator.job.ReadyWorkers;
 import takt.engine.coordinator.job.RestartRequest;
 import takt.engine.job.EarlierValues;
@@ -240,7 +241,14 @@ public final class Recovery {
     PairTeam.Choice team = readyWorkers.pairTeam(RebuildPlanner.holdersAmong(holders.answers()));
     return team == null || head.ended()
         ? single
-        : new PairedPlacement(roster, fenced, single, holders, team.all(), earlier)
+        : new PairedPlacement(
+                roster,
+                new Partners(roster, term.context().heartbeatTable()),
+                fenced,
+                single,
+                holders,
+                team.all(),
+                earlier)
             .make(term.epoch(), sending, job.spec().settings().shuffling());
   }
 

@@ -153,7 +153,11 @@ public final class CheckpointTaker {
    * @param stepsIn whether this was its partner's work until now. It then gets all the time that
    *     the partner had, since each batch waits for it.
    */
-  public void write(AttemptContext context, boolean stepsIn, BooleanSupplier behind, Consumer<IndexParts> atRoot) {
+  public void write(
+      AttemptContext context,
+      boolean stepsIn,
+      BooleanSupplier behind,
+      Consumer<IndexParts> atRoot) {
     turn = new Turn(context, behind, atRoot);
     context.lull.onBeginning(scope.guard(this::proceed));
     long beganAtMs = Math.max(order.atMs(), context.job.dueAtMs(order.batch()));
