@@ -40,6 +40,26 @@ class RepairTest {
     assertThat(victim.machine.disk().usedBytes()).isGreaterThan(119_000_000);
   }
 
+  @Test
+  void jobsWithLittleToSpareSlowARepairForAsLongAsItTakes() {
+    for (int i = 0; i < 240; i++) {
+      cluster.put(victim, Kind.CHECKPOINT, cluster.shelfOf(victim), 500_000);
+    }
+    cluster.awaitCopied(5000);
+    cluster.sim.runFor(10_000);
+    victim.machine.kill();
+    victim.machine.disk().wipe();
+    cluster.restart(victim);
+
+    for (int second = 0; second < 40; second++) {
+      for (int i = 0; i < 5; i++) {
+        cluster.worker(i).server.allowRepair(0.05);
+      }
+      cluster.sim.runFor(1000);
+    }
+    assertThat(victim.machine.disk().usedBytes()).isBetween(60_000_000L, 90_000_000L);
+  }
+
   private void stayBehindFor(int seconds) {
     for (int second = 0; second < seconds; second++) {
       for (int i = 0; i < 5; i++) {

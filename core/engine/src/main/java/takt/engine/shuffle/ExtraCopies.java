@@ -1,5 +1,6 @@
 package takt.engine.shuffle;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -20,12 +21,21 @@ final class ExtraCopies {
 
   private final Peers peers;
   private final RangeFrames ranges;
+  private final Collection<AwaitedFrames> waits;
   private final BiConsumer<Integer, Record> toSeat;
 
   /** By the rank of the frames' place. */
   private final Map<Integer, Set<Integer>> askedSeats = new HashMap<>();
 
-  ExtraCopies(Peers peers, RangeFrames ranges, BiConsumer<Integer, Record> toSeat) {
+  /**
+   * @param waits a view
+   */
+  ExtraCopies(
+      Peers peers,
+      RangeFrames ranges,
+      Collection<AwaitedFrames> waits,
+      BiConsumer<Integer, Record> toSeat) {
+    this.waits = waits;
     this.peers = peers;
     this.ranges = ranges;
     this.toSeat = toSeat;
@@ -45,10 +55,17 @@ final class ExtraCopies {
         asked != null && frame.isOfRange() && peers.isHedged(frame.key())
             ? ranges.find(frame.key(), rank)
             : null;
-    if (asked != null && first != null && wasUsualInTime(first, frame, nowMs)) {
+    if (asked != null && first != null && wasUsualInTime(first, frame, nowMs) && !isAwaited(rank)) {
       askedSeats.remove(rank);
       asked.forEach(seat -> toSeat.accept(seat, new Enough(rank, peers.members.seat())));
     }
+  }
+
+  /** A wait asks only once, so its way must stay open. */
+  private boolean isAwaited(int rank) {
+    return waits.stream()
+        .anyMatch(
+            wait -> wait.lacks(rank) && (wait.relayed.contains(rank) || !wait.hedged.isEmpty()));
   }
 
   private boolean wasUsualInTime(RangeFrames.Arrival first, ShuffleFrame second, long nowMs) {

@@ -118,7 +118,7 @@ public final class FrameTransport {
     outbox = new FrameOutbox(scope, messenger, peers, setting.wholeBytes(), ringBytes);
     assemblies = new FrameAssemblies(scope, messenger, routes.self());
     relay = new PartnerRelay(setting, peers, ranges, this::toPartner);
-    extras = new ExtraCopies(peers, ranges, this::toSeat);
+    extras = new ExtraCopies(peers, ranges, waits.values(), this::toSeat);
     asker = new FrameAsker(setting, peers, waits.values(), assemblies, relay, extras);
     if (peers.isHedged) {
       onPartner(PartnerRelay.Wanted.class, relay::heard);

@@ -44,7 +44,10 @@ final class RoomForTwo {
   private boolean isCold = true;
   private boolean hasOneBusyLane;
 
-  /** Whether a large grid's lanes are nearly idle. More places would only add to its messages. */
+  /**
+   * Whether a large grid's lanes have time left, and take far less than the rest of the work does.
+   * More places would add to that rest.
+   */
   private boolean mostlyTalks;
 
   private boolean isGivenUp;
@@ -71,9 +74,8 @@ final class RoomForTwo {
                 && sample.busy() < SpreadTuning.STEP * SpreadTuning.BUSY_AIM);
     hasOneBusyLane = !lacksCpu && look.busiest() >= TwinTuning.ONE_BUSY_LANE;
     mostlyTalks =
-        !lacksCpu
-            && sample.workers() > Grid.DIRECT_LIMIT
-            && sample.busy() < BalanceTuning.FELT_MICROS_A_SECOND / 1e6;
+        sample.workers() > Grid.DIRECT_LIMIT
+            && Math.min(sample.available(), 1 - sample.available()) > 2 * sample.busy();
     boolean hasNoSlack = lacksMemory || (lacksCpu && look.isUsual() && !isCold);
     if ((lag.allows(Remedy.GIVE_TWINS_UP) && !isExcused()) || (hasNoSlack && !look.isAskedFor())) {
       giveUp(nowMs, lacksCpu || lacksMemory);

@@ -21,7 +21,7 @@ public final class Headroom {
   void done(long batch, long nowMs) {
     if (job.hasSchedule() && job.mode().onSchedule()) {
       long delayMs = Math.min(nowMs - job.closesAtMs(batch), 2 * tightMs);
-      recentDelayMs = Math.max(delayMs, CommitTuning.DELAY_DECAY * recentDelayMs);
+      recentDelayMs = Math.max((double) delayMs, CommitTuning.DELAY_DECAY * recentDelayMs);
     }
   }
 

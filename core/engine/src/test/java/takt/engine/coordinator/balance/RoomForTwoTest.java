@@ -31,6 +31,12 @@ class RoomForTwoTest {
   }
 
   @Test
+  void aLagIsNoReasonForMorePlacesWhileMessagesTakeTheTime() {
+    run(15, 0.08, 0.5, 900);
+    assertThat(room.isBehind() || room.isGivenUp()).isFalse();
+  }
+
+  @Test
   void aTryThatFailsForNoMeasuredCausePutsTheNextOff() {
     run(15, 0.1, 1, 900);
     run(5, 0.1, 1, -1);

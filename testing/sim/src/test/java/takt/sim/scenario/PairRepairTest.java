@@ -1,0 +1,304 @@
+package takt.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import takt.api.Job;
+import takt.api.StateSpec;
+import takt.base.Fence;
+import takt.base.MessageCodec;
+import takt.engine.coordinator.ClusterView;
+import takt.engine.job.Settings;
+import takt.engine.protocol.CopyAhead;
+import takt.engine.protocol.Pairing;
+import takt.engine.shuffle.ShuffleFrame;
+import takt.sim.cluster.SimNode;
+import takt.sim.input.Traffic;
+import takt.sim.scenario.Runs.Run;
+import takt.sim.workload.Fraud;
+import takt.sim.workload.Workload;
+import takt.simworld.SimMachine;
+import takt.simworld.Simulation;
+import takt.store.StoreMessages.Put;
+
+/** What faults and their repair cost the members that go on, and which workers those are. */
+class PairRepairTest {
+  private final Simulation sim = new Simulation(1);
+  private Trial trial;
+  private Run run;
+  private Fence attempt;
+
+  /** Each record leaves 20 kB of state. */
+  private record Hoarding() implements Mute {
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Key.class)
+              .keyBy(key -> key.value() % 1000)
+              .flatMap(
+                  StateSpec.of("texts", String.class),
+                  Key.class,
+                  (key, state, out) -> state.set("x".repeat(20_000)))
+              .output("nothing");
+    }
+  }
+
+  @Test
+  void aMemberThatStandsStillCostsOnlyOneBatchAWait() {
+    start(8, new Fraud(500), 100);
+    member(1, 1).freeze();
+    int before = run.commits().size();
+    sim.runFor(3500);
+    assertThat(run.commits().subList(before + 2, run.commits().size()))
+        .allSatisfy(commit -> assertThat(Run.latencyMs(commit)).isLessThan(usualMs(before) + 10));
+  }
+
+  @Test
+  void framesComeOnceAgainAsSoonAsTheirSenderIsBackInTime() {
+    start(8, new Fraud(500), 100);
+    List<Long> frames = sent((from, message) -> isFrameOfRecords(message));
+    sim.runFor(500);
+    int usual = frames.size();
+    SimMachine stalled = member(1, 1);
+    stalled.freeze();
+    sim.runFor(200);
+    stalled.thaw();
+    sim.runFor(200);
+    frames.clear();
+    sim.runFor(500);
+    assertThat(frames).hasSize(usual);
+  }
+
+  @Test
+  void aSlowMemberWithAPartnerCausesNoDetours() {
+    start(8, new Fraud(500), 100);
+    List<Long> detours = sent((from, message) -> isDetour(message));
+    member(1, 1).stutter(70, 30);
+    sim.runFor(3000);
+    assertThat(detours).isEmpty();
+  }
+
+  @Test
+  void oneThatWakesUpDoesNotHaveItsFramesSentAgain() {
+    start(8, new Fraud(500), 100);
+    SimMachine frozen = member(1, 1);
+    sim.runFor(run.ledger().record().closesAtMs(committed() + 2) + 1 - sim.unixMs());
+    frozen.freeze();
+    sim.runFor(3000);
+    List<Long> detours = sent((from, message) -> !from.equals(frozen) && isDetour(message));
+    frozen.thaw();
+    sim.runFor(1000);
+    assertThat(detours).hasSizeLessThan(10);
+  }
+
+  @Test
+  void aCopyIsSlowWhileBatchesHaveLittleTimeToSpare() {
+    start(5, new Hoarding(), 300);
+    run.until(100);
+    sim.network().setLatency(80_000, 80_000);
+    sim.runFor(1000);
+    Map<Long, Long> bytes = bytesBySecond((from, message) -> is(CopyAhead.Piece.class, message));
+    member(1, 0).kill();
+    sim.runFor(1000);
+    awaitPairs();
+    assertThat(bytes.values().stream().mapToLong(each -> each).sum()).isGreaterThan(8_000_000);
+    assertThat(bytes.values()).allMatch(each -> each < 6_500_000);
+    isInItsFirstAttempt();
+  }
+
+  @Test
+  void aMemberThatStepsInLateDoesNotHurryTheCheckpoint() {
+    start(4, new Hoarding(), 600);
+    SimMachine first = member(1, 0);
+    SimMachine second = member(1, 1);
+    run.until(100);
+    sim.network().setLost(PairRepairTest::isChunk);
+    sim.runFor(25_000);
+    Map<Long, Long> bytes =
+        bytesBySecond((from, message) -> from.equals(second) && isChunk(message));
+    first.kill();
+    sim.network().setLost(message -> false);
+    long counted = run.ledger().head().checkpoint().batch();
+    trial.await(() -> run.ledger().head().checkpoint().batch() > counted, 20_000, () -> "none");
+    assertThat(bytes).hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void aSpareReplacesAMemberThatDoesNotKeepUp() {
+    start(9, new Fraud(500), 400);
+    run.owner().job().log().setCost(1_000_000);
+    String slow = job().pairs().get(1).get(1);
+    member(1, 1).slowDown(20);
+    sim.runFor(20_000);
+    assertThat(members()).hasSize(8).doesNotContain(slow);
+    assertThat(run.catchUpMs(0)).isZero();
+    isInItsFirstAttempt();
+  }
+
+  @Test
+  void andOneOfTwoThatHaveBothBecomeSlow() {
+    start(9, new Fraud(500), 400);
+    String slower = job().pairs().get(1).get(1);
+    member(1, 0).steal(20);
+    member(1, 1).steal(30);
+    sim.runFor(15_000);
+    assertThat(members()).hasSize(8).doesNotContain(slower);
+    isInItsFirstAttempt();
+  }
+
+  /** The lower its number, the slower a worker is. */
+  @Test
+  void eachPlaceGetsAQuickMemberAndTheSlowestWorkersNone() {
+    cluster(76);
+    List<SimNode> workers = trial.cluster().workers();
+    IntStream.range(0, 76).forEach(i -> workers.get(i).machine().steal((75 - i) / 4));
+    sim.runFor(3000);
+    submit(new Fraud(500), 30);
+    assertThat(job().pairs()).hasSize(36).allMatch(pair -> number(pair.get(0)) >= 40);
+    assertThat(members()).filteredOn(worker -> number(worker) < 4).hasSize(2);
+    assertThat(number(job().committer())).isGreaterThanOrEqualTo(64);
+  }
+
+  @Test
+  void onlySomePlacesGetAMemberAtOnce() {
+    start(24, new Fraud(500), 300);
+    List<SimMachine> lost = IntStream.range(0, 8).mapToObj(rank -> member(rank, 1)).toList();
+    lost.forEach(SimMachine::kill);
+    sim.network().setLost(message -> is(CopyAhead.Piece.class, message));
+    trial.cluster().workers().forEach(SimNode::start);
+    sim.runFor(8000);
+    assertThat(members()).hasSize(16 + 4);
+  }
+
+  @Test
+  void aPlaceIsAsBusyAsItsQuickerMember() {
+    start(8, new Fraud(500), 400);
+    run.owner().job().log().setCost(1_000_000);
+    member(1, 0).slowDown(11);
+    sim.runFor(30_000);
+    isInItsFirstAttempt();
+  }
+
+  /** Cold code excuses its lag, so the job keeps its pairs. It must keep its places too. */
+  @Test
+  void aJobThatIsBehindGivesNoPlaceUpForOneLoss() {
+    start(8, new Fraud(500), 400);
+    run.owner().job().log().setCost(100_000);
+    trial.cluster().workers().forEach(worker -> worker.machine().runCold(92));
+    sim.runFor(12_000);
+    member(1, 1).kill();
+    sim.runFor(3000);
+    assertThat(run.catchUpMs(0)).isPositive();
+    trial.cluster().workers().forEach(worker -> worker.machine().runCold(70));
+    sim.runFor(20_000);
+    assertThat(job().pairs()).hasSize(4);
+    isInItsFirstAttempt();
+  }
+
+  private void start(int workers, Workload workload, int batches) {
+    cluster(workers);
+    submit(workload, batches);
+  }
+
+  private void cluster(int workers) {
+    if (Boolean.getBoolean("sim.log")) {
+      sim.logTo(System.out::println);
+    }
+    trial = new Trial(sim, Shape.of(workers).withPairs(Pairing.Sending.HEDGED));
+  }
+
+  private void submit(Workload workload, int batches) {
+    Settings settings =
+        Runs.settings(Settings.AUTOMATIC, 5000, Settings.Shuffling.AUTOMATIC)
+            .withTwin(Settings.Twin.ON);
+    run = Runs.paced(trial, workload, Traffic.steady(8, batches, 4), settings).until(20);
+    awaitPairs();
+    attempt = run.ledger().record().fence();
+  }
+
+  private void awaitPairs() {
+    trial.await(() -> job().twinInStep(), 30_000, () -> "not all are paired: " + job().pairs());
+  }
+
+  private void isInItsFirstAttempt() {
+    assertThat(run.ledger().record().fence()).isEqualTo(attempt);
+  }
+
+  private long usualMs(int commits) {
+    return run.commits().subList(commits - 10, commits).stream()
+        .mapToLong(Run::latencyMs)
+        .max()
+        .orElseThrow();
+  }
+
+  /** Gets the sizes of such messages from now on. */
+  private List<Long> sent(BiPredicate<SimMachine, byte[]> which) {
+    List<Long> sizes = new ArrayList<>();
+    sim.network()
+        .tap(
+            (from, to, message) -> {
+              if (which.test(from, message)) {
+                sizes.add((long) message.length);
+              }
+            });
+    return sizes;
+  }
+
+  private Map<Long, Long> bytesBySecond(BiPredicate<SimMachine, byte[]> which) {
+    Map<Long, Long> bytes = new TreeMap<>();
+    sim.network()
+        .tap(
+            (from, to, message) -> {
+              if (which.test(from, message)) {
+                bytes.merge(sim.millis() / 1000, (long) message.length, Long::sum);
+              }
+            });
+    return bytes;
+  }
+
+  private static boolean is(Class<? extends Record> type, byte[] message) {
+    return MessageCodec.typeOf(message) == type;
+  }
+
+  private static boolean isDetour(byte[] message) {
+    return MessageCodec.typeOf(message).getSimpleName().equals("PassOn");
+  }
+
+  private static boolean isChunk(byte[] message) {
+    return is(Put.class, message) && MessageCodec.decode(Put.class, message).ref().id().isChunk();
+  }
+
+  private static boolean isFrameOfRecords(byte[] message) {
+    return is(ShuffleFrame.class, message)
+        && MessageCodec.decode(ShuffleFrame.class, message).purpose().equals("records");
+  }
+
+  private static int number(String worker) {
+    return Integer.parseInt(worker.substring(1));
+  }
+
+  private long committed() {
+    return run.ledger().head().committed();
+  }
+
+  private ClusterView.Job job() {
+    return Runs.clusterView(trial).jobs().get(0);
+  }
+
+  private List<String> members() {
+    return job().pairs().stream().flatMap(Collection::stream).toList();
+  }
+
+  /** A place's first member has the index 0. */
+  private SimMachine member(int rank, int index) {
+    return trial.cluster().workers().get(number(job().pairs().get(rank).get(index))).machine();
+  }
+}
