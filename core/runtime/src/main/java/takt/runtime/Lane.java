@@ -55,6 +55,9 @@ public interface Lane extends AutoCloseable {
   /** From now on rows are only digested, and {@link StageResult#rows} is empty. */
   void discardRows();
 
+  /** Makes a partition's decoder now, so that the first batch need not link its code. */
+  void expect(int partition);
+
   /** Runs stage 0. The input is not called if the step does not read the source. */
   StageResult runFirst(Step step, Input input) throws IOException;
 

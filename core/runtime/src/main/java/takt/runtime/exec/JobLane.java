@@ -226,6 +226,13 @@ public final class JobLane implements Lane {
   }
 
   @Override
+  public void expect(int partition) {
+    if (sourceFeed != null) {
+      sourceFeed.expect(partition);
+    }
+  }
+
+  @Override
   public StageResult runFirst(Step step, Input input) throws IOException {
     return of(step.batch()).read(step, input);
   }

@@ -48,6 +48,14 @@ final class SourceFeed {
     charge();
   }
 
+  void expect(int next) {
+    try {
+      decoders.computeIfAbsent(next, this::newDecoder);
+    } catch (RuntimeException e) {
+      // The batch that needs it tries again, and answers for the failure.
+    }
+  }
+
   private RecordSink open(int next) {
     if (next > Envelope.MAX_PARTITION) {
       throw new JobFailedException(

@@ -13,16 +13,17 @@ import takt.platform.Daemons;
 import takt.server.job.LentProgram;
 
 /**
- * Short jobs on the synthetic log, with shuffles, checkpoints, a reader and lost workers. They run
- * only as quickly as this machine can be on time, since a job that is behind takes other paths.
+ * Short jobs on the synthetic log, with shuffles, a split key, checkpoints, a reader and lost
+ * workers. They run only as quickly as this machine can be on time, since a job that is behind
+ * takes other paths.
  */
 final class EnginePlay implements Play {
-  /** The least that gives each copy a grid of two hops. */
-  private static final int WORKERS = 8;
+  /** Enough for two pairs, or for a grid of two hops. Each more slows a slow machine's start. */
+  private static final int WORKERS = 4;
 
-  private static final long FIRST_INTERVAL_MS = 200;
-  private static final long LEAST_INTERVAL_MS = 12;
-  private static final long LONGEST_INTERVAL_MS = 400;
+  private static final long FIRST_INTERVAL_MS = 160;
+  private static final long LEAST_INTERVAL_MS = 10;
+  private static final long LONGEST_INTERVAL_MS = 320;
   private static final long CHECKPOINT_BATCHES = 5;
   private static final long LEAST_STRETCH_MS = 1000;
   private static final long LONGEST_REST_MS = 3000;
@@ -31,21 +32,21 @@ final class EnginePlay implements Play {
   /** What the rounds are for, in the order in which a first job needs that. */
   private enum Round {
     /** The code of each message and batch. A worker is lost, and comes back. */
-    PROTECTED(Settings.Twin.ON, WORKERS, 400, 8),
+    PROTECTED(Settings.Twin.ON, 800, 0.8, 16),
     /** The code of each record, until the optimizing compiler takes it up. */
-    HEAVY(Settings.Twin.ON, WORKERS / 2, 8000, 30),
-    /** A recovery. */
-    UNPROTECTED(Settings.Twin.OFF, WORKERS, 400, 6);
+    HEAVY(Settings.Twin.ON, 8000, 0.7, 30),
+    /** Frames that are passed on, and a recovery. */
+    UNPROTECTED(Settings.Twin.OFF, 400, 0, 12);
 
     final Settings.Twin twin;
-    final int workers;
     final int recordsABatch;
+    final double hotShare;
     final int batchesAStretch;
 
-    Round(Settings.Twin twin, int workers, int recordsABatch, int batchesAStretch) {
+    Round(Settings.Twin twin, int recordsABatch, double hotShare, int batchesAStretch) {
       this.twin = twin;
-      this.workers = workers;
       this.recordsABatch = recordsABatch;
+      this.hotShare = hotShare;
       this.batchesAStretch = batchesAStretch;
     }
   }
@@ -128,8 +129,8 @@ final class EnginePlay implements Play {
     String source =
         """
         synthetic:{"seed": %s, "partitions": %s, "cards": 1000000, "merchants": 100000,
-         "phases": [{"seconds": 600, "rate": %s, "hot_merchant_share": 0.3}]}"""
-            .formatted(seed, WORKERS, round.recordsABatch * 1000L / intervalMs);
+         "phases": [{"seconds": 600, "rate": %s, "hot_merchant_share": %s}]}"""
+            .formatted(seed, 2 * WORKERS, round.recordsABatch * 1000L / intervalMs, round.hotShare);
     Settings settings =
         new Settings(
                 intervalMs,
@@ -140,7 +141,7 @@ final class EnginePlay implements Play {
                 Settings.Shuffling.GRID,
                 true)
             .withTwin(round.twin)
-            .withSpread(round.workers);
+            .withSpread(Settings.ALL_WORKERS);
     return new Submission(name, "practice", new byte[0], Map.of(), source, "store", settings);
   }
 }

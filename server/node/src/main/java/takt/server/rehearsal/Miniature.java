@@ -13,6 +13,8 @@ import takt.client.TaktClient;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.Coordinator;
 import takt.engine.coordinator.CoordinatorConfig;
+import takt.engine.policy.ShuffleTuning;
+import takt.engine.protocol.Machine;
 import takt.engine.protocol.Pairing;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
@@ -32,6 +34,9 @@ import takt.server.publish.Publishers;
 final class Miniature implements AutoCloseable {
   private static final HostAndPort ANY_PORT = HostAndPort.loopback(0);
   private static final long KEPT_BYTES = 4 << 20;
+
+  /** So low that a key with most of a batch's records is split, however few they are. */
+  private static final int HOT_RECORDS_PER_MS = 1;
 
   /** How long a node has to close its jobs, before its world is closed under them. */
   private static final long UNLOAD_MS = 10_000;
@@ -138,7 +143,16 @@ final class Miniature implements AutoCloseable {
   private Member startWorker(int index, LentProgram program) {
     String id = "worker-" + index;
     RealWorld world = open(id);
-    WorkerConfig config = new WorkerConfig(id, id, 1, KEPT_BYTES);
+    WorkerConfig config =
+        new WorkerConfig(
+            id,
+            id,
+            1,
+            KEPT_BYTES,
+            Machine.UNKNOWN,
+            HOT_RECORDS_PER_MS,
+            ShuffleTuning.WHOLE_FRAME_BYTES,
+            0);
     Loadings jobs = loadingsOf(program);
     // The process has one carrier of detours, which is the real worker's.
     Publishers publishers = new Publishers(world, carrier -> {});

@@ -494,7 +494,7 @@ public final class Attempt implements Committer.Host {
           index,
           context.scope,
           List.of(),
-          lane -> laneInput.open(readerContext),
+          lane -> laneInput.open(readerContext, lane),
           opened -> one.run(),
           opened -> {});
     }

@@ -97,6 +97,7 @@ public final class LaneInput {
   private final JobRecord job;
   private final Source source;
   private final int[] partitions;
+  private final boolean isFirstAttempt;
   private final NavigableMap<Integer, Position> live = new TreeMap<>();
   private final Map<Integer, Position> replayed = new HashMap<>();
   private final Rereads rereads;
@@ -126,6 +127,7 @@ public final class LaneInput {
     this.source = source;
     job = start.job();
     this.partitions = partitions;
+    isFirstAttempt = start.committed().batch() < 0;
     endsAt = partitions.length == 0 ? -1 : Long.MAX_VALUE;
     Set<Integer> own = Arrays.stream(partitions).boxed().collect(Collectors.toSet());
     start.committed().cuts().stream()
@@ -138,7 +140,7 @@ public final class LaneInput {
     }
   }
 
-  LaneInput open(ReaderContext context) throws IOException {
+  LaneInput open(ReaderContext context, Lane lane) throws IOException {
     this.context = context;
     for (int partition : partitions) {
       live.computeIfAbsent(partition, source::start);
@@ -146,6 +148,9 @@ public final class LaneInput {
     last = new Cuts(List.copyOf(live.values()), 0, 0, List.of());
     if (!live.isEmpty()) {
       reader = newReader();
+      if (isFirstAttempt) {
+        lane.expect(partitions[0]);
+      }
     }
     return this;
   }
