@@ -129,7 +129,6 @@ public final class Nodes {
     NodeFolder folder = new NodeFolder(place.dir);
     WorkerConfig config =
         new WorkerConfig(place.id, host, lanes, keptBytes, machine).after(folder.incarnation());
-    OneCoreCompiling.begin(place.dir);
     Rehearsals rehearsals = place.rehearsals();
     CompletableFuture<Worker> started = new CompletableFuture<>();
     Loader loader =
@@ -161,6 +160,8 @@ public final class Nodes {
     Tidier.start(() -> world.isRehearsing() || world.call(worker::hasJobs));
     LOG.info("{} listens on {}, with {} lanes", place.id, world.network().address(), lanes);
     world.onceJoined(() -> folder.noteIncarnation(worker.incarnation()));
+    // No sooner, since little of the code of a start runs again.
+    world.onceJoined(() -> OneCoreCompiling.begin(place.dir));
     return new HealthPort.Check(
         world.loop(), () -> worker.isUp() ? "" : "no leading coordinator has listed it as up");
   }

@@ -9,7 +9,6 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import takt.platform.Daemons;
 
 /**
  * When a worker compiles its code if its process has only one core. The JVM's habits assume a spare
@@ -43,12 +42,13 @@ final class OneCoreCompiling {
   /**
    * Has a thread wait for the quick compiler from now on. One that went on in the interpreter would
    * take the very core that the compiler needs. No flag does that for only one of the compilers.
+   * Blocks.
    *
    * @param dir where a file may lie for a moment
    */
   static void begin(Path dir) {
     if (Runtime.getRuntime().availableProcessors() == 1) {
-      Daemons.start("compiler-directive", () -> direct(dir.resolve("compiler-directive.json")));
+      direct(dir.resolve("compiler-directive.json"));
     }
   }
 
