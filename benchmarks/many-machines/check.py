@@ -1,42 +1,36 @@
 #!/usr/bin/env python3
-"""Compares every batch of a run with the plain loop's, and exits as 'takt bench --check' does.
+"""Compares a run's manifests, and the rows that its readers had, with the plain loop's.
 
-It checks the rows that the readers had. If a run ended too late for them to record those, it checks the manifests.
+It exits with 1 if a batch is wrong or out of order, and with 2 if all are right but some are missing.
 """
 import argparse
-import json
-import subprocess
 import sys
-import tempfile
 from pathlib import Path
-from typing import Any
 
-from results import BATCH_MS, Results
-
-
-def of_manifests(results: Results) -> dict[str, Any]:
-    batches = [[each["batch"], each["records"], int.from_bytes(bytes.fromhex(each["digest"]), "big", signed=True),
-                each["closed_at_ms"], each["committed_at_ms"], each["committed_at_ms"] * 1000, 0]
-               for each in results.manifests]
-    origin_ms = results.first_close_ms() - BATCH_MS
-    workload = {"profile": json.dumps(results.setting.profile()), "paced": True, "interval_ms": BATCH_MS,
-                "iterations": 0, "slices": 0, "warm_up_batches": 0}
-    return {"version": 3, "workload": workload, "setup": "the manifests, and no reader", "origin_ms": origin_ms,
-            "submitted_at_micros": origin_ms * 1000, "whole": False, "shard": {"index": 0, "count": 1},
-            "batches": batches, "events": [], "problems": [],
-            "usage": {"roles": [], "state_bytes": 0, "stored_bytes": 0, "coordinator_messages_per_second": 0}}
+import digests
+from results import Results
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("takt", help="the start script")
+    parser.add_argument("--takt", required=True, type=Path, help="bin/takt of an unpacked archive")
+    parser.add_argument("--digests", required=True, type=Path, help="the folder that keeps the plain loop's")
     parser.add_argument("files", nargs="+", type=Path, help="the servers' and readers' results are enough")
     options = parser.parse_args()
     results = Results(options.files)
-    with tempfile.TemporaryDirectory() as folder:
-        for number, recording in enumerate(results.recordings if results.has_rows else [of_manifests(results)]):
-            Path(folder, f"{number}.json").write_text(json.dumps(recording))
-        return subprocess.run([options.takt, "bench", "--check", *Path(folder).iterdir()]).returncode
+    right = [(number, *batch) for number, batch in
+             enumerate(digests.expected(results.setting, options.takt, options.digests))]
+    shares = zip(*(recording["batches"] for recording in results.recordings)) if results.has_rows else iter(())
+    found = {
+        "manifests": [(each["batch"], each["records"], int(each["digest"], 16)) for each in results.manifests],
+        "rows": [(parts[0][0] if all(part[0] == parts[0][0] for part in parts) else -1, parts[0][1],
+                  sum(part[2] for part in parts) % 2**64) for parts in shares]}
+    wrong = 0
+    for name, batches in found.items():
+        its = [number for number, batch in enumerate(batches) if right[number:number + 1] != [batch]]
+        wrong += len(its)
+        print(f"{name}: {len(batches) - len(its)} of {len(right)} batches are right, and {len(its)} wrong", *its[:20])
+    return 1 if wrong else 2 if len(found["rows"]) < len(right) else 0
 
 
 if __name__ == "__main__":

@@ -7,7 +7,8 @@ import re
 import subprocess
 from collections.abc import Iterator
 
-SAMPLE = re.compile(r'startTime = (\d+):(\d+):([\d.]+).*?samplingPeriod = ([\d.]+) (m?s).*?eventThread = "(.*?)"(.*)', re.S)
+SAMPLE = re.compile(r'startTime = (\d+):(\d+):([\d.]+).*?samplingPeriod = ([\d.]+) (m?s)'
+                    r'.*?eventThread = "(.*?)"(.*)', re.S)
 FRAME = re.compile(r"^    (\S+)\(", re.M)
 
 

@@ -66,7 +66,8 @@ def summary(results: Results) -> str:
              f"{setting.cards:,} cards, seed {setting.seed}. {len(results.machines)} machines have reported, with "
              f"{len(results.batches)} batches of {round(setting.seconds / BATCH_S)}."]
     if results.has_rows:
-        submitted_ms = max(recording["submitted_at_micros"] for recording in results.recordings) / 1000
+        submitted_ms = next(recording["submitted_at_micros"] for recording in results.recordings
+                            if recording["shard"]["index"] == 0) / 1000
         waited_ms = results.first_close_ms() + results.batches[0].read - submitted_ms
         lines.append(f"The first output came {waited_ms / 1000:.1f} s after the submit.")
         lines += [f"**A reader says: {text}**" for recording in results.recordings for text in recording["problems"]]

@@ -80,7 +80,7 @@ class Setting:
 HELP = {
     "hosts": "a file with the machines' names in order, or a pattern such as 'vm{}'",
     "index": "this machine's number: first the workers', then three servers, then the readers'",
-    "takt": "the start script",
+    "takt": "bin/takt of an unpacked archive",
     "cluster": "the folder that 'takt cluster init' made",
     "work": "a new folder for the nodes, which is deleted at the end",
     "out": "the file that gets this machine's results, a .txz",
@@ -105,10 +105,10 @@ HELP = {
 REQUIRED = ("hosts", "index", "takt", "cluster", "work", "out", "machines", "seed")
 
 
-def parse(description: str) -> Setting:
+def parse(description: str, required: tuple[str, ...] = REQUIRED) -> Setting:
     parser = argparse.ArgumentParser(description=description)
     for name, usual in vars(Setting()).items():
-        text = HELP.get(name, "") + ("" if name in REQUIRED or not usual else f" (default: {usual})")
+        text = HELP.get(name, "") + ("" if name in required or not usual else f" (default: {usual})")
         parser.add_argument("--" + name.replace("_", "-"), type=type(usual), default=usual,
-                            required=name in REQUIRED, help=text)
+                            required=name in required, help=text)
     return Setting(**vars(parser.parse_args()))

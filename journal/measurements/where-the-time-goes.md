@@ -17,7 +17,7 @@ Each run had new processes and empty disks, and its job was submitted 65 s after
 **Every figure is of one run,** and these are all the runs of a lease of 19 minutes, or 200 core-hours: hedged pairs, twins, and the probe. Clocks agree to about 1 ms, since times are the cluster's. The meter took 1.1% of each core.
 The hosts kept back 2% of the median worker's time, 12% at the 90th percentile and 30% at worst. Of one or two readers they kept a third, which counts against the result.
 
-@DIGESTS@
+**All 2,150 digests of the readers' rows with hedged pairs were the plain loop's.** With twins the job ended too late for its readers to record anything. Its first 500 manifests had the same digests.
 
 ## How long it took, beside the limit
 
@@ -35,7 +35,7 @@ Takt's quicker readers had the rows 10 to 30 ms after the commit began.
 | twins, which were one attempt of 297 by then, from 60 to 80 s | 822, 1,515 | | 198 of 200 |
 | twins, the first minute | 3,321, 10,980 | | 594 of 600 |
 
-**So a warm batch takes 6.5 times the limit to its commit, and the tail 25 times. The promise of 400 ms is missed throughout.** The first output came 9.4 s after the submit.
+**So a warm batch takes 6.5 times the limit to its commit, and the tail 25 times. The promise of 400 ms is missed throughout.** The first output came 12 s after the submit.
 
 ## The phases
 

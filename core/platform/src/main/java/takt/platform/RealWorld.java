@@ -221,7 +221,7 @@ public final class RealWorld implements World, AutoCloseable {
 
   /** Has the attempts that begin from now on write a trace to this file. */
   public void traceTo(Path file) {
-    trace = new TraceFile(file, TraceFile.FULL_BYTES, strand("trace")::execute);
+    trace = new TraceFile(file, TraceFile.FULL_BYTES, strand("trace"));
   }
 
   @Override
