@@ -33,7 +33,7 @@ import takt.store.TrimMarks;
  * @param waitsForWindow whether all workers run no batch that the committer's news has not allowed.
  *     Only then can it hold them at a committed batch.
  * @param singlyBefore each batch before this one begins only once the last is committed, for lack
- *     of memory
+ *     of memory or after tries in vain
  * @param members present if the layout is paired
  * @param joins whether this worker lacks its place's state, and gets it from its partner
  * @param byMarks whether frames name ranges of batches. Workers of version 5 vote on each range

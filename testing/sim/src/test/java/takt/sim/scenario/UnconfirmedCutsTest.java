@@ -21,4 +21,18 @@ class UnconfirmedCutsTest {
     assertThat(Runs.clusterView(trial).jobs().get(0).waitingFor())
         .contains("the log, which refuses cuts");
   }
+
+  /** Of the dozen batches that an attempt begins with, nearly always one is guessed wrong. */
+  @Test
+  void aBacklogIsCommittedThoughEveryThirdGuessIsWrong() {
+    Trial trial = Runs.cluster(1, 2);
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(1, 40, 4), Runs.ONE_ATTEMPT);
+    run.until(5);
+    run.owner().job().log().setEarlyCuts(3);
+    trial.cluster().workers().forEach(worker -> worker.machine().kill());
+    trial.sim().runFor(4_000);
+    trial.cluster().workers().forEach(worker -> worker.start());
+
+    trial.finish(Trial.PATIENCE_MS);
+  }
 }

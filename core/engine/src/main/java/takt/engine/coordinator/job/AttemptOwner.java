@@ -36,6 +36,8 @@ public interface AttemptOwner {
   /** See {@link takt.engine.protocol.AttemptStart#singlyBefore}. */
   long singlyBefore();
 
+  FailedTries tries();
+
   void change(UnaryOperator<JobRecord> change);
 
   void fail(String why);

@@ -564,6 +564,9 @@ public final class AttemptSupervisor {
         tryAgain(owner.held().takePauseMs(), trouble);
       }
     } else {
+      if (job.hasSchedule()) {
+        owner.tries().failed(job.fence(), committed());
+      }
       tryAgain(trouble.cutLost() ? 0 : RecoveryTuning.RETRY_SOURCE_MS, trouble);
     }
   }

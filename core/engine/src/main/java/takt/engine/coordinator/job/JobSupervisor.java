@@ -76,6 +76,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private final ShadowLimits shadowLimits;
   private final @Nullable Archiver archiver;
   private final SlowCatchUp catchUp = new SlowCatchUp();
+  private final FailedTries tries = new FailedTries();
   private final OpenRequests requests = new OpenRequests();
   private boolean writing;
 
@@ -524,7 +525,12 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   @Override
   public long singlyBefore() {
-    return catchUp.singlyBefore();
+    return Math.max(catchUp.singlyBefore(), tries.singlyBefore());
+  }
+
+  @Override
+  public FailedTries tries() {
+    return tries;
   }
 
   public void rosterChanged() {
@@ -835,7 +841,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
                     fallback.choose(record(), head),
                     fallback,
                     losses.suspects(head.committed()),
-                    catchUp.singlyBefore()),
+                    singlyBefore()),
                 why);
           }
           proceed();
