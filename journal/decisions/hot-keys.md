@@ -100,3 +100,40 @@ The drills cannot show the gain, since at their scale a sum costs as much as the
 
 A paired attempt keeps one threshold: the median of its workers' when it starts. Only measurements that are over a minute old count there, since cold code would have it split all day. A job's first paired attempt has 400,000, since on rented machines the top merchant's 280,000 took a third of a core.
 **That does not split the top merchant,** which on one starved machine held a paired job 2 s behind for two minutes. A threshold that changes within a paired attempt would have to reach both partners for the same batch, and is not built.
+
+## By its shares
+
+**The problem.** On 294 pairs at 4 million a second, the top merchant had 20 places' shares and was not split. Its stage took 30 to 46 ms a batch where the median place's took 1, and its place was last in 40% of the phases.
+
+A key is now also hot with 8 shares and a fifth of the rate. Once one key is split, the sender splits all whose owners gain by it, since the second round is paid for. Both depend only on the batch's records and the layout.
+The sample has up to 4,096 records in place of 1,024, so that senders agree more often. A key that only some of them split is the worst case: its owner passes on the rest, one by one.
+
+**The wrong guess** was that a lower threshold would be enough. An owner merges a sum for each sender and range. With 600 partitions there were 99 ranges, and a sender has 93 records of that merchant, so the owner would have had two sums for every three records.
+The owner's work is senders x ranges, and a helper's is records / ranges, so about 10 to 20 ranges are best from 28,000 to 84,000 records. All ranges are now as wide as the widest was, which gives 19 and costs no helper more.
+Widths are powers of two and only grow with the partitions, so kept sums still fit. The manifest names the width among its split keys.
+
+`FraudJob`'s lanes ran in turn on one thread with no engine, 288 of them on 600 partitions, on a crowded machine. These are the ms of the slowest lane in the merchant stage, and after the plus sign in its second round. The work digests were equal.
+
+| records a batch | whole | split | all lanes' time in the second round |
+| --- | --- | --- | --- |
+| 400,000 | 7.5 | 4.5 + 0.7, in a run that was a third slower throughout | 3 to 5% |
+| 1,200,000 | 24.8 | 7.0 + 1.1 | 5% |
+
+## A second round of one hop
+
+**The problem.** On those machines a worker spent 3% of its core on records and 42% on messages, and each hop took 25 ms for the last place. A second shuffle is 17 more frames from every worker, and three more hops. So splitting in every batch would have lost more than it won.
+
+| option | frames a batch, with 3 keys on 288 places | hops | why, or why not |
+| --- | --- | --- | --- |
+| A whole shuffle, as before | 4,896 | 3, each behind the slowest of all | |
+| The same, sent only along the paths from owners to helpers | about 180 | 3, through about 90 relays | Some relay is slow in most batches. |
+| Riding with the next shuffle | 0 | a batch | The merchant stage is the last, so its rows would wait 100 ms. |
+| Helpers sum their ranges, and tell each other | as a whole shuffle | 3 | The owner merges one sum a sender, but needs a third step on the lanes. |
+| **The owner's neighbours help, and the records reach them in the first round** | 51 | 1 | Chosen. |
+
+Only the first and the last were built. The frames are counted, not measured.
+
+- Records that are set aside ride in the stage's shuffle, under a raised lane number. That shuffle's note names the owners' places, so each place knows whom to wait for. Most wait for nobody.
+- Neighbours' links are open and hedged already. An owner has 17 of them on 8 x 6 x 6, about as many as there are ranges.
+- Lost output is made again by who helped, so the manifests' `Owners` have the grid. Attempts with workers of an earlier release keep whole shuffles, and write the earlier form.
+- **The guard is narrower.** A helper compares its digest of what was set aside with the owner's. If its own units name no split at all, it compares nothing. Partners differ so only with impure code, which their digests then show.

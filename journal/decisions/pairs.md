@@ -22,8 +22,8 @@ delivered to itself, which makes a backlog fuse. That cannot deadlock: the membe
 **3. Either copy of a unit gives the same results.** Bytes may differ. But each record, or its share in a sum, goes to the same lane in both.
 
 - A hot key's split is a function of the layout and of that batch's records for the scan on that lane. They are sampled by a hash of their origin, once for the lane's whole batch, and the threshold is a number in the layout.
-  As a guard, both rounds carry a digest of what was set aside, and the second also the total that each place had from the first. A difference fails the job before the commit.
-- Whether a batch has a second round is a mark for that batch, and no longer "up to the last batch that was sent". A batch without one lifts that round's marks.
+  As a guard, the shuffle carries a digest of what was set aside, and each helper compares its total with the owner's. A difference fails the job before the commit.
+- The shuffle names the places that own a batch's split keys. Only they send in its second round, and only [their neighbours](hot-keys.md#a-second-round-of-one-hop) wait.
 - `Horizon` depends on timing. It may decide whether a record travels alone or in a sum, and never where it goes. No split may depend on it.
 
 **4. Everything says what it was made from.** A place's *level* at a batch is a 64-bit sum of a hash of each of its cuts that has moved so far (partition, batch, position). A batch's *basis* is the sum of all places' levels over all batches of the attempt up to it, each batch with a weight of its own, plus a hash of its revision.

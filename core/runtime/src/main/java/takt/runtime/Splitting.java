@@ -14,7 +14,8 @@ import takt.runtime.input.PartitionSet;
  *     from an eighth of it
  * @param given {@linkplain StageResult#splitKeys keys} that are split whatever their rate
  */
-public record Splitting(int[] helpers, PartitionSet partitions, int hotRecordsPerMs, long[] given) {
+public record Splitting(
+    int[] helpers, Teams teams, PartitionSet partitions, int hotRecordsPerMs, long[] given) {
   /**
    * About a quarter of what a core can do with a light scan. Below it, the second shuffle then
    * costs more than it saves. A worker whose scans are slower splits sooner.
@@ -26,13 +27,13 @@ public record Splitting(int[] helpers, PartitionSet partitions, int hotRecordsPe
 
   private static final int NO_RATE = -1;
 
-  public static final Splitting NEVER = exactly(new int[0], new long[0]);
+  public static final Splitting NEVER = exactly(new int[0], Teams.ONE, new long[0]);
 
   /**
    * Splits the keys that a batch once split and no others, so that each lane makes the same rows.
    */
-  public static Splitting exactly(int[] helpers, long[] splitKeys) {
-    return new Splitting(helpers, PartitionSet.of(0), NO_RATE, splitKeys);
+  public static Splitting exactly(int[] helpers, Teams teams, long[] splitKeys) {
+    return new Splitting(helpers, teams, PartitionSet.of(0), NO_RATE, splitKeys);
   }
 
   /** Whether senders look for hot keys. */
@@ -41,7 +42,11 @@ public record Splitting(int[] helpers, PartitionSet partitions, int hotRecordsPe
   }
 
   public static Splitting over(Routing routing, PartitionSet partitions, int hotRecordsPerMs) {
-    return new Splitting(helpersIn(routing), partitions, hotRecordsPerMs, new long[0]);
+    return new Splitting(helpersIn(routing), Teams.ONE, partitions, hotRecordsPerMs, new long[0]);
+  }
+
+  public Splitting in(Teams others) {
+    return new Splitting(helpers, others, partitions, hotRecordsPerMs, given);
   }
 
   /** Every lane that has a key group helps. */

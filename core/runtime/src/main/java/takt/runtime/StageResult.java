@@ -1,6 +1,7 @@
 package takt.runtime;
 
 import io.netty.buffer.ByteBuf;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
  * @param shuffleBuffers for the next stage
  * @param setAside records of hot keys, for the next stage's {@linkplain Lane#runSplit second round}
  * @param asideDigest covers the origins and keys of those records
+ * @param hotOwners the lanes that own those keys
  * @param handedOut for this stage's second round; not empty if this lane owns a key that is split
  * @param splitKeys names the keys of this lane that senders have split, and how
  * @param rows output rows; the rows of several results may be joined end to end
@@ -28,6 +30,7 @@ public record StageResult(
     List<ShuffleBuffer> shuffleBuffers,
     List<ShuffleBuffer> setAside,
     long asideDigest,
+    BitSet hotOwners,
     List<ShuffleBuffer> handedOut,
     long[] splitKeys,
     ByteBuf rows,

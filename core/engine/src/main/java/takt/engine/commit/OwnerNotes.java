@@ -2,15 +2,13 @@ package takt.engine.commit;
 
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
-import takt.base.Wire;
 import takt.engine.log.Manifest;
 import takt.engine.log.Owners;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.CommitTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
-import takt.runtime.Splitting;
+import takt.engine.shuffle.HandoutRound;
 
 /**
  * Decides which manifests name the {@link Owners}: an attempt's first after another's commit, and
@@ -36,13 +34,7 @@ final class OwnerNotes {
    * @param furthest no window that is widened for a backlog reaches beyond this batch by now
    */
   OwnerNotes(AttemptStart start, AttemptLayout layout, long furthest) {
-    packed =
-        Wire.pack(
-            new Owners(
-                IntStream.range(0, layout.laneOfGroup().length).map(layout::placeOfGroup).toArray(),
-                IntStream.of(Splitting.helpersIn(layout.routing()))
-                    .map(layout::placeOfLane)
-                    .toArray()));
+    packed = HandoutRound.ownersOf(layout, start.byMarks()).pack();
     long fitting =
         CheckpointPolicy.leadMs(start.job()) / start.job().spec().settings().intervalMs();
     alignment =

@@ -20,7 +20,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import takt.base.Wire;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.job.Parameter;
@@ -41,6 +40,7 @@ import takt.runtime.ShuffleBuffer;
 import takt.runtime.Splitting;
 import takt.runtime.StageResult;
 import takt.runtime.Step;
+import takt.runtime.Teams;
 import takt.runtime.disk.StateRoom;
 import takt.store.BlockId;
 import takt.store.BlockRef;
@@ -81,19 +81,20 @@ final class RecomputeLanes {
   record Undivided(int place, List<BlockRef> blocks, byte[] rows) {}
 
   /** Who ran what, with the lowest key group of each seat, whose worker now stores its block. */
-  private record Placed(Owners owners, Map<Integer, Integer> firstGroupOfSeat, boolean isKnown) {
+  private record Placed(
+      Owners owners, Teams teams, Map<Integer, Integer> firstGroupOfSeat, boolean isKnown) {
     /** Takes all rows to one worker. */
     static Placed unknown(int keyGroups) {
-      return new Placed(new Owners(new int[keyGroups], new int[0]), Map.of(0, 0), false);
+      return new Placed(new Owners(new int[keyGroups], new int[0]), Teams.ONE, Map.of(0, 0), false);
     }
 
     static Placed of(byte[] packed) {
-      Owners owners = Wire.unpack(Owners.class, packed);
+      Owners owners = Owners.unpack(packed);
       Map<Integer, Integer> first = new HashMap<>();
       for (int group = 0; group < owners.seatOfGroup().length; group++) {
         first.putIfAbsent(owners.seatOfGroup()[group], group);
       }
-      return new Placed(owners, first, true);
+      return new Placed(owners, owners.teams(), first, true);
     }
 
     /** The lowest key group of a seat has a lane of its own number. */
@@ -122,6 +123,7 @@ final class RecomputeLanes {
               ? Splitting.NEVER
               : Splitting.exactly(
                   IntStream.of(placed.owners().seatOfHelper()).map(placed::laneOfSeat).toArray(),
+                  placed.teams(),
                   manifest.splitKeys());
     }
   }

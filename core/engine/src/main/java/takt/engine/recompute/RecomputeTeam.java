@@ -15,7 +15,6 @@ import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.base.Messenger;
 import takt.base.Roster;
-import takt.base.Wire;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Owners;
 import takt.engine.meta.Scope;
@@ -151,8 +150,7 @@ final class RecomputeTeam {
    */
   private AttemptLayout layOut(JobRecord job, int[] takers, byte[] owners) {
     int keyGroups = job.spec().settings().keyGroups();
-    int[] ranOn =
-        owners.length > 0 ? Wire.unpack(Owners.class, owners).seatOfGroup() : new int[keyGroups];
+    int[] ranOn = owners.length > 0 ? Owners.unpack(owners).seatOfGroup() : new int[keyGroups];
     List<Integer> groups =
         IntStream.range(0, keyGroups).boxed().sorted(Comparator.comparing(g -> ranOn[g])).toList();
     int[] laneOfGroup = new int[keyGroups];

@@ -17,9 +17,8 @@ import takt.engine.protocol.BatchTrace;
 import takt.runtime.ShuffleBuffer;
 
 /**
- * All shuffles into one round of one stage. What a place has for another in one hop of one batch is
- * a <em>unit</em>. A frame has the units of a range of batches, and each sender cuts its own
- * ranges.
+ * All shuffles into one stage. What a place has for another in one hop of one batch is a
+ * <em>unit</em>. A frame has the units of a range of batches, and each sender cuts its own ranges.
  *
  * <p>Each hop has a <em>mark</em>: the last batch whose units it has taken from all its sources. Of
  * a frame it takes only the batches above the mark, so frames may overlap, and partners' may be
@@ -30,12 +29,6 @@ import takt.runtime.ShuffleBuffer;
 public final class RangeShuffle<N extends Record> {
   /** What rides on the frames, and who gets what they bring. Ranges include both ends. */
   public interface Party<N> {
-    /**
-     * The first batch after this one that has a shuffle, or {@link Long#MAX_VALUE} if none is
-     * known. All places know that alike for the batches that they have {@linkplain #offer offered}.
-     */
-    long firstAfter(long batch);
-
     /** This worker's note for batches that it has offered. */
     N own(long first, long last);
 
@@ -47,11 +40,6 @@ public final class RangeShuffle<N extends Record> {
 
     /** The note of two ranges that follow each other. */
     N join(N earlier, N later);
-
-    /** What a relay says of a range, in which it may have passed over batches without a frame. */
-    default N passedOn(N taken, long first, long last) {
-      return taken;
-    }
 
     /** Gets the shuffle buffers for this worker's lanes, valid until their batch is forgotten. */
     void delivered(long first, long last, Shuffle.Delivery<N> delivery);
@@ -86,7 +74,7 @@ public final class RangeShuffle<N extends Record> {
     }
 
     long keyOf(long batch) {
-      return FrameKeys.shuffle(batch, stage, isSecondRound) + number;
+      return FrameKeys.shuffle(batch, stage, false) + number;
     }
 
     /** Joins it to the place's last share if that is of the same load, which is then read once. */
@@ -112,7 +100,6 @@ public final class RangeShuffle<N extends Record> {
   private final FrameTransport transport;
   private final ShuffleRoutes routes;
   private final int stage;
-  private final boolean isSecondRound;
   private final int mostUnderWay;
   private final Class<N> type;
   private final Party<N> party;
@@ -127,14 +114,12 @@ public final class RangeShuffle<N extends Record> {
   public RangeShuffle(
       FrameTransport transport,
       int stage,
-      boolean isSecondRound,
       long afterBatch,
       int mostUnderWay,
       Class<N> type,
       Party<N> party) {
     this.transport = transport;
     this.stage = stage;
-    this.isSecondRound = isSecondRound;
     this.mostUnderWay = mostUnderWay;
     this.type = type;
     this.party = party;
@@ -190,14 +175,11 @@ public final class RangeShuffle<N extends Record> {
   private void maybeSend(Hop hop) {
     Hop before = hop.number == 0 ? null : hops.get(hop.number - 1);
     long last = before == null ? offered : before.mark;
-    long first = party.firstAfter(hop.sent);
+    long first = hop.sent + 1;
     while (!hop.underWay.isEmpty() && hop.underWay.element() <= through) {
       hop.underWay.remove();
     }
-    if (first > last) {
-      hop.sent = last;
-      return;
-    } else if (hop.underWay.size() >= mostUnderWay) {
+    if (first > last || hop.underWay.size() >= mostUnderWay) {
       return;
     }
     Cargo cargo = transport.cargo;
@@ -210,7 +192,7 @@ public final class RangeShuffle<N extends Record> {
       note = party.own(first, last);
     } else {
       before.shares.forEach(share -> cargo.forward(share, first));
-      note = party.passedOn(requireNonNull(before.note), first, last);
+      note = requireNonNull(before.note);
       before.clear();
     }
     byte[] body = MessageCodec.encode(note);
@@ -225,14 +207,10 @@ public final class RangeShuffle<N extends Record> {
 
   private void takeWhatIsHere(Hop hop) {
     while (!hop.isWaiting && hop.mark < hop.sent) {
-      long first = party.firstAfter(hop.mark);
-      if (first > hop.sent) {
-        hop.mark = hop.sent;
-      } else {
-        hop.isWaiting = true;
-        transport.expectRange(
-            hop.keyOf(first), routes.sources(hop.number), arrived -> arrived(hop, first, arrived));
-      }
+      long first = hop.mark + 1;
+      hop.isWaiting = true;
+      transport.expectRange(
+          hop.keyOf(first), routes.sources(hop.number), arrived -> arrived(hop, first, arrived));
     }
     while (!hop.staying.isEmpty() && hop.staying.element().last() <= hop.mark) {
       hop.staying.remove();
@@ -282,12 +260,20 @@ public final class RangeShuffle<N extends Record> {
     hop.note = hop.note == null ? merged : party.join(hop.note, merged);
     hop.mark = last;
     slowest = slowest.max(arrived.slowest());
-    if (transport.trace.isOn()) {
-      trace(hop, first, arrived);
-    }
+    trace(transport, first, last, stage, 0, hop.number, arrived);
   }
 
-  private void trace(Hop hop, long first, FrameTransport.Arrived arrived) {
+  static void trace(
+      FrameTransport transport,
+      long first,
+      long last,
+      int stage,
+      int round,
+      int hop,
+      FrameTransport.Arrived arrived) {
+    if (!transport.trace.isOn()) {
+      return;
+    }
     ShuffleFrame latest = null;
     for (ShuffleFrame frame : arrived.frames()) {
       latest = latest == null || frame.sentAtMs() > latest.sentAtMs() ? frame : latest;
@@ -295,17 +281,17 @@ public final class RangeShuffle<N extends Record> {
     transport.trace.note(
         BatchTrace.Step.HOP,
         first,
-        hop.mark,
+        last,
         stage,
-        isSecondRound ? 1 : 0,
-        hop.number,
+        round,
+        hop,
         latest == null ? -1 : transport.senderOf(latest),
         arrived.slowest().fromSeat(),
         arrived.slowest().ms());
   }
 
   private void maybeDeliver(Hop hop) {
-    long first = party.firstAfter(through);
+    long first = through + 1;
     N note = hop.note;
     through = hop.mark;
     if (note != null) {

@@ -3,6 +3,9 @@ package takt.engine.shuffle;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import takt.engine.policy.ShuffleTuning;
+import takt.engine.protocol.AttemptLayout;
+import takt.engine.protocol.Pairing;
+import takt.runtime.Teams;
 
 /**
  * The routes of a shuffle. A worker's place is written as a number of up to four digits, and each
@@ -49,6 +52,13 @@ final class ShuffleGrid {
     rankAt = places;
   }
 
+  static ShuffleGrid of(AttemptLayout layout) {
+    Pairing pairing = layout.pairing();
+    return pairing == null
+        ? new ShuffleGrid(layout.cells(), layout.columns())
+        : full(pairing.sides(), layout.columns());
+  }
+
   /** A grid without an empty place, in which each place reaches each other on exactly one path. */
   static ShuffleGrid full(int[] sides, int columns) {
     int[] spans = sides.clone();
@@ -70,6 +80,19 @@ final class ShuffleGrid {
 
   int hops() {
     return spans.length;
+  }
+
+  int[] spans() {
+    return spans;
+  }
+
+  int cellOf(int rank) {
+    return places[rank];
+  }
+
+  /** See {@link Teams#hopBetween}. */
+  int hopBetween(int rank, int other) {
+    return Teams.hopBetween(places[rank], places[other], spans);
   }
 
   /**

@@ -16,6 +16,7 @@ public final class ShuffleRoutes {
   private final AttemptLayout layout;
   private final ShuffleGrid shuffleGrid;
   private final int self;
+  private final int lanes;
   private final int[] rankOfPlace;
   private final int[][] targets;
   private final int[][] sources;
@@ -25,11 +26,8 @@ public final class ShuffleRoutes {
 
   public ShuffleRoutes(AttemptLayout layout, int place) {
     this.layout = layout;
-    Pairing pairing = layout.pairing();
-    shuffleGrid =
-        pairing == null
-            ? new ShuffleGrid(layout.cells(), layout.columns())
-            : ShuffleGrid.full(pairing.sides(), layout.columns());
+    shuffleGrid = ShuffleGrid.of(layout);
+    lanes = layout.routing().lanes();
     rankOfPlace = ShuffleGrid.indexesOf(layout.places());
     self = rankOfPlace[place];
     targets = new int[shuffleGrid.hops()][];
@@ -105,9 +103,23 @@ public final class ShuffleRoutes {
     return sources[hop];
   }
 
+  /** The hop in which a place is this one's {@linkplain takt.runtime.Teams neighbour}, or -1. */
+  int hopTo(int rank) {
+    return shuffleGrid.hopBetween(self, rank);
+  }
+
+  /** A lane's number may be raised by this, to set a shuffle buffer apart on the same way. */
+  public int lanes() {
+    return lanes;
+  }
+
+  public int rankOfLane(int lane) {
+    return rankOfPlace[layout.placeOfLane(lane % lanes)];
+  }
+
   /** Where a shuffle buffer for a lane goes from here, which may be this worker. */
   int nextToLane(int hop, int lane) {
-    return shuffleGrid.next(hop, self, rankOfPlace[layout.placeOfLane(lane)]);
+    return shuffleGrid.next(hop, self, rankOfLane(lane));
   }
 
   public int[] children() {

@@ -31,6 +31,7 @@ import takt.runtime.codec.Words;
 import takt.runtime.disk.Lender;
 import takt.runtime.disk.StateRoom;
 import takt.runtime.scan.Handouts;
+import takt.runtime.scan.Helpers;
 import takt.runtime.scan.Ranges;
 import takt.runtime.scan.Splitter;
 import takt.runtime.shuffle.Inbox;
@@ -53,7 +54,7 @@ public final class JobLane implements Lane {
   Input input = sinks -> {};
 
   Splitting splitting = Splitting.NEVER;
-  Ranges ranges = Ranges.FINEST;
+  Helpers helpers = new Helpers(splitting, Ranges.FINEST);
 
   /** The parts of all partitions, and of all key groups, that are this lane's. */
   private double partOfSource;
@@ -197,7 +198,7 @@ public final class JobLane implements Lane {
   public void allow(Splitting how) {
     alsoEarlier(lane -> lane.allow(how));
     splitting = how;
-    ranges = Ranges.of(how, plan.semantics());
+    helpers = new Helpers(how, Ranges.of(how, plan.semantics()));
     BitSet groups = state.groups();
     long partitions =
         how.partitions()
@@ -367,7 +368,7 @@ public final class JobLane implements Lane {
   }
 
   Diversion toHelpers(int below) {
-    return Handouts.toHelpers(splitting.helpers(), ranges, below);
+    return Handouts.toHelpers(helpers, below);
   }
 
   private void releaseHeld(Predicate<Address> which) {

@@ -195,14 +195,14 @@ public final class Stage {
 
   /** See {@link StageResult#splitKeys}. */
   public void noteSplit(long key) {
-    if (splitKeys.size == 0 && !lane.ranges.equals(Ranges.FINEST)) {
-      splitKeys.add(lane.ranges.name());
+    if (splitKeys.size == 0 && !ranges().equals(Ranges.FINEST)) {
+      splitKeys.add(ranges().name());
     }
     splitKeys.add(key);
   }
 
   public Ranges ranges() {
-    return lane.ranges;
+    return lane.helpers.ranges;
   }
 
   /** Leaves out of the operator's records an arrival that is none, or that a helper will count. */
@@ -446,6 +446,7 @@ public final class Stage {
         made,
         setAside,
         splitter == null ? 0 : splitter.asideDigest(),
+        splitter == null ? new BitSet() : splitter.owners(),
         lane.removeDiverted(lane.takeShuffleBuffers(step.batch(), depth)),
         Arrays.copyOf(splitKeys.array, splitKeys.size),
         rows.take(lane.allocator),
@@ -486,7 +487,7 @@ public final class Stage {
     entrance = null;
     if (splitter != null) {
       splitter.frame.begin(step);
-      splitter.begin(lane.splitting, lane.ranges, lane.partOfRecords(depth));
+      splitter.begin(lane.splitting, lane.helpers, lane.partOfRecords(depth));
     }
     tapes.forEach(Tape::discard);
     resets.forEach(Runnable::run);

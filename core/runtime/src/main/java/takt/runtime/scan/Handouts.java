@@ -152,11 +152,12 @@ public final class Handouts {
    *
    * @param below how far the records' offsets lie below the origins that they stand for
    */
-  public static Router.Diversion toHelpers(int[] helpers, Ranges ranges, int below) {
+  public static Router.Diversion toHelpers(Helpers helpers, int below) {
     return (words, starts, keyHashes, count, to) -> {
       for (int i = 0; i < count; i++) {
-        long range = ranges.of(Envelope.partition(words[starts[i] + 1]), words[starts[i]] + below);
-        to.put(i, Ranges.helper(helpers, keyHashes[i], range));
+        long range =
+            helpers.ranges.of(Envelope.partition(words[starts[i] + 1]), words[starts[i]] + below);
+        to.put(i, helpers.laneFor(keyHashes[i], range));
       }
       return true;
     };

@@ -36,7 +36,8 @@ public final class Splitter {
   private final @Nullable Summer[] summers;
 
   private Splitting splitting = Splitting.NEVER;
-  private Ranges ranges = Ranges.FINEST;
+  private Helpers helpers = new Helpers(splitting, Ranges.FINEST);
+  private BitSet owners = new BitSet();
   private double part;
   private long asideDigest;
 
@@ -52,19 +53,19 @@ public final class Splitter {
   /**
    * @param itsPart the part of all senders' records that this one is likely to have
    */
-  public void begin(Splitting how, Ranges cuts, double itsPart) {
+  public void begin(Splitting how, Helpers lanes, double itsPart) {
     hot.nextBatch();
     sums.clearAndTrim();
     asideDigest = 0;
     splitting = how;
-    ranges = cuts;
+    helpers = lanes;
+    owners = new BitSet();
     part = itsPart;
   }
 
   /** The lanes that own the batch's hot keys, once all its records have been sampled. */
   public BitSet ownersOfHotKeys(Routing routing) {
-    BitSet owners = new BitSet();
-    if (hot.find(splitting, ranges, part, frame.step())) {
+    if (hot.find(splitting, helpers.ranges, part, frame.step())) {
       int[] laneOfGroup = routing.laneOfGroup();
       for (int i = 0; i < hot.found.size; i++) {
         int lane = laneOfGroup[Hashes.group(hot.found.array[i], laneOfGroup.length)];
@@ -73,6 +74,11 @@ public final class Splitter {
         }
       }
     }
+    return owners;
+  }
+
+  /** What that gave. */
+  public BitSet owners() {
     return owners;
   }
 
@@ -99,9 +105,9 @@ public final class Splitter {
       for (int i = 0; i < count; i++) {
         if (hot.has(keyHashes[i])) {
           Summer summer = summers[Envelope.edge(words[starts[i] + 1])];
-          long range = ranges.of(words, starts[i]);
+          long range = helpers.ranges.of(words, starts[i]);
           if (summer != null && summer.add(keyHashes[i], range, words, starts[i])) {
-            to.put(i, Ranges.helper(splitting.helpers(), keyHashes[i], range));
+            to.put(i, helpers.laneFor(keyHashes[i], range));
             asideDigest += Hashes.finish(HotKeys.lotOf(keyHashes[i], words, starts[i]));
           }
         }

@@ -3,9 +3,10 @@
  *
  * <p>A sender that finds a key hot sets its records aside, and sends the key's owner only their sum
  * for each {@linkplain takt.runtime.scan.Ranges range} of origins. The owner merges the sums into
- * the state, and tells each range's helper the state before and after the range. In a second round
- * the helpers get the records, and compute what the owner would have. Senders need not agree: the
- * owner passes on what it gets of a key that is split.
+ * the state, and tells each range's helper the state before and after the range. The helpers are
+ * its {@linkplain takt.runtime.Teams neighbours}, and have the records from the senders. In a
+ * second round they compute what the owner would have. Senders need not agree: the owner passes on
+ * what it gets of a key that is split.
  *
  * <p>A helper's work counts as the owner's. So until a checkpoint has counted after the last split,
  * the loss of any worker also rebuilds the key groups of the owner's worker. Each manifest names

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Semantics;
 import takt.runtime.Splitting;
 import takt.runtime.Step;
+import takt.runtime.Teams;
 import takt.runtime.input.PartitionSet;
 
 class HotKeysTest {
@@ -42,6 +43,7 @@ class HotKeysTest {
     Splitting splitting =
         new Splitting(
             IntStream.range(0, lanes).toArray(),
+            Teams.ONE,
             PartitionSet.of(lanes),
             Splitting.USUAL_RECORDS_PER_MS,
             new long[0]);
@@ -69,6 +71,7 @@ class HotKeysTest {
     Splitting splitting =
         new Splitting(
             IntStream.range(0, 300).toArray(),
+            Teams.ONE,
             PartitionSet.of(600),
             Splitting.USUAL_RECORDS_PER_MS,
             new long[0]);
@@ -102,7 +105,8 @@ class HotKeysTest {
     hot.nextBatch();
     offsets.forEach(offset -> offer(hot, hashes[offset], offset));
     hot.find(
-        new Splitting(new int[] {0, 1}, PartitionSet.of(1), Splitting.EAGER, new long[0]),
+        new Splitting(
+            new int[] {0, 1}, Teams.ONE, PartitionSet.of(1), Splitting.EAGER, new long[0]),
         Ranges.FINEST,
         1,
         new Step(0, 100, new byte[0], Map.of()));

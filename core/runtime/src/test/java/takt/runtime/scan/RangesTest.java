@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Semantics;
 import takt.runtime.Splitting;
+import takt.runtime.Teams;
 import takt.runtime.input.PartitionSet;
 
 class RangesTest {
@@ -50,7 +51,8 @@ class RangesTest {
 
   private static Ranges of(int partitions, Semantics semantics) {
     return Ranges.of(
-        new Splitting(new int[0], PartitionSet.of(partitions), Splitting.EAGER, new long[0]),
+        new Splitting(
+            new int[0], Teams.ONE, PartitionSet.of(partitions), Splitting.EAGER, new long[0]),
         semantics);
   }
 }

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import takt.base.Fence;
 import takt.base.Roster;
-import takt.base.Wire;
 import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.log.Manifest;
@@ -65,7 +64,7 @@ class MovesTest {
             .filter(packed -> packed.length > 0)
             .reduce((earlier, later) -> later)
             .orElseThrow();
-    assertThat(IntStream.of(Wire.unpack(Owners.class, owners).seatOfGroup()).distinct())
+    assertThat(IntStream.of(Owners.unpack(owners).seatOfGroup()).distinct())
         .as("the workers that run the last batch")
         .hasSize(WORKERS);
     // Any of them may have no row in one batch.

@@ -14,6 +14,7 @@ import takt.api.StateSpec;
 import takt.api.Tally;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
+import takt.engine.log.Manifest;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -29,6 +30,23 @@ class SplitKeysTest {
 
   private static Trial eagerCluster(int workers) {
     return new Trial(new Simulation(1), Shape.of(workers).splittingEagerly());
+  }
+
+  private record OneKey() implements Mute {
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          pipeline
+              .source(Key.class)
+              .keyBy(key -> 0)
+              .scan(
+                  StateSpec.of("count", Long.class),
+                  new Tally<Key, Long>(0L, (key, context) -> 1L, Long::sum),
+                  Key.class,
+                  (key, count) -> key)
+              .filter(key -> false)
+              .output("nothing");
+    }
   }
 
   private static Run run(Trial trial, Workload workload, Shuffling shuffling) {
@@ -71,13 +89,25 @@ class SplitKeysTest {
     assertThat(run.ledger().head().ended()).isTrue();
   }
 
+  /** The grid has 4 rows of 4, so a shuffle is 6 frames from each worker. */
+  @Test
+  void aSplitCostsOnlyOneFrameFromTheOwnerToEachNeighbour() {
+    Settings settings = Runs.settings(50, 3_000, Shuffling.GRID);
+    Run run =
+        Runs.paced(eagerCluster(16), new OneKey(), Traffic.steady(16, 20, 4), settings).finish();
+    List<Manifest> split = run.manifests().stream().filter(m -> m.splitKeys().length > 0).toList();
+    assertThat(split).hasSize(20);
+    assertThat(split.stream().mapToLong(m -> m.totals().frames()).max()).hasValue(16 * 6 + 6);
+  }
+
   /** Some blocks are the first ones and some are made again, so each must have the same rows. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void lostBlocksAreMadeAgainWithTheRowsThatTheirHelpersMade(boolean hasWideRanges) {
+  @CsvSource({"DIRECT, false", "DIRECT, true", "GRID, false"})
+  void lostBlocksAreMadeAgainWithTheRowsThatTheirHelpersMade(
+      Shuffling shuffling, boolean hasWideRanges) {
     Trial trial = eagerCluster(7);
     Traffic traffic = hasWideRanges ? Traffic.steady(70, 20, 1) : TRAFFIC;
-    Settings settings = Runs.settings(50, 3_000, Shuffling.DIRECT);
+    Settings settings = Runs.settings(50, 3_000, shuffling);
     Run run = Runs.paced(trial, new Tallies(3), traffic, settings).finish();
     List<SimNode> workers = trial.cluster().workers();
     workers.forEach(worker -> worker.machine().kill());

@@ -89,6 +89,7 @@ final class Spy {
             r.shuffleBuffers(),
             r.setAside(),
             r.asideDigest(),
+            r.hotOwners(),
             r.handedOut(),
             r.splitKeys(),
             rows.apply(r.rows()),

@@ -21,6 +21,7 @@ import takt.engine.protocol.Members;
 import takt.engine.protocol.Pairing;
 import takt.engine.protocol.PlaceMembers;
 import takt.engine.shuffle.FrameTransport;
+import takt.engine.shuffle.HandoutRound;
 import takt.engine.shuffle.MergeTree;
 import takt.engine.shuffle.ShuffleRoutes;
 import takt.engine.worker.WorkerContext;
@@ -32,6 +33,7 @@ import takt.runtime.Program;
 import takt.runtime.Routing;
 import takt.runtime.Splitting;
 import takt.runtime.Step;
+import takt.runtime.Teams;
 import takt.store.BlockId;
 import takt.store.Blocks;
 
@@ -75,6 +77,7 @@ public final class AttemptContext {
   public final LaneInput[] laneInputs;
   private final LongConsumer disagreements;
   private int splitsFrom;
+  private @Nullable Teams teams;
   private volatile Map<String, String> parameters = Map.of();
 
   /**
@@ -210,7 +213,10 @@ public final class AttemptContext {
 
   private Splitting splitting() {
     splitsFrom = hotRecordsPerMs();
-    return Splitting.over(routing, job.partitionSet(), splitsFrom);
+    if (teams == null) {
+      teams = HandoutRound.ownersOf(layout, start.byMarks()).teams();
+    }
+    return Splitting.over(routing, job.partitionSet(), splitsFrom).in(teams);
   }
 
   /**

@@ -1,6 +1,7 @@
 package takt.engine.worker.batch;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -8,24 +9,35 @@ import java.util.TreeMap;
 import takt.base.Message;
 import takt.engine.commit.Level;
 import takt.engine.log.Digests;
+import takt.engine.log.Holdup;
 import takt.engine.policy.ShuffleTuning;
+import takt.engine.shuffle.FrameTransport;
+import takt.engine.shuffle.HandoutRound;
 import takt.engine.shuffle.RangeShuffle;
 import takt.engine.shuffle.Shuffle;
+import takt.engine.shuffle.ShuffleRoutes;
 import takt.runtime.JobFailedException;
 import takt.runtime.ShuffleBuffer;
 import takt.runtime.StageResult;
 
 /**
- * A {@link RangeShuffle} for each round of a stage, and what rides on them. The first round tells
- * every place which batches have a second. The others pass it without a frame.
+ * A stage's {@link RangeShuffle} and {@link HandoutRound}, and what rides on them. The shuffle also
+ * takes the records that are set aside to their helpers, and tells every place who owns their keys.
  */
 final class MarkedEntrance implements Entrance {
   /**
    * A batch in which records were set aside.
    *
    * @param digest with pairs, see {@link SecondRound}
+   * @param owners the ranks of their keys' places
    */
-  record Split(long batch, long digest) {}
+  record Split(long batch, long digest, BitSet owners) {
+    Split plus(Split other) {
+      BitSet both = (BitSet) owners.clone();
+      both.or(other.owners);
+      return new Split(batch, digest + other.digest, both);
+    }
+  }
 
   /**
    * @param partials see {@link Partials}; only into stage 1, and under a watermark
@@ -36,48 +48,55 @@ final class MarkedEntrance implements Entrance {
   record Note(List<Split> splits, List<Partials.Point> partials, List<Level> levels) {}
 
   private final AttemptContext context;
+  private final ShuffleRoutes routes;
   private final int stage;
   private final Receiver receiver;
   private final RangeShuffle<Note> first;
-  private final RangeShuffle<Note> aside;
+  private final HandoutRound<Note> second;
 
-  /** By batch, the digests of what the stage before has set aside here, until the second round. */
-  private final NavigableMap<Long, Long> ownSplits = new TreeMap<>();
+  /** By batch, what the stage before has set aside here, until it is sent. */
+  private final NavigableMap<Long, Split> ownSplits = new TreeMap<>();
 
-  /** Likewise the sums of all places', as the first round brought them. */
-  private final NavigableMap<Long, Long> allSplits = new TreeMap<>();
+  /** Likewise all places', as the shuffle brought them, until the second round is over. */
+  private final NavigableMap<Long, Split> allSplits = new TreeMap<>();
 
   MarkedEntrance(AttemptContext context, int stage, long afterBatch, Receiver receiver) {
     this.context = context;
     this.stage = stage;
     this.receiver = receiver;
-    first = shuffle(false, afterBatch, new FirstRound());
-    aside = shuffle(true, afterBatch, new SecondRound());
-  }
-
-  private RangeShuffle<Note> shuffle(boolean isSecond, long afterBatch, Round round) {
-    return new RangeShuffle<>(
-        context.transport,
-        stage,
-        isSecond,
-        afterBatch,
-        ShuffleTuning.RANGES_UNDER_WAY,
-        Note.class,
-        round);
+    FrameTransport transport = context.transport;
+    routes = transport.routes();
+    first =
+        new RangeShuffle<>(
+            transport,
+            stage,
+            afterBatch,
+            ShuffleTuning.RANGES_UNDER_WAY,
+            Note.class,
+            new FirstRound());
+    second = new HandoutRound<>(transport, stage, afterBatch, Note.class, new SecondRound());
   }
 
   @Override
   public void add(long batch, StageResult before) {
     first.add(batch, before.shuffleBuffers());
     if (!before.setAside().isEmpty()) {
-      aside.add(batch, before.setAside());
-      ownSplits.merge(batch, context.layout.isPaired() ? before.asideDigest() : 0, Long::sum);
+      first.add(
+          batch, before.setAside().stream().map(each -> raised(each, routes.lanes())).toList());
+      BitSet owners = new BitSet();
+      before.hotOwners().stream().forEach(lane -> owners.set(routes.rankOfLane(lane)));
+      long digest = context.layout.isPaired() ? before.asideDigest() : 0;
+      ownSplits.merge(batch, new Split(batch, digest, owners), Split::plus);
     }
+  }
+
+  private static ShuffleBuffer raised(ShuffleBuffer shuffleBuffer, int lanes) {
+    return new ShuffleBuffer(shuffleBuffer.lane() + lanes, shuffleBuffer.bytes());
   }
 
   @Override
   public void addHandedOut(long batch, List<ShuffleBuffer> handedOut) {
-    aside.add(batch, handedOut);
+    second.add(batch, handedOut);
   }
 
   @Override
@@ -87,7 +106,7 @@ final class MarkedEntrance implements Entrance {
 
   @Override
   public long asideThrough() {
-    return aside.through();
+    return second.through();
   }
 
   @Override
@@ -104,19 +123,12 @@ final class MarkedEntrance implements Entrance {
     }
   }
 
-  /** Batches without a second round need not wait until they are worth a frame. */
+  /** Batches in which nothing is handed out here need not wait until they are worth a frame. */
   @Override
   public void offerAside(Station owning) {
-    long sent = aside.sentThrough();
-    Long split = allSplits.higherKey(sent);
-    long free = split == null ? owning.through() : Math.min(owning.through(), split - 1);
-    aside.offer(Math.max(free, owning.ripeThrough(sent)));
-  }
-
-  private static List<Split> listed(Map<Long, Long> digests) {
-    List<Split> splits = new ArrayList<>(digests.size());
-    digests.forEach((batch, digest) -> splits.add(new Split(batch, digest)));
-    return splits;
+    long free = Math.min(owning.through(), second.freeThrough());
+    second.offer(Math.max(free, owning.ripeThrough(second.offered())));
+    allSplits.headMap(second.through(), true).clear();
   }
 
   private static <T> List<T> joined(List<T> earlier, List<T> later) {
@@ -128,14 +140,23 @@ final class MarkedEntrance implements Entrance {
     return both;
   }
 
-  private abstract class Round implements RangeShuffle.Party<Note> {
+  private final class FirstRound implements RangeShuffle.Party<Note> {
     /** Whether its units are made from the source alone. */
-    abstract boolean isFirstShuffle();
+    private boolean isFirstShuffle() {
+      return stage == 1;
+    }
 
-    List<Level> levels(long from, long last) {
-      return isFirstShuffle()
-          ? context.basis.ownBetween(from, last)
-          : context.basis.totalBetween(from, last);
+    @Override
+    public Note own(long from, long last) {
+      Map<Long, Split> due = ownSplits.headMap(last, true);
+      List<Split> splits = List.copyOf(due.values());
+      due.clear();
+      return new Note(
+          splits,
+          receiver.partials(from, last),
+          isFirstShuffle()
+              ? context.basis.ownBetween(from, last)
+              : context.basis.totalBetween(from, last));
     }
 
     @Override
@@ -145,14 +166,14 @@ final class MarkedEntrance implements Entrance {
 
     @Override
     public Note merge(List<Note> notes, long from, long last) {
-      Map<Long, Long> splits = new TreeMap<>();
+      Map<Long, Split> splits = new TreeMap<>();
       List<Partials.Point> partials = List.of();
       List<Level> levels = Level.between(notes.get(0).levels(), from, last);
       for (int i = 0; i < notes.size(); i++) {
         Note note = notes.get(i);
         for (Split split : note.splits()) {
           if (split.batch() >= from && split.batch() <= last) {
-            splits.merge(split.batch(), split.digest(), Long::sum);
+            splits.merge(split.batch(), split, Split::plus);
           }
         }
         if (!note.partials().isEmpty()) {
@@ -163,7 +184,7 @@ final class MarkedEntrance implements Entrance {
           levels = Level.plus(levels, Level.between(note.levels(), from, last));
         }
       }
-      return new Note(listed(splits), partials, levels);
+      return new Note(List.copyOf(splits.values()), partials, levels);
     }
 
     @Override
@@ -178,85 +199,72 @@ final class MarkedEntrance implements Entrance {
     public void advanced() {
       receiver.advanced();
     }
-  }
-
-  private final class FirstRound extends Round {
-    @Override
-    boolean isFirstShuffle() {
-      return stage == 1;
-    }
-
-    @Override
-    public long firstAfter(long batch) {
-      return batch + 1;
-    }
-
-    @Override
-    public Note own(long from, long last) {
-      return new Note(
-          listed(ownSplits.subMap(from, true, last, true)),
-          receiver.partials(from, last),
-          levels(from, last));
-    }
 
     @Override
     public void delivered(long from, long last, Shuffle.Delivery<Note> delivery) {
       Note note = delivery.note();
-      note.splits().forEach(split -> allSplits.put(split.batch(), split.digest()));
       if (isFirstShuffle()) {
         context.basis.took(note.levels(), last);
       }
-      receiver.entered(from, last, delivery, note.partials());
+      List<Shuffle.Dated> usual = new ArrayList<>(delivery.dated().size());
+      List<Shuffle.Dated> aside = new ArrayList<>();
+      for (Shuffle.Dated each : delivery.dated()) {
+        if (each.shuffleBuffer().lane() < routes.lanes()) {
+          usual.add(each);
+        } else {
+          aside.add(new Shuffle.Dated(each.batch(), raised(each.shuffleBuffer(), -routes.lanes())));
+        }
+      }
+      for (Split split : note.splits()) {
+        allSplits.put(split.batch(), split);
+        second.expect(split.batch(), split.owners());
+      }
+      if (!aside.isEmpty()) {
+        receiver.cameAside(from, new Shuffle.Delivery<>(aside, 0, Holdup.NONE, note));
+      }
+      var rest = new Shuffle.Delivery<>(usual, delivery.frames(), delivery.slowest(), note);
+      receiver.entered(from, last, rest, note.partials());
     }
   }
 
   /**
-   * With pairs, the sums may come from one member and the records from its partner. Both split
-   * alike, and this is the guard of that: each place adds the digest of what it has set aside, and
-   * the total that it had from the first round.
+   * With pairs, an owner may have a place's sums from one member, and a helper their records from
+   * its partner. Both split alike, and this is the guard of that: the owner sends the digest of all
+   * that was set aside, as it came to it, and the helper compares it with its own.
    */
-  private final class SecondRound extends Round {
-    @Override
-    boolean isFirstShuffle() {
-      return false;
-    }
-
-    @Override
-    public long firstAfter(long batch) {
-      Long split = allSplits.higherKey(batch);
-      return split == null ? Long.MAX_VALUE : split;
-    }
-
-    /**
-     * That a batch has no second round is a claim too, which a receiver with another basis there
-     * must not take. So the levels also cover the batches that were passed over.
-     */
-    @Override
-    public Note passedOn(Note taken, long from, long last) {
-      return new Note(taken.splits(), taken.partials(), levels(from, last));
-    }
-
+  private final class SecondRound implements HandoutRound.Party<Note> {
     @Override
     public Note own(long from, long last) {
-      Map<Long, Long> digests = new TreeMap<>(allSplits.subMap(from, true, last, true));
-      digests.replaceAll((batch, total) -> total + ownSplits.getOrDefault(batch, 0L));
-      ownSplits.headMap(last, true).clear();
-      return new Note(listed(digests), List.of(), levels(from, last));
+      return new Note(
+          List.copyOf(allSplits.subMap(from, true, last, true).values()),
+          List.of(),
+          context.basis.totalBetween(from, last));
     }
 
     @Override
-    public void delivered(long from, long last, Shuffle.Delivery<Note> delivery) {
-      for (Split split : delivery.note().splits()) {
-        long expected =
-            (context.layout.places().length + 1L) * allSplits.getOrDefault(split.batch(), 0L);
-        if (split.digest() != expected) {
+    public boolean accepts(Note note, long from, long last) {
+      if (!context.agrees(note.levels(), last)) {
+        return false;
+      }
+      for (Split split : note.splits()) {
+        long batch = split.batch();
+        if (batch >= from && batch <= last && !split.equals(allSplits.get(batch))) {
           throw new JobFailedException(
               "stage %d is not deterministic: partners split hot keys differently in batch %d; %s"
-                  .formatted(stage - 1, split.batch(), Digests.DETERMINISM_RULE));
+                  .formatted(stage - 1, batch, Digests.DETERMINISM_RULE));
         }
       }
-      allSplits.headMap(last, true).clear();
+      return true;
+    }
+
+    @Override
+    public void delivered(long from, Shuffle.Delivery<?> delivery) {
       receiver.cameAside(from, delivery);
+    }
+
+    @Override
+    public void advanced() {
+      receiver.advanced();
     }
   }
 }
