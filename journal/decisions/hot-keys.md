@@ -105,7 +105,7 @@ A paired attempt keeps one threshold: the median of its workers' when it starts.
 
 **The problem.** On 294 pairs at 4 million a second, the top merchant had 20 places' shares and was not split. Its stage took 30 to 46 ms a batch where the median place's took 1, and its place was last in 40% of the phases.
 
-A key is now also hot with 8 shares and a fifth of the rate. Once one key is split, the sender splits all whose owners gain by it, since the second round is paid for. Both depend only on the batch's records and the layout.
+A key is now also hot from a fifth of the rate, if each sender has at least two of its records for each sum. At first that also took 8 shares, which left 280,000 a second whole on 45 lanes, where its lone owner took 89 ms a batch. Once one key is split, the sender splits all whose owners gain by it, since the second round is paid for. Both depend only on the batch's records and the layout.
 The sample has up to 4,096 records in place of 1,024, so that senders agree more often. A key that only some of them split is the worst case: its owner passes on the rest, one by one.
 
 **The wrong guess** was that a lower threshold would be enough. An owner merges a sum for each sender and range. With 600 partitions there were 99 ranges, and a sender has 93 records of that merchant, so the owner would have had two sums for every three records.

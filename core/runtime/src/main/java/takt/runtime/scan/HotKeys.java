@@ -21,10 +21,8 @@ final class HotKeys {
 
   private static final double MOST = 0.6;
 
-  /** With this many even shares, the next part of what is too much for a lane is enough. */
-  private static final double LOPSIDED_SHARES = 8;
-
-  private static final double LOPSIDED_PART = 0.2;
+  /** If its owner gains by a split, this part of what is too much for a lane is enough. */
+  private static final double GAINFUL_PART = 0.2;
 
   /** A sum costs its owner about what a record does, so it must stand for more than one. */
   private static final double RECORDS_A_SUM = 2;
@@ -86,10 +84,9 @@ final class HotKeys {
   }
 
   /**
-   * Looks at the batch's sample, and returns whether any key is hot. A key is hot if it is too much
-   * for a lane, or if it is many lanes' shares and a good part of that: its owner then sets the
-   * pace of all, on any core and with code of any warmth. Once one key is, the second round is paid
-   * for, and so all keys are split whose owners gain by it.
+   * Looks at the batch's sample, and returns whether any key is hot. Such a key's owner sets the
+   * pace of all, long before it is too much for warm code on a quick core. Once one key is hot, the
+   * second round is paid for, and so all keys are split whose owners gain by it.
    *
    * @param part the part of all senders' records that this one is likely to have
    */
@@ -104,13 +101,12 @@ final class HotKeys {
     // All of these are parts of the sender's records.
     double sent = Math.scalb((double) sampled, Long.bitCount(zeros));
     int pace = step.purpose() == Step.Purpose.REPLAY ? PACE_OF_A_REPLAY : 1;
-    double tooMuch = part * splitting.hotRecordsPerMs() * step.intervalMs() / pace / sent;
-    double even = 1.0 / splitting.helpers().length;
-    double uneven = Math.min(MOST, EVEN_SHARES * even);
+    double tooMuch = part * splitting.hotRecordsPerMs() * step.intervalMs() / sent;
+    double uneven = Math.min(MOST, EVEN_SHARES / splitting.helpers().length);
     int sums = ranges.count(splitting.partitions().size());
     double gainful = Math.max(uneven, RECORDS_A_SUM * sums / sent);
-    double lopsided = Math.max(Math.max(gainful, LOPSIDED_SHARES * even), LOPSIDED_PART * tooMuch);
-    double share = Math.min(Math.max(uneven, tooMuch), lopsided);
+    double share =
+        Math.min(Math.max(uneven, tooMuch / pace), Math.max(gainful, GAINFUL_PART * tooMuch));
     // Any one of hundreds of senders can start a split, so chance must seldom be enough.
     double hits = share * sampled + 2 * Math.sqrt(share * sampled * Math.max(0, 1 - share)) + 2;
     return hits < sampled + 1 && collect((int) hits, (int) Math.min(hits, gainful * sampled + 2));

@@ -27,7 +27,7 @@ class HotKeysTest {
     "LIVE,   300,  4000000, 100, 0.08, 300",
     "LIVE,   300,  1000000, 100, 0.08,   0",
     "LIVE,   600,  4000000, 100, 0.02,   0",
-    "LIVE,    64,  4000000, 100, 0.08,   0",
+    "LIVE,    64,  4000000, 100, 0.08,  64",
     "LIVE,   600,  4000000,  10, 0.08,   0",
     "LIVE,    16, 30000000, 100, 0.08,   0",
     "LIVE,     8,   100000, 100, 0.9,    0",
@@ -77,7 +77,7 @@ class HotKeysTest {
             new long[0]);
     HotKeys hot = new HotKeys();
     for (int i = 0; i < 4000; i++) {
-      offer(hot, i < 30 ? -1 : i < 90 ? -2 : i < 90 + ofTop ? -3 : i, i);
+      offer(hot, i < 30 ? -1 : i < 80 ? -2 : i < 80 + ofTop ? -3 : i, i);
     }
     Ranges ranges = Ranges.of(splitting, Semantics.LATEST);
     Step step = new Step(0, 100, new byte[0], Map.of(), 0, Step.Purpose.LIVE);
