@@ -10,9 +10,8 @@ import takt.engine.protocol.Pairing;
  * @param copies of stored data; counts only when the cluster is founded
  * @param hasServed whether an earlier release ran a coordinator on its folder
  * @param pairs if present, jobs get pairs in place of twins, and this says how they send. Pairs
- *     hide stalls and losses that overlap, where twins hide one at a time. They are off until they
- *     have beaten twins on many machines and passed an independent check under faults, so turn them
- *     on only for that. See journal/decisions/pairs-control.md.
+ *     hide stalls and losses that overlap, where twins hide one at a time. Nodes have them unless
+ *     told otherwise. See journal/decisions/pairs-control.md.
  */
 public record CoordinatorConfig(
     String id, String http, int copies, boolean hasServed, Pairing.@Nullable Sending pairs) {

@@ -252,8 +252,8 @@ public final class Nodes {
   private static Pairing.@Nullable Sending pairs() {
     String asked = System.getenv().getOrDefault("TAKT_PAIRS", "");
     return switch (asked) {
-      case "", "off" -> null;
-      case "hedged" -> Pairing.Sending.HEDGED;
+      case "off" -> null;
+      case "", "hedged" -> Pairing.Sending.HEDGED;
       case "eager" -> Pairing.Sending.EAGER;
       default ->
           throw new SetupException("TAKT_PAIRS is '" + asked + "'; use off, hedged or eager");
