@@ -20,7 +20,7 @@ how things stood when it was written, in the words and with the folders of that 
 | [The commit path](decisions/commit-path.md) | One conditional write makes a batch visible. |
 | [Shuffle routing](decisions/shuffle-routing.md) | Workers shuffle over a grid, so each sends few frames. |
 | [Recovery](decisions/recovery.md) | One procedure rebuilds lost key groups from a checkpoint and lineage. |
-| [Twins](decisions/twins.md) | A job with room runs twice, so that one failure makes no batch late. |
+| [Pairs](decisions/pairs.md) | Two workers hold each place, so that no batch waits for one machine. |
 | [Fused batches](decisions/fused-batches.md) | A job that is behind pays for messages and fsyncs once for many batches. |
 | [The block store](decisions/block-store.md) | Output and checkpoints are immutable blocks on the workers. |
 | [The metastore](decisions/metastore.md) | The few decisions that all must agree on are in ZooKeeper. |
@@ -67,7 +67,6 @@ how things stood when it was written, in the words and with the folders of that 
 - [Publishing behind the gate](decisions/gate-publishing.md)
 - [Pairs: a review of what was built](decisions/pairs-review.md)
 - [Pairs: layouts, members, commits and checkpoints](decisions/pairs-control.md)
-- [Pairs: the invariants](decisions/pairs.md)
 - [Passwords, ranges and new columns](decisions/logins.md)
 - [Planned changes without a late batch](decisions/planned-changes.md)
 - [Publishers: faults, places, twins and large batches](decisions/publishers-under-faults.md)
@@ -75,7 +74,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [Readers that share a job's rows](decisions/readers-that-share.md)
 - [Reading input without silent mistakes](decisions/reading-input.md)
 - [Reading output](decisions/reading-output.md)
-- [Repairing a twin](decisions/twin-repair.md)
+- [Twins](decisions/twins.md) and [their repair](decisions/twin-repair.md), both replaced by pairs
 - [Rows ahead of their commit](decisions/rows-ahead.md)
 - [Saying why a job stands still](decisions/standstills.md)
 - [Several sources and sinks](decisions/several-sources.md)

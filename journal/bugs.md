@@ -72,7 +72,7 @@ Where [the last table](#what-c9991584-had-admitted) has an id, its state there i
 | E8 | brokers miss a loss | [brokers miss a loss](bugs/E8-brokers-miss-a-loss.md) | `LostMetadataTest` | fixed for empty disks; an old image is [an assumption](decisions/assumptions.md) |
 | E9 | state or output is lost for good | [lost for good](bugs/E9-lost-for-good.md), [forgotten code](bugs/E9-forgotten-code.md) | `LostForGoodTest`, `ManyUpgradesTest`, `FirstReleaseOutputTest` | code and a single block of 0dc1a56 are fixed; the rest is [an assumption](decisions/assumptions.md) |
 | E10 | a batch shows in part in Kafka | [batch in part](bugs/E10-batch-in-part.md) | `PartialBatchTest` | [an assumption](decisions/assumptions.md) |
-| E16 | twins hide one failure at a time | [catch up](bugs/G6-catch-up.md) | `LatenessTest` | open |
+| E16 | twins hide one failure at a time | [catch up](bugs/G6-catch-up.md) | `LatenessTest` | fixed |
 | E17 | an accepted replay disagrees with committed rows | [accepted replay](bugs/E17-accepted-replay.md) | `UserCodeTest` | [an assumption](decisions/assumptions.md) |
 | E18 | a restarted member waits for another | [restart while another is down](bugs/E18-restart-while-another-is-down.md) | `FloorTest` | impossible |
 | N1 | jobs stop with one of two hosts down | [one of two hosts](bugs/N1-one-of-two-hosts.md) | `TwoHostsTest` | open, though it comes much later; no design avoids it for ever |
@@ -167,7 +167,7 @@ Where [the last table](#what-c9991584-had-admitted) has an id, its state there i
 | N122 | a Java reader that had been interrupted ended early | [interrupted reader](bugs/N122-interrupted-reader.md) | `ModelTest` | fixed |
 | N123 | an upgrade deleted the output of a job that 0dc1a56 left stopped | [upgrade expired old output](bugs/N123-upgrade-expired-old-output.md) | `StoredFormatsTest` | fixed |
 | N124 | rows came twice after a broker and a publisher crashed together | [forgotten at once](bugs/N124-forgotten-at-once.md) | `SinkLossTest` | fixed |
-| N125 | output that a twin committed just after its promotion could not be made again | [owners after a promotion](bugs/N125-owners-after-a-promotion.md) | `TwinsTest`, `FirstReleaseOutputTest` | fixed; where ef2796fd's last note has expired, it is E9's case of 0dc1a56 |
+| N125 | output that a twin committed just after its promotion could not be made again | [owners after a promotion](bugs/N125-owners-after-a-promotion.md) | `FirstReleaseOutputTest` | fixed; where ef2796fd's last note has expired, it is E9's case of 0dc1a56 |
 | N126 | a quiet job took an upgrade that could not open its file | [quiet upgrade](bugs/N126-quiet-upgrade.md) | `ModelTest` | fixed |
 | N127 | input was trimmed under a group that had not committed yet | [group without a commit](bugs/N127-group-without-a-commit.md) | `HoldsAndGroupsTest` | fixed |
 | N128 | an upgrade could swap the fields of a binary topic | [binary fields moved](bugs/N128-binary-fields-moved.md) | `IngestUpgradesTest`, `InputFieldsTest` | fixed; an export that cannot be checked is refused (K11) |
@@ -359,15 +359,15 @@ Where [the last table](#what-c9991584-had-admitted) has an id, its state there i
 | N753 | an unpaced batch closed before the one before it | [closing times](bugs/N753-closing-times-went-back.md) | `ClosingTimesTest` | fixed |
 | N754 | a call whose target was a whole URL got 429 for ever | [whole URL](bugs/N754-call-with-a-whole-url.md) | `WebServerTest` | fixed |
 | N780 | a rehearsal's made-up record hung or ended every worker | [made-up records](bugs/N780-made-up-records.md) | `RehearsalTest` | fixed, but each worker restarts once |
-| N781 | a lost early cut cost a second | [pause after a lost cut](bugs/N781-pause-after-a-lost-cut.md) | `TwinsTest` | fixed |
+| N781 | a lost early cut cost a second | [pause after a lost cut](bugs/N781-pause-after-a-lost-cut.md) | `PairedJobTest` | fixed |
 | N735 | after an upgrade, an heir wrote rows to the wrong topics | [other topics](bugs/N735-heir-writes-to-other-topics.md) | `ArchiveInS3Test` | fixed |
 | N736 | a skip in a held heir barred every later heir | [a stuck heir](bugs/N736-stuck-heir-spoils-its-archive.md) | `HeirTest` | fixed |
 | N737 | a submit from an archive's former address ended the job | [a moved archive](bugs/N737-heir-of-a-moved-archive.md) | `HeirTest` | fixed |
 | N738 | a lost cluster's job held its input for good | [a lost cluster's hold](bugs/N738-lost-cluster-holds-input.md) | `HeirTest` | fixed |
 | N739 | a job from a young archive was no heir | [never opened](bugs/N739-sink-that-was-never-opened.md) | `ArchiveInS3Test` | fixed |
 | N691 | remedies add to an overload of the disks | [slow disks](bugs/N691-slow-disks.md) | `SlowDisksTest` | partly fixed |
-| N765 | a deposed twin's committer failed the job | [deposed committer](bugs/N765-deposed-committer-fails-the-job.md) | `TwinRepairTest` | fixed |
-| N766 | on a crowded machine, a loss changed the twins' halves | [late again](bugs/N766-late-again.md) | `CrowdedTwinsTest` | fixed |
+| N765 | a deposed twin's committer failed the job | [deposed committer](bugs/N765-deposed-committer-fails-the-job.md) | `PairedJobTest` | fixed |
+| N766 | on a crowded machine, a loss changed the twins' halves | [late again](bugs/N766-late-again.md) | `PairedJobTest` | fixed |
 | N767 | on shared cores, a twin's repair makes the job late again | [late again](bugs/N766-late-again.md) | none | open |
 | N740 | the heir of a cancelled job never published | [never publishes](bugs/N740-heir-never-publishes.md) | `HeirTest` | fixed |
 | N810 | a short stall of a new job at a high rate mutes its producers | [a new job's quota](bugs/N810-new-job-muted-producers.md) | `ProducerQuotaTest`, `UsualBacklogTest` | fixed |
@@ -602,7 +602,7 @@ These rows replace the state that the tables above give. U names what only its j
 | U16 | Promise 5 is missed at 4 million events a second on hundreds of machines. | open |
 | U17 | From Kafka to Kafka no run on many machines keeps 400 ms: p99 is 2.2 s on 100 and 4.1 s on 8 large ones. | open |
 | U18 | With batches of 10 to 20 ms, which the gateway's page advises, a sink of several partitions under heavy load falls 5 to 18 s behind, and hardly catches up. | open |
-| G6, E16 | Catching up takes over 10 s on a busy cluster, with a long backlog, or at a second failure. | open |
+| G6 | Catching up takes over 10 s on a busy cluster, or with a long backlog. | open |
 | U19 | Takt's own remedies deepen a backlog: moves and an eviction cost 10 of 17 s on 462 workers. | open |
 | N767 | A twin's repair makes the running twin late again on shared cores. | open |
 | G7 | Answers take up to 1.4 s after a node returns, and up to 0.7 s now and then with twins and no fault. | open |

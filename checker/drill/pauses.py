@@ -1,4 +1,4 @@
-"""Drills of the promises that no batch is late: across an upgrade, and when a job with twins loses a worker."""
+"""Drills of the promises that no batch is late: across an upgrade, and when a job with pairs loses a worker."""
 
 import json
 import signal
@@ -30,17 +30,17 @@ def upgrade_without_a_pause(site: Site, findings: Findings) -> None:
     _judge_delays(job, 47, spans)
 
 
-def twins_hide_a_failure(site: Site, findings: Findings) -> None:
-    """With its twin in step, a job's committer is killed, and later frozen. No batch is late."""
+def pairs_hide_a_failure(site: Site, findings: Findings) -> None:
+    """With its pairs in step, a job's committer is killed, and later frozen. No batch is late."""
     job, spans = Account(site, findings, "twinned", batch_ms=BATCH_MS), {}
     job.submit(*job.source(), "--twin", "on")
     with job.feeder.feeding():
         job.moves(1500)
         for fault in ("kill", "freeze"):
-            arrange(until(lambda: _covered_committer(job)), "a twin in step")
+            arrange(until(lambda: _covered_committer(job)), "pairs in step")
             first = _after(job, CALM_BATCHES)
             worker = until(lambda: _covered_committer(job))
-            arrange(worker, "a twin that stays in step")
+            arrange(worker, "pairs that stay in step")
             if fault == "kill":
                 site.kill(worker)
             else:
@@ -53,7 +53,7 @@ def twins_hide_a_failure(site: Site, findings: Findings) -> None:
 
 
 def _covered_committer(job: Account) -> str:
-    """Empty unless the twin is in step."""
+    """Empty unless all pairs are in step."""
     jobs: list[Entry] = json.loads(job.site.ask_leader("GET", "/v1/overview").body)["jobs"]
     return next((each["committer"] for each in jobs if each["status"]["name"] == job.name and each["twin_in_step"]), "")
 

@@ -1,10 +1,12 @@
 """Drills of going from one release to the next."""
 
+import json
 import signal
 import subprocess
 import time
 import zlib
 from dataclasses import replace
+from functools import partial
 
 from .account import Account
 from .answers import judge_refusal
@@ -12,6 +14,9 @@ from .disks import HEADER
 from .findings import PATIENCE_S, Findings, arrange, until
 from .site import Site
 from .story import View
+
+# Long enough for a second twin to start, and to win a batch.
+TWIN_RACE_S = 15
 
 
 def take_over(site: Site, findings: Findings) -> None:
@@ -68,6 +73,62 @@ def one_node_at_a_time(site: Site, findings: Findings) -> None:
             findings.insist((55,), not (unready := site.revive()), f"after {node} restarted, {unready} are not ready")
         job.must_move((55,), "after all nodes were restarted")
     job.finish((55,))
+
+
+def twins_under_an_old_leader(site: Site, findings: Findings) -> None:
+    """The last release's leader still orders twins while the workers are upgraded, one half first. Pairs form at the end."""
+    # Those twins' halves take seats in turn, so a new job's first twin is then on this build, and its second is not.
+    workers = [each["id"] for each in json.loads(site.ask_leader("GET", "/v1/overview").body)["workers"]]
+    others = [node for node in site.nodes if node not in workers]
+    _replace_twins(site, findings, workers[::2], workers[1::2] + others)
+
+
+def twins_under_a_new_leader(site: Site, findings: Findings) -> None:
+    """This build's leader finds twins that run on the last release's workers. Pairs form once those are upgraded."""
+    rest = [node for node in site.nodes if node not in site.coordinators]
+    _replace_twins(site, findings, list(site.coordinators), site.random.sample(rest, len(rest)))
+
+
+def _replace_twins(site: Site, findings: Findings, first: list[str], rest: list[str]) -> None:
+    """One job has twins before the first nodes are upgraded, and another asks for them before the rest are."""
+    early, late = Account(site, findings, "early"), Account(site, findings, "late")
+    early.submit(*early.source(), *early.sink(), "--twin", "on")
+
+    def upgrade(nodes: list[str], *jobs: Account) -> None:
+        for node in nodes:
+            site.kill(node)
+            findings.insist((55,), not (unready := site.revive()), f"after {node} restarted, {unready} are not ready")
+            for job in jobs:
+                job.must_move((55,), f"after {node} was upgraded")
+
+    with early.feeder.feeding():
+        early.moves()
+        arrange(until(lambda: _twin_is_in_step(early)), "a twin in step")
+        site.takt = site.setup.takt
+        upgrade(first, early)
+        late.submit(*late.source(), *late.sink(), "--twin", "on")
+        with late.feeder.feeding():
+            late.moves()
+            time.sleep(TWIN_RACE_S)
+            upgrade(rest, early, late)
+            for job in (early, late):
+                findings.require((46, 55), until(partial(_has_pairs, job)), f"{job.name} has no pairs: {job.status()}")
+                job.must_move((55,), "with pairs")
+    logs = "".join(site.log(node) for node in site.workers)
+    findings.notes.append(f"{logs.count('has pairs in place of twins')} second twins were refused, and "
+                          f"{logs.count('the twin that an earlier release started')} committers were overtaken")
+    early.finish((55,))
+    late.finish((55,))
+
+
+def _twin_is_in_step(job: Account) -> bool:
+    jobs = json.loads(job.site.ask_leader("GET", "/v1/overview").body)["jobs"]
+    return any(each["status"]["name"] == job.name and each["twin_in_step"] for each in jobs)
+
+
+def _has_pairs(job: Account) -> bool:
+    pairs = job.status().get("pairs")
+    return bool(pairs) and all(len(pair) == 2 for pair in pairs) and _twin_is_in_step(job)
 
 
 def unknown_version(site: Site, findings: Findings) -> None:

@@ -35,7 +35,7 @@ SCENES = {
     "leaders": Scene((changes.two_upgrades, changes.file_set_once, changes.reused_name, ingest.repeat_without_a_key),
                      brokers=1),
     "neighbors": Scene((topics.start_at_a_group, stamps.brokers_clock, stamps.claim_before_rows), brokers=1),
-    "pauses": Scene((pauses.upgrade_without_a_pause, pauses.twins_hide_a_failure), workers=6, brokers=1),
+    "pauses": Scene((pauses.upgrade_without_a_pause, pauses.pairs_hide_a_failure), workers=6, brokers=1),
     "access": Scene((access.without_the_secret, access.without_a_certificate, access.local_cluster), own_brokers=True),
     "links": Scene((ingest.request_without_a_key, links.source_leader_cut_off, links.sink_leader_cut_off)),
     "reach": Scene((links.worker_without_brokers, links.broker_without_workers, links.fewest_nodes), workers=4),
@@ -53,6 +53,8 @@ SCENES = {
     # It needs a trim, and none comes for 5 minutes after a drill that has restarted all workers.
     "stale-archive": Scene((archives.archive_behind,), brokers=1, own_brokers=True, object_store=True),
     "take-over": Scene((releases.take_over,), earlier=True),
+    "twins-old-leader": Scene((releases.twins_under_an_old_leader,), workers=6, brokers=1, earlier=True),
+    "twins-new-leader": Scene((releases.twins_under_a_new_leader,), workers=6, brokers=1, earlier=True),
     "rolling": Scene((releases.one_node_at_a_time,), earlier=True),
     "slip-at-upgrade": Scene((folders.empty_metastore_at_upgrade,), brokers=1, earlier=True),
 }

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 from . import jars
 from .record import Entry
 
-WITHOUT_TWINS = ("paced=false", "files:", "end=", "cuts=none")
+WITHOUT_PAIRS = ("paced=false", "files:", "end=", "cuts=none")
 
 
 class Answer(NamedTuple):
@@ -41,7 +41,7 @@ class Cluster:
     brokers_folder: Path | None = None
 
     def command(self, verb: str, *args: str) -> list[str]:
-        paced = verb == "submit" and not any(word in arg for arg in args for word in WITHOUT_TWINS)
+        paced = verb == "submit" and not any(word in arg for arg in args for word in WITHOUT_PAIRS)
         twin = ["--twin", self.twin] if self.twin and paced and "--twin" not in args else []
         return [self.takt, verb, "--cluster", str(self.folder), *args, *twin]
 

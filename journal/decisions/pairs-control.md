@@ -1,7 +1,6 @@
 # Pairs: layouts, members, commits and checkpoints
 
 [The invariants](pairs.md) were written before any code. This entry has what the leader, the committers and the checkpoints became, and where that differs from them.
-Pairs are off unless the coordinators have `TAKT_PAIRS=hedged` or `eager`. A job then gets pairs where it would get twins.
 
 ## What differs from the design
 

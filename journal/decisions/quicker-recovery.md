@@ -1,7 +1,7 @@
 # One attempt that recovers sooner
 
 **Problem.** At 0dc1a56, 600 machines caught up 1.1 s after a kill and 2.8 s after a freeze, of which 1.2 s went to noticing it. A worker
-that paused for 400 ms in every 500 was never removed. This is the rival of [twins](../../docs/architecture.md#twins), and what
+that paused for 400 ms in every 500 was never removed. This is the rival of [twins](twins.md), and what
 a cluster without room for them gets.
 
 ## Where the time went

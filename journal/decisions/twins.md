@@ -1,10 +1,12 @@
 # Twins
 
+[Pairs](pairs.md) have replaced them, and their code is gone.
+
 **Problem.** At 0dc1a56 a frozen worker held up every decision for 2.8 s. Noticing it took 1.2 s, and no detector can be quick enough
 for 400 ms without evicting workers that only paused. [The rival design](quicker-recovery.md) got a freeze down to about 1.8 s.
 
 **Kept: both.** Twins run where there is room, and the quicker single attempt elsewhere. That page has the two side by side on 12 workers,
-with what twins cost. [The architecture](../../docs/architecture.md#twins) has today's rules.
+with what twins cost.
 
 ## Replace a twin, do not repair it
 

@@ -24,7 +24,7 @@ spec:
   replicas: {{ $own.replicas }}
   # A member is not ready without the others. Updates still go one pod at a time.
   podManagementPolicy: Parallel
-  # Time for a worker's copies and its job's twin to be made whole.
+  # Time for a worker's copies and its job's pairs to be made whole.
   minReadySeconds: {{ eq $role "worker" | ternary 30 5 }}
   selector:
     matchLabels: {{- $labels | nindent 6 }}

@@ -47,11 +47,11 @@ public interface Source extends Closeable {
 
   /**
    * Whether any two readers cut every batch alike, whenever and wherever they run. Only then can a
-   * job run as twins. Does not block.
+   * job have pairs. Does not block.
    *
-   * <p>With twins a killed or frozen worker made no batch late, against 0.6 to 1.9 s of catch-up.
-   * It is off because twins that cut differently disagree. Turn it on if cuts follow from the log
-   * alone. See journal/decisions/quicker-recovery.md.
+   * <p>With pairs a killed or frozen worker made no batch late, against 0.6 to 1.9 s of catch-up.
+   * It is off because partners that cut differently disagree. Turn it on if cuts follow from the
+   * log alone. See journal/decisions/quicker-recovery.md.
    */
   default boolean cutsRepeatably() {
     return false;

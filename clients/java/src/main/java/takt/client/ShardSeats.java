@@ -11,8 +11,7 @@ import takt.store.BlockRef;
 
 /**
  * The workers whose next blocks will probably be in a reader's shard: for each place that its last
- * ones were of, the last two that have made one. Those of the attempt before stay too, for a twin.
- * A wrong guess costs a fetch.
+ * ones were of, the last two that have made one. A wrong guess costs a fetch.
  */
 final class ShardSeats implements IntPredicate {
   private record Makers(int last, int other) {
@@ -29,7 +28,6 @@ final class ShardSeats implements IntPredicate {
 
   private Fence latest = Fence.NONE;
   private BitSet ofLatest = new BitSet();
-  private BitSet ofOther = new BitSet();
 
   ShardSeats(int shards) {
     this.shards = shards;
@@ -44,7 +42,6 @@ final class ShardSeats implements IntPredicate {
     Fence attempt = blocks.get(0).id().fence();
     if (!attempt.equals(latest)) {
       latest = attempt;
-      ofOther = ofLatest;
       byPlace.clear();
     }
     ofLatest = new BitSet();
@@ -62,6 +59,6 @@ final class ShardSeats implements IntPredicate {
 
   @Override
   public boolean test(int seat) {
-    return followsAll || (seat >= 0 && (ofLatest.get(seat) || ofOther.get(seat)));
+    return followsAll || (seat >= 0 && ofLatest.get(seat));
   }
 }

@@ -1,7 +1,7 @@
 package takt.runtime;
 
 /** The job cannot go on, and trying again would not help. The message is for the user. */
-public final class JobFailedException extends RuntimeException {
+public class JobFailedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public JobFailedException(String message) {

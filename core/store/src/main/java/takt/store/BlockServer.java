@@ -104,7 +104,7 @@ public final class BlockServer {
     this.workerId = workerId;
     pendingReplicas = new PendingReplicas(loop, workerId);
     pace = new RepairPace(loop);
-    storage = new LocalBlocks(world, pace, pendingReplicas);
+    storage = new LocalBlocks(world, pendingReplicas);
     repair = new Repair(world, messenger, workerId, storage, pendingReplicas, pace);
     repairReceiver = new RepairReceiver(loop, workerId, storage, pace);
     readers = new FetchQueue(loop, messenger, pace, this::serve);
@@ -162,11 +162,6 @@ public final class BlockServer {
    */
   public void trim(TrimMarks trimMarks) {
     storage.trim(trimMarks);
-  }
-
-  /** Hears which twin won some batches, so that the other's output of them can be deleted. */
-  public void heard(long job, Winners winners) {
-    storage.losers.merge(job, winners);
   }
 
   /** The jobs of which it has blocks, in rising order. */

@@ -19,7 +19,7 @@ public final class StoreMessages {
 
   /** What a server has of a block. */
   public enum Status {
-    /** It is fsynced here, or a twin's block was committed in its place. */
+    /** It is fsynced here. */
     STORED,
     /** It is on its way to the disk. */
     WRITING,

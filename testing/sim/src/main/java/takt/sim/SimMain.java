@@ -35,7 +35,7 @@ public final class SimMain implements Callable<Integer> {
   @Option(names = "--workers", description = "The cluster's size (default: 1 to 20, by the seed).")
   private int workers = Scenario.ANY_SIZE;
 
-  @Option(names = "--pairs", description = "Runs storms in which jobs have pairs.")
+  @Option(names = "--pairs", description = "Runs storms in which most jobs have pairs.")
   private boolean pairs;
 
   @Option(names = "--threads", description = "Seeds to run at once (default: one a core).")

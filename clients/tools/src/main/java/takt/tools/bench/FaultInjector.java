@@ -12,7 +12,7 @@ final class FaultInjector {
 
   private static final long CALM_LIMIT_MS = 60_000;
   private static final long CHECKPOINT_POLL_MS = 50;
-  private static final long TWIN_POLL_MS = 200;
+  private static final long PAIRS_POLL_MS = 200;
   private static final int STUTTER_PAUSES = 20;
   private static final long STUTTER_FROZEN_MS = 400;
   private static final long STUTTER_AWAKE_MS = 100;
@@ -49,7 +49,7 @@ final class FaultInjector {
   /** The age, in batches, at which a checkpoint was last seen to be replaced; -1 if none was. */
   private long fullAge = -1;
 
-  private boolean hadTwin;
+  private boolean hadPairs;
 
   FaultInjector(BenchCluster benchCluster, BenchRun run) {
     this.benchCluster = benchCluster;
@@ -58,7 +58,7 @@ final class FaultInjector {
 
   /** Strikes, waits for the catch-up, and heals. False if the job ended too soon. */
   boolean cycle(Fault fault, Moment moment) {
-    String node = settle() && awaitTwin() ? strike(fault, moment) : null;
+    String node = settle() && awaitPairs() ? strike(fault, moment) : null;
     if (node == null) {
       return false;
     }
@@ -123,15 +123,17 @@ final class FaultInjector {
     }
   }
 
-  /** A job that has just lost a twin cannot hide another fault. False if the job ended first. */
-  private boolean awaitTwin() {
-    for (long waitedMs = 0; waitedMs < CALM_LIMIT_MS; waitedMs += TWIN_POLL_MS) {
+  /**
+   * A place that has just lost a member cannot hide another fault. False if the job ended first.
+   */
+  private boolean awaitPairs() {
+    for (long waitedMs = 0; waitedMs < CALM_LIMIT_MS; waitedMs += PAIRS_POLL_MS) {
       JsonNode job = job(benchCluster.client().overview());
-      hadTwin |= job.path("twin_workers").asInt() > 0;
-      if (!hadTwin || job.path("twin_in_step").asBoolean()) {
+      hadPairs |= job.path("twin_workers").asInt() > 0;
+      if (!hadPairs || job.path("twin_in_step").asBoolean()) {
         break;
       }
-      BenchCluster.sleep(TWIN_POLL_MS);
+      BenchCluster.sleep(PAIRS_POLL_MS);
     }
     return run.await(() -> true);
   }

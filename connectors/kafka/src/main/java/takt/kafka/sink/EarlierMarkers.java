@@ -19,7 +19,7 @@ import takt.kafka.KafkaConnection;
  * Decides where a job's first look at the list of batches begins. The cluster may have forgotten an
  * earlier opening in a restore, or another job of the line may have gone on. The look then meets
  * the markers of that one's producer id, and refuses them. The opening itself refuses nothing,
- * since they may be of a twin's opening, which then counts in its place. Blocks, and is
+ * since they may be of a partner's opening, which then counts in its place. Blocks, and is
  * thread-safe.
  *
  * <p>The pin of an earlier release does not say where the topic ended at the submit, so all of it

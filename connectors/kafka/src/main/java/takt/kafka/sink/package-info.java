@@ -26,7 +26,7 @@
  * <p>On Takt's brokers a write may have rows that are not yet open, and marks them so ({@code
  * TopicGate}). The sink's own reads pass that gate.
  *
- * <p>Twins both publish, so the brokers receive each row twice and store it once. If a leader
+ * <p>Partners both publish, so the brokers receive each row twice and store it once. If a leader
  * serves the other brokers but no worker, another copy is elected, or else the workers connect
  * through a coordinator.
  */

@@ -72,12 +72,12 @@ class KafkaSinkTest {
   @Test
   void aLogTakesOnlyItsNextIndexWhoeverElseWritesThere() throws Exception {
     LogSink sink = sink("");
-    Logs twin = PatientLogs.of(sink.open(begin(sink).plan()));
-    opened.add(twin);
-    Tip start = twin.find(0, starts.get(0)).get();
+    Logs partner = PatientLogs.of(sink.open(begin(sink).plan()));
+    opened.add(partner);
+    Tip start = partner.find(0, starts.get(0)).get();
     Tip two = append(0, start, "a", "b");
     Logs first = logs;
-    logs = twin;
+    logs = partner;
     assertThatThrownBy(() -> append(0, start, "a", "b", "c")).hasMessageContaining("OUT_OF_ORDER");
     assertThat(append(0, start, "a", "b")).as("an exact repeat").isEqualTo(two);
     send(topic, 0, System.currentTimeMillis(), "stranger");

@@ -89,7 +89,7 @@ class SinkOnOtherBrokersTest {
       }
       Tip first = touched;
       sink.append(first, "kept");
-      // A twin that has yet to write the same row, and one more.
+      // A partner that has yet to write the same row, and one more.
       OpenSink.assertFailsWith(
           "OUT_OF_ORDER", () -> sink.append(new Tip(1, 2, first.identity()), "kept", "more"));
 

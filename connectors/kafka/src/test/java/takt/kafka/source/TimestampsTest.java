@@ -99,18 +99,18 @@ class TimestampsTest {
   void jobsAgreeThoughTheBrokersClocksAreAheadAndThenBehind() throws Exception {
     String topic = newName();
     try (ReaderRun live = new ReaderRun(topic, "partitions=1");
-        ReaderRun twin = new ReaderRun(topic, "")) {
+        ReaderRun partner = new ReaderRun(topic, "")) {
       int sent = 0;
       for (long aheadMs : List.of(-500L, 0L, 500L, 0L)) {
         live.ahead(Duration.ofMillis(aheadMs));
-        twin.ahead(Duration.ofMillis(aheadMs));
-        for (ReaderRun first : List.of(live, twin)) {
+        partner.ahead(Duration.ofMillis(aheadMs));
+        for (ReaderRun first : List.of(live, partner)) {
           send(topic, 0, 0, "r" + sent++);
           first.until(sent);
         }
       }
       try (ReaderRun backfill = new ReaderRun(topic, "").until(sent)) {
-        assertThat(backfill.records).isEqualTo(live.until(sent).records).isEqualTo(twin.records);
+        assertThat(backfill.records).isEqualTo(live.until(sent).records).isEqualTo(partner.records);
       }
     }
   }

@@ -3,7 +3,6 @@ package takt.engine.job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -30,7 +29,7 @@ import takt.store.BlockRef;
  * @param partitions how many the first source has; see {@link #partitionSet}
  * @param parameters oldest first; for batches before the last checkpoint, ask {@link EarlierValues}
  * @param earlierCode the latest revisions that upgrades replaced, oldest first
- * @param twin a second attempt that runs the same batches beside that of {@code fence}
+ * @param twin a second attempt that a release up to 0.5.0 ran. The next fence ends it.
  * @param changes the latest that came with a {@link ChangeToken}, oldest first
  * @param restarts how often it has left the state {@link JobState#FAILED}
  * @param archive the latest {@link CodeArchive}
@@ -111,7 +110,7 @@ public record JobRecord(
       return repeatable || (bounded && !paced);
     }
 
-    public boolean allowsTwins() {
+    public boolean allowsPairs() {
       return mode().onSchedule() && repeatable;
     }
   }
@@ -241,22 +240,18 @@ public record JobRecord(
     return hasSchedule() ? Math.max(0, nowMs - closesAtMs(committed + 1)) : 0;
   }
 
-  /** Whether an attempt may commit. */
-  public boolean names(Fence attempt) {
-    return attempt.equals(fence) || attempt.equals(twin);
-  }
-
-  public JobRecord withAttempts(Fence first, @Nullable Fence second) {
+  /** The record that names no attempt but this one. */
+  public JobRecord withFence(Fence next) {
     return edit(
         draft -> {
-          draft.fence = first;
-          draft.twin = second;
+          draft.fence = next;
+          draft.twin = null;
         });
   }
 
-  /** The record as the second twin's workers are given it, with that twin's fence as the job's. */
-  public JobRecord asTwin() {
-    return withAttempts(Objects.requireNonNull(twin), twin);
+  /** The attempts that may commit. */
+  public List<Fence> attempts() {
+    return twin == null ? List.of(fence) : List.of(fence, twin);
   }
 
   public JobRecord withSpec(JobSpec next) {

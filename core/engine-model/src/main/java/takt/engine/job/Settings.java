@@ -15,8 +15,7 @@ import takt.base.Since;
  * @param partialRecovery whether workers keep the shuffle buffers they sent, so that a loss does
  *     not rebuild everything
  * @param spread how many workers compute it, {@link #AUTOMATIC} or {@link #ALL_WORKERS}
- * @param twin whether it runs twice, on two halves of the workers, so that a failure makes no batch
- *     late
+ * @param twin whether pairs of workers compute it, so that a failure makes no batch late
  */
 public record Settings(
     long intervalMs,
@@ -42,7 +41,7 @@ public record Settings(
     GRID
   }
 
-  /** Whether a job runs as twins. */
+  /** Whether a job has a second copy of everything. */
   public enum Twin {
     AUTO,
     ON,
@@ -65,7 +64,7 @@ public record Settings(
     require(spread >= ALL_WORKERS, "the spread is " + spread + "; give auto, all, or 1 or more");
   }
 
-  /** With the automatic spread and twins. */
+  /** With the automatic spread and protection. */
   public Settings(
       long intervalMs,
       int group,

@@ -16,7 +16,7 @@ import takt.engine.meta.Scope;
 /**
  * Finds a worker that has a key's live state, without a coordinator. It asks the one that last
  * answered, which names the owner if it is not that itself. Each refusal without a name, and each
- * pause, has two more asked, so a search also reaches the other twin. Used on the loop.
+ * pause, has two more asked, so a search also reaches a partner. Used on the loop.
  */
 public final class KeyReader {
   /** After this long the caller should look whether the job still runs the same code. */
@@ -78,7 +78,7 @@ public final class KeyReader {
       if (likely != null) {
         maybeAsk(likely);
       } else {
-        // From both ends, since twins may be the two halves of the list.
+        // From both ends, since partners may be in the two halves of the list.
         while (!others.isEmpty() && !maybeAsk(others.removeFirst())) {}
         while (!others.isEmpty() && !maybeAsk(others.removeLast())) {}
       }

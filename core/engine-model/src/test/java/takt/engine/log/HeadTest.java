@@ -16,7 +16,7 @@ class HeadTest {
   private static final Checkpoint LAST = new Checkpoint(2, 0, 0, List.of(), 0);
 
   @Test
-  void aWriteShowsThoughATwinHasCommittedSince() {
+  void aWriteShowsThoughAPartnerHasCommittedSince() {
     assertThat(head(0, 3, 4).continues(head(0, 3, 4))).isTrue();
     assertThat(head(0, 3, 4, 5).continues(head(0, 3, 4))).isTrue();
   }

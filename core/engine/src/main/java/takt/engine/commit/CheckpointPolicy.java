@@ -90,8 +90,8 @@ final class CheckpointPolicy {
         / CheckpointTuning.LEADS_A_GAP;
   }
 
-  /** Says that a twin or a partner, which may be gone now, may have taken the last checkpoint. */
-  void isAloneNow(Checkpoint last) {
+  /** Says that a partner, which may be gone now, may have taken the last checkpoint. */
+  void follow(Checkpoint last) {
     long nowMs = scope.millis();
     if (last.batch() >= 0) {
       lastAtMs = Math.max(lastAtMs, nowMs - ageMs(last.startedAtMs()));
@@ -204,9 +204,9 @@ final class CheckpointPolicy {
   }
 
   /**
-   * Whether lineage piles up faster than by the clock, or a whole checkpoint has been missed. A
-   * twin or an attempt that ends can take its checkpoint with it, and might do so with each paced
-   * one. An attempt that has ordered one and is still behind has only been slow.
+   * Whether lineage piles up faster than by the clock, or a whole checkpoint has been missed. An
+   * attempt that ends can take its checkpoint with it, and might do so with each paced one. An
+   * attempt that has ordered one and is still behind has only been slow.
    */
   private boolean isUrgent(Head head) {
     Checkpoint last = head.checkpoint();

@@ -1,14 +1,13 @@
 package takt.engine.commit;
 
 import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.base.Added;
 import takt.base.Message;
+import takt.engine.migrations.Twins;
 import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Members;
 import takt.store.TrimMarks;
-import takt.store.Winners;
 
 /**
  * What the committer tells all workers. Each message has its whole status, so only the newest
@@ -32,7 +31,7 @@ public record CommitNews(
     long checkpointed,
     long firmBatch,
     TrimMarks trimMarks,
-    Twin twin,
+    Twins.News twin,
     @Added(6) long basis,
     @Added(6) @Nullable Term term) {
   /** The version of the {@link Members} by which a paired attempt's committer is the first. */
@@ -53,14 +52,4 @@ public record CommitNews(
   public boolean supersedes(CommitNews other, boolean isPaired) {
     return isPaired ? AMONG_PARTNERS.compare(this, other) > 0 : sequence > other.sequence;
   }
-
-  /**
-   * Where an attempt stands beside its twin, if it has one.
-   *
-   * @param committed the last batch that either has committed
-   * @param storeAfterMs how long after a batch's close its rows are stored; 0 for at once
-   * @param isFirst whether this attempt's workers do the work that only one twin should
-   * @param winners of the latest batches
-   */
-  public record Twin(long committed, long storeAfterMs, boolean isFirst, List<Winners> winners) {}
 }

@@ -17,6 +17,7 @@ import takt.engine.log.Manifest;
 import takt.engine.log.Published;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.Scope;
+import takt.engine.migrations.Twins;
 import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.CommitTuning;
 import takt.engine.protocol.AttemptLayout;
@@ -116,8 +117,6 @@ public final class Committer {
   private final CommitterBlocks blocks;
   private final OutageCopies outage;
   private final LogReader reader;
-  private final TwinStoreDelay storeDelay;
-  private final RecentWinners winners = new RecentWinners();
   private final CheckpointPolicy policy;
   private final OwnerNotes owners;
   private final Punctuality punctuality;
@@ -129,15 +128,8 @@ public final class Committer {
   /** Ends with the sealer. */
   private Scope sealing;
 
-  /** Null in a second twin, which neither seals the log nor takes checkpoints. */
+  /** Null in the root's second member, which neither seals the log nor takes checkpoints. */
   private @Nullable LogSealer sealer;
-
-  private boolean hasTwin;
-
-  /**
-   * The batch whose commit is reported to the coordinator at once, so that it can start a new twin.
-   */
-  private long reportAt = Long.MAX_VALUE;
 
   private long checkpointed;
   private long sequence;
@@ -210,20 +202,10 @@ public final class Committer {
                 ? job.batchesClosedBy(clock.millis() + CommitTuning.WINDOW_AHEAD_MS)
                 : -1);
     reader = LogReader.ofLineage(scope, puts.blocks(), job.id());
-    storeDelay = new TwinStoreDelay(job);
     owesFirstReport = layout.places().length > Grid.DIRECT_LIMIT;
     checkpointed = start.joins() ? root.head().checkpoint().batch() : start.firstDone();
     log =
-        new LogWriter(
-            scope,
-            clock,
-            start,
-            reader,
-            new TwinCheck(program::stages),
-            owners,
-            host,
-            this::written,
-            this::editsDropped);
+        new LogWriter(scope, clock, start, reader, owners, host, this::written, this::editsDropped);
     blocks = new CommitterBlocks(scope, puts, job, host.members().seat());
     outage = new OutageCopies(scope, puts.blocks(), job.id());
     // One that joins is yet to be told of the log's last manifest, which a sealer would have twice.
@@ -252,7 +234,7 @@ public final class Committer {
             order);
     beginsWithCheckpoint =
         start.waitsForWindow()
-            && (isPaired ? !start.joins() : sealer != null)
+            && !start.joins()
             && mayOrderAtCommitted()
             && (policy.cannotWait(root.head()) || policy.makesRoomForValues(root.head()));
     punctuality = new Punctuality(clock, job);
@@ -450,12 +432,14 @@ public final class Committer {
       owners.checkpointOrdered(manifest.batch() - 1);
     }
     LogWriter.Entry noted =
-        manifest.isSkipped() ? entry : entry.with(owners.maybeNote(manifest, log.role(), counted));
+        manifest.isSkipped()
+            ? entry
+            : entry.with(owners.maybeNote(manifest, !log.isFirst(), counted));
     log.append(isPaired ? noted.withBasis(host.basisAt(manifest.lastBatch())) : noted);
   }
 
   private void maybeStartSealing() {
-    if (log.role() != TwinRole.SECOND_TWIN) {
+    if (log.isFirst()) {
       boolean paused = start.runsNoBatch() && job.state() == JobState.RUNNING;
       sealing = scope.child();
       CommitterBlocks pages = new CommitterBlocks(sealing, blocks.puts(), job, blocks.seat());
@@ -476,20 +460,6 @@ public final class Committer {
       maybeStartSealing();
     } else {
       sealer.written(logged);
-    }
-    if (!isPaired && log.role() != TwinRole.ALONE) {
-      hasTwin = true;
-      logged.forEach(manifest -> storeDelay.seen(manifest, clock.millis()));
-      logged.forEach(winners::committed);
-    } else if (hasTwin) {
-      hasTwin = false;
-      winners.clear();
-      policy.isAloneNow(log.head().checkpoint());
-      reportAt = log.head().committed() + 3;
-    }
-    if (log.confirmed() >= reportAt) {
-      reportAt = Long.MAX_VALUE;
-      host.report();
     }
     long done = log.confirmed();
     if (!confirmed.isEmpty()) {
@@ -513,7 +483,7 @@ public final class Committer {
 
   private void followPartner(List<Manifest> logged) {
     if (sealer == null) {
-      policy.isAloneNow(log.head().checkpoint());
+      policy.follow(log.head().checkpoint());
     }
     if (!logged.isEmpty()) {
       check.passedElsewhere(Long.MAX_VALUE);
@@ -544,7 +514,7 @@ public final class Committer {
     if (isPaired) {
       earliest = Math.max(earliest, Math.max(partnersLimit, orderedThrough + 1));
     }
-    long batch = owners.checkpointBatch(earliest, log.role());
+    long batch = owners.checkpointBatch(earliest);
     boolean isDue =
         order != null
             ? order.batch() - batch > 8 * (batch - done)
@@ -599,7 +569,7 @@ public final class Committer {
     Head head = log.head();
     if ((start.runsNoBatch() || beginsWithCheckpoint)
         && check.isComplete()
-        && (sealer != null || !isPaired)
+        && sealer != null
         && mayOrderAtCommitted()) {
       orderCheckpoint(head.committed(), start.runsNoBatch());
     }
@@ -622,11 +592,7 @@ public final class Committer {
             checkpointed,
             Math.min(checkpointed, head.checkpoint().firmBatch()),
             head.trimMarks(job.id(), start.spent()),
-            new CommitNews.Twin(
-                head.committed(),
-                isPaired || log.leads() ? 0 : storeDelay.waitMs(),
-                sealer != null,
-                winners.latest()),
+            Twins.News.alone(head.committed()),
             head.writtenBy().equals(job.fence()) ? head.basis() : 0,
             isPaired && sealer != null
                 ? new CommitNews.Term(members.epoch(), members.version())

@@ -27,7 +27,7 @@ final class ErrorLedger {
 
   private final LongToIntFunction revisionAt;
 
-  /** The last batch in the stored budgets. A repaired twin begins before it. */
+  /** The last batch in the stored budgets. A member that joins may begin before it. */
   private final long counted;
 
   /** The revision that ran up the debt. A new one starts without debt. */

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +25,7 @@ import takt.engine.log.Manifest;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.meta.Scope;
+import takt.engine.migrations.Twins;
 import takt.engine.policy.CommitTuning;
 import takt.engine.policy.LagTuning;
 import takt.engine.policy.ModeTuning;
@@ -38,12 +39,9 @@ import takt.runtime.JobFailedException;
  * goes into the next. Each write checks the job's record, so none gets through once that no longer
  * names the attempt.
  *
- * <p>Twins write the same log. Where the other twin has committed a batch first, this attempt reads
- * its manifest and compares, instead of writing.
- *
- * <p>So do the two members of a paired attempt's root, in the twins' roles. The second writes only
- * what the first is late with. Each takes the other's commits as they are, since the partners of
- * every place compare their digests.
+ * <p>Both members of a paired attempt's root write the same log. The second writes only what the
+ * first is late with. Each takes the other's commits as they are, since the partners of every place
+ * compare their digests.
  */
 final class LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
@@ -54,7 +52,7 @@ final class LogWriter {
   /**
    * A batch that is ready to be committed.
    *
-   * @param added to the job's counters. Only the write sums them, since a twin may be behind the
+   * @param added to the job's counters. Only the write sums them, since a partner may be behind the
    *     head.
    * @param iteration whether it is one of an iterative job's iterations
    * @param readyAtMs by the cluster's clock
@@ -120,7 +118,6 @@ final class LogWriter {
   private final ClusterClock clock;
   private final JobRecord job;
   private final LogReader reader;
-  private final TwinCheck check;
   private final OwnerNotes owners;
   private final Committer.Host host;
   private final long pauseMs;
@@ -136,7 +133,7 @@ final class LogWriter {
   private final List<Metastore.Watch> watches = new ArrayList<>();
   private JobRecord record;
   private int recordVersion;
-  private TwinRole role;
+  private boolean isFirst;
   private long confirmed;
 
   /** The last batch whose manifest is not needed any more, or has been read or written here. */
@@ -168,7 +165,6 @@ final class LogWriter {
       ClusterClock clock,
       AttemptStart start,
       LogReader reader,
-      TwinCheck check,
       OwnerNotes owners,
       Committer.Host host,
       Listener listener,
@@ -178,14 +174,13 @@ final class LogWriter {
     this.clock = clock;
     this.listener = listener;
     this.reader = reader;
-    this.check = check;
     this.owners = owners;
     this.host = host;
     mostTailBytes = host.tailBytes();
     job = start.job();
     record = job;
     isPaired = start.members() != null;
-    role = amongPartners(job.twin() == null ? TwinRole.ALONE : TwinRole.SECOND_TWIN);
+    isFirst = host.members().isFirst();
     AttemptStart.Root root = Objects.requireNonNull(start.root());
     confirmed = start.joins() ? root.head().committed() : start.committed().batch();
     // One that joins learns the cuts and the carry from the last manifest.
@@ -194,8 +189,11 @@ final class LogWriter {
     head = root.head();
     headVersion = root.headVersion();
     pauseMs = pauseMs(job);
-    fitWatches();
-    recordIsStale = role != TwinRole.ALONE;
+    if (isPaired) {
+      watch(MetastorePaths.job(job.spec().name()), () -> recordIsStale = true);
+      watch(MetastorePaths.head(job.id()), () -> headIsStale = true);
+    }
+    recordIsStale = isPaired;
     scope.execute(this::flush);
   }
 
@@ -206,15 +204,9 @@ final class LogWriter {
         : tuning.fixedBatchGroupWritePauseMs();
   }
 
-  private TwinRole amongPartners(TwinRole byRecord) {
-    return !isPaired
-        ? byRecord
-        : host.members().isFirst() ? TwinRole.FIRST_TWIN : TwinRole.SECOND_TWIN;
-  }
-
   /** A member that becomes the first reads the head anew, and so sees all that the other wrote. */
   void membersChanged() {
-    if (amongPartners(role) != role) {
+    if (host.members().isFirst() != isFirst) {
       recordIsStale = true;
       flush();
     }
@@ -228,8 +220,9 @@ final class LogWriter {
     return head;
   }
 
-  TwinRole role() {
-    return role;
+  /** Whether it may edit the head. */
+  boolean isFirst() {
+    return isFirst;
   }
 
   /** The last batch that this attempt has run and that is committed. */
@@ -242,15 +235,6 @@ final class LogWriter {
    */
   long mostTailBytes() {
     return mostTailBytes;
-  }
-
-  /** Whether the next commit is expected of this attempt, because it made the last. */
-  boolean leads() {
-    return switch (role) {
-      case ALONE -> true;
-      case FIRST_TWIN -> !head.writtenBy().equals(record.twin());
-      case SECOND_TWIN -> head.writtenBy().equals(job.fence());
-    };
   }
 
   void close() {
@@ -284,10 +268,6 @@ final class LogWriter {
   }
 
   void flush() {
-    List<Entry> matched = check.confirm(entries);
-    if (!matched.isEmpty()) {
-      tell(List.of(), manifestsOf(matched));
-    }
     if (writing) {
       return;
     }
@@ -321,7 +301,7 @@ final class LogWriter {
     long nowMs = clock.millis();
     long waitMs = hedge.waitMs(job.isBehind(confirmed, nowMs - LagTuning.BEHIND_MS));
     long waitedMs = Math.abs(nowMs - entries.element().readyAtMs());
-    if (role != TwinRole.SECOND_TWIN || isAhead || waitedMs >= waitMs) {
+    if (isFirst || isAhead || waitedMs >= waitMs) {
       return true;
     }
     hedging.cancel();
@@ -335,7 +315,7 @@ final class LogWriter {
         .allMatch(batch -> record.spec().revisionAt(batch) == manifest.revision());
   }
 
-  /** Drops the entries of batches that the partner has committed. */
+  /** Drops the entries of batches that the head has. */
   private void dropCommitted() {
     while (!entries.isEmpty() && entries.element().manifest().batch() <= head.committed()) {
       Entry entry = entries.remove();
@@ -360,30 +340,23 @@ final class LogWriter {
     listener.written(logged, own);
   }
 
-  private void fitWatches() {
-    if (role == TwinRole.ALONE) {
-      close();
-    } else if (watches.isEmpty()) {
-      Metastore store = scope.world().metastore();
-      watch(store, MetastorePaths.job(job.spec().name()), () -> recordIsStale = true);
-      watch(store, MetastorePaths.head(job.id()), () -> headIsStale = true);
-    }
-  }
-
-  private void watch(Metastore store, String path, Runnable changed) {
+  private void watch(String path, Runnable changed) {
     watches.add(
-        store.watch(
-            path,
-            scope.guard(
-                () -> {
-                  changed.run();
-                  flush();
-                })));
+        scope
+            .world()
+            .metastore()
+            .watch(
+                path,
+                scope.guard(
+                    () -> {
+                      changed.run();
+                      flush();
+                    })));
   }
 
   /**
-   * Reads what others have written. The head is read after the record, so an attempt that has
-   * become the first twin sees all that the former first one wrote.
+   * Reads what others have written. The head is read after the record, so a member that has become
+   * the first sees all that the former first one wrote.
    *
    * @param refused a write of which an earlier try may still have been applied
    */
@@ -391,60 +364,65 @@ final class LogWriter {
     MetastoreCalls meta = new MetastoreCalls(scope);
     headIsStale = false;
     if (refused == null && !recordIsStale) {
-      meta.recent(MetastorePaths.head(job.id()), found -> readUpTo(found, role, null));
+      meta.recent(MetastorePaths.head(job.id()), found -> readUpTo(found, isFirst, null));
       return;
     }
     recordIsStale = false;
     unlessFenced(
-        (stored, next) -> {
+        stored -> {
+          boolean willBeFirst = host.members().isFirst();
           record = JobRecord.FORMAT.decode(stored.data());
           recordVersion = stored.version();
-          meta.recent(MetastorePaths.head(job.id()), found -> readUpTo(found, next, refused));
+          meta.recent(
+              MetastorePaths.head(job.id()), found -> readUpTo(found, willBeFirst, refused));
         });
   }
 
-  /** Reads the job's record, and goes on with it if it still gives this attempt a role. */
-  private void unlessFenced(BiConsumer<Metastore.Found, TwinRole> goOn) {
+  /** Reads the job's record, and goes on with it if it still names this attempt. */
+  private void unlessFenced(Consumer<Metastore.Found> goOn) {
     MetastoreCalls meta = new MetastoreCalls(scope);
     meta.latest(
         MetastorePaths.job(job.spec().name()),
         stored -> {
           JobRecord now = stored == null ? job : JobRecord.FORMAT.decode(stored.data());
-          TwinRole next =
-              stored == null || now.id() != job.id() ? null : TwinRole.of(job.fence(), now);
-          if (stored == null || next == null) {
+          if (stored == null
+              || now.id() != job.id()
+              || !now.fence().equals(job.fence())
+              || !now.state().isActive()) {
             LOG.info(
                 "Attempt {} of job {} is fenced, and commits no more",
                 job.fence(),
                 job.spec().name());
             close();
           } else {
-            goOn.accept(stored, amongPartners(next));
+            goOn.accept(stored);
           }
         });
   }
 
   private void readUpTo(
-      Metastore.@Nullable Found found, TwinRole nextRole, @Nullable Write refused) {
+      Metastore.@Nullable Found found, boolean willBeFirst, @Nullable Write refused) {
     if (found == null) {
       return; // The job is deleted.
     }
     boolean isKnown = found.version() == headVersion && known == head.committed();
-    if (isKnown && nextRole == role && refused == null) {
+    if (isKnown && willBeFirst == isFirst && refused == null) {
       resume();
       return;
     }
     Head next = Head.FORMAT.decode(found.data());
-    Runnable adopt = () -> adopt(next, found.version(), nextRole, refused);
-    if (role == TwinRole.SECOND_TWIN || next.continues(head)) {
+    Runnable adopt = () -> adopt(next, found.version(), willBeFirst, refused);
+    if (!isPaired && Twins.hasOvertaken(job.fence(), head, next)) {
+      unlessFenced(stored -> host.startOver(Twins.OVERTAKEN));
+    } else if (!isFirst || next.continues(head)) {
       adopt.run();
     } else {
       // A successor may have edited it, and then the edits that wait here do not fit.
-      unlessFenced((stored, its) -> adopt.run());
+      unlessFenced(stored -> adopt.run());
     }
   }
 
-  private void adopt(Head next, int version, TwinRole nextRole, @Nullable Write refused) {
+  private void adopt(Head next, int version, boolean willBeFirst, @Nullable Write refused) {
     reader.readAll(
         next,
         known + 1,
@@ -456,23 +434,17 @@ final class LogWriter {
           head = next;
           headVersion = version;
           known = head.committed();
-          role = nextRole;
-          fitWatches();
+          isFirst = willBeFirst;
           if (refused != null) {
             refused.settle();
           }
-          if (isPaired) {
-            isAhead &= manifests.isEmpty();
-            dropCommitted();
-            if (isEdited || role == TwinRole.SECOND_TWIN) {
-              edits.clear();
-              dropped.run();
-            }
-            tell(manifests, manifests);
-          } else {
-            check.committed(manifests);
-            tell(manifests, manifestsOf(check.confirm(entries)));
+          isAhead &= manifests.isEmpty();
+          dropCommitted();
+          if (isPaired && (isEdited || !isFirst)) {
+            edits.clear();
+            dropped.run();
           }
+          tell(manifests, manifests);
           resume();
         });
   }
@@ -541,8 +513,8 @@ final class LogWriter {
 
     /**
      * Requeues a refused write, once the head has been read. If an earlier try was applied after
-     * all, its batches are then confirmed as if a twin had committed them. Only this attempt makes
-     * edits, so the head shows whether those were applied.
+     * all, its batches are then confirmed as if a partner had committed them. Only this attempt
+     * makes edits, so the head shows whether those were applied.
      */
     void settle() {
       for (int i = taken.size() - 1; i >= 0; i--) {
@@ -567,8 +539,7 @@ final class LogWriter {
           TailEntry.of(
               taken, head, job.fence(), clock.millis(), lastHoldup, owesOwners ? owners : null);
       manifests = entry.manifests();
-      boolean keepsWriter =
-          taken.isEmpty() && (role != TwinRole.ALONE || confirmed < next.committed());
+      boolean keepsWriter = taken.isEmpty() && isPaired;
       next =
           entry.appendedTo(
               next,

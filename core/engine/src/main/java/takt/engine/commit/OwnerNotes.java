@@ -15,16 +15,15 @@ import takt.engine.shuffle.HandoutRound;
  * the first after each checkpoint. So a recomputation knows the owners of every batch, whichever
  * checkpoint it starts from.
  *
- * <p>A second twin does not hear of the first one's checkpoints before they count. So with twins,
- * checkpoints end only at {@linkplain CheckpointTuning#TWIN_ALIGNMENT aligned} batches, and the
- * second twin names the owners after each of those. Once promoted, it has seen the last that
- * counted.
+ * <p>The root's second member may not have heard of the first one's order when it commits. So with
+ * pairs, checkpoints end only at {@linkplain CheckpointTuning#PAIRED_ALIGNMENT aligned} batches,
+ * and the second names the owners after each of those.
  */
 final class OwnerNotes {
   private final byte[] packed;
   private final NavigableSet<Long> dueAfter = new TreeSet<>();
 
-  /** A checkpoint that was ordered before there was a twin may end at any batch up to this one. */
+  /** A checkpoint that is ordered at the attempt's start may end at any batch up to this one. */
   private final long unalignedThrough;
 
   private final long alignment;
@@ -38,14 +37,17 @@ final class OwnerNotes {
     long fitting =
         CheckpointPolicy.leadMs(start.job()) / start.job().spec().settings().intervalMs();
     alignment =
-        Math.min(CheckpointTuning.TWIN_ALIGNMENT, Long.highestOneBit(Math.max(1, fitting / 2)));
+        !layout.isPaired()
+            ? 1
+            : Math.min(
+                CheckpointTuning.PAIRED_ALIGNMENT, Long.highestOneBit(Math.max(1, fitting / 2)));
     last = start.committed().batch();
     unalignedThrough = Math.max(last, furthest) + CommitTuning.MAX_WINDOW;
   }
 
-  /** The batch for a checkpoint: the earliest possible, or with twins the next aligned one. */
-  long checkpointBatch(long earliest, TwinRole role) {
-    return role == TwinRole.ALONE ? earliest : earliest | (alignment - 1);
+  /** The batch for a checkpoint: the earliest possible, or with pairs the next aligned one. */
+  long checkpointBatch(long earliest) {
+    return earliest | (alignment - 1);
   }
 
   void checkpointOrdered(long batch) {
@@ -55,14 +57,14 @@ final class OwnerNotes {
   /**
    * Adds the note to the next batch that has been run, if a checkpoint may end just before it.
    *
-   * @param counted the batch of the head's checkpoint, which another attempt may have taken
+   * @param counted the batch of the head's checkpoint, which a partner may have taken
    */
-  Manifest maybeNote(Manifest manifest, TwinRole role, long counted) {
+  Manifest maybeNote(Manifest manifest, boolean isSecond, long counted) {
     long batch = manifest.batch();
     boolean due =
         dueAfter.lower(batch) != null
             || (last <= counted && counted < batch)
-            || (role == TwinRole.SECOND_TWIN
+            || (isSecond
                 && (last <= unalignedThrough
                     || Math.floorDiv(last, alignment) < batch / alignment));
     dueAfter.headSet(batch).clear();

@@ -32,9 +32,9 @@ public record ClusterView(
    * @param waitingFor why it makes no progress, if the coordinator knows a reason; else empty
    * @param committer the id of the worker that commits; empty between attempts
    * @param groupStart the first of the current group of batches
-   * @param twinWorkers those of the second twin, beside {@code workers}; 0 without one
-   * @param twinInStep whether that twin could go on alone with no batch late. With pairs, these two
-   *     are about the second members.
+   * @param twinWorkers the second members of its places, beside {@code workers}; 0 without pairs
+   * @param twinInStep whether each place has two members, of which either could go on alone with no
+   *     batch late
    * @param pairs for each place of a paired job, the ids of its members
    * @param protection null unless the job is running
    */

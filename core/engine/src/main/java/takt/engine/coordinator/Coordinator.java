@@ -105,9 +105,6 @@ public final class Coordinator {
         Control.Stopped.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.stopped(m))));
     messenger.on(
-        Control.Halted.class,
-        (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.halted(m))));
-    messenger.on(
         LogAudit.Passed.class,
         (from, m) -> inTerm(now -> now.withJob(m.asked().job(), job -> job.audited(m))));
     messenger.on(

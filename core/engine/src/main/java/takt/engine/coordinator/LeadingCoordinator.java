@@ -161,7 +161,7 @@ final class LeadingCoordinator {
     withJob(
         report.job(),
         job -> {
-          if (job.record().names(report.fence())) {
+          if (job.record().fence().equals(report.fence())) {
             term.membership().reported(report);
           }
         });

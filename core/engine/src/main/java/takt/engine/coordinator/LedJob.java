@@ -20,7 +20,7 @@ public interface LedJob {
 
   /**
    * Whether waiting for a silent worker costs less than doing without it: the job is overloaded, so
-   * that a rebuild would only deepen its backlog, or the worker loads a twin that nobody waits for.
+   * that a rebuild would only deepen its backlog.
    */
   boolean canWaitFor(int seat);
 

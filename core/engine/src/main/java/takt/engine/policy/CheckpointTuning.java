@@ -57,10 +57,10 @@ public final class CheckpointTuning {
   public static final int SMOOTHED_BATCHES = 16;
 
   /**
-   * With twins, checkpoints end at multiples of this power of two, so that the second twin knows
-   * where they may end. It is less where so many batches would make a checkpoint late.
+   * With pairs, checkpoints end at multiples of this power of two, so that the second committer
+   * knows where they may end. It is less where so many batches would make a checkpoint late.
    */
-  public static final int TWIN_ALIGNMENT = 16;
+  public static final int PAIRED_ALIGNMENT = 16;
 
   /** An iterative job's replay can take a checkpoint at points that were run this far apart. */
   public static final long SAVABLE_MS = 500;

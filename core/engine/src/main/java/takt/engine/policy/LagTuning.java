@@ -3,8 +3,8 @@ package takt.engine.policy;
 /** When a job counts as behind, and as unable to catch up. */
 public final class LagTuning {
   /**
-   * A job or a twin with this lag is behind. It is more than it takes to doubt a frozen worker, so
-   * that one cannot earn patience through the lag that it causes itself.
+   * A job with this lag is behind. It is more than it takes to doubt a frozen worker, so that one
+   * cannot earn patience through the lag that it causes itself.
    */
   public static final long BEHIND_MS = 1000;
 

@@ -83,5 +83,10 @@ public final class PairTuning {
   /** The usual time is a moving average, in which the newest has 1 / this of the weight. */
   public static final int SMOOTHED_WRITES = 8;
 
+  /**
+   * Partners that differ in a stage halt at once, and say so this much later for each before it.
+   */
+  public static final long BLAME_MS = 100;
+
   private PairTuning() {}
 }

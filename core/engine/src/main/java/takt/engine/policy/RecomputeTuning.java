@@ -15,8 +15,8 @@ public final class RecomputeTuning {
 
   /**
    * The search for the owners before a checkpoint ends after this many batches that were run. Where
-   * a note is missing, the last is no more than a window and a twin's alignment back. A log of
-   * 0.1.0 has none, and may be very long.
+   * a note is missing, the last is no more than a window and an alignment back. A log of 0.1.0 has
+   * none, and may be very long.
    */
   public static final int MOST_BATCHES_AFTER_OWNERS = 16 * CommitTuning.MAX_WINDOW;
 

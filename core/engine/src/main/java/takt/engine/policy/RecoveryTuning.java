@@ -17,7 +17,7 @@ public final class RecoveryTuning {
   /** A job starts after this on whatever workers it has. */
   public static final long LONGEST_WAIT_MS = 20_000;
 
-  /** Time for a first attempt to be planned and set up, with its twin. */
+  /** Time for a first attempt to be planned and set up. */
   public static final long LEAD_MS = 1200;
 
   /** Added to {@link #LEAD_MS} for each worker, since each is sent its own start. */

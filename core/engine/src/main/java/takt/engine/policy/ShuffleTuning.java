@@ -44,7 +44,7 @@ public final class ShuffleTuning {
 
   /**
    * With hedged pairs, another copy of a frame is asked for once the frame lags by this, plus 1.25
-   * x the usual lag. Bare traffic on 256 machines then had few more bytes than with twins.
+   * x the usual lag. Bare traffic on 256 machines then had few more bytes than without hedges.
    */
   public static final long HEDGE_MS = 10;
 

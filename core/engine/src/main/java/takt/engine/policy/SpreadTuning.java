@@ -22,7 +22,7 @@ public final class SpreadTuning {
 
   /**
    * A job's workers change only once their number is wrong by this factor, since each change is a
-   * pause. It is also what twins cost.
+   * pause. It is also what pairs cost.
    */
   public static final int STEP = 2;
 

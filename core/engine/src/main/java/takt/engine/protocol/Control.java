@@ -47,8 +47,8 @@ public final class Control {
    * End your attempt, undo what is not committed, and say what you hold.
    *
    * @param committed the log's last batch
-   * @param returnTo the batch that the state returns to. Only a twin that is repaired goes on from
-   *     an earlier one than the log's last.
+   * @param returnTo the batch that the state returns to. It is the same, except from a leader of
+   *     0.5.0.
    * @param ranBy an attempt whose batches through that one are the committed ones
    * @param stopping whether the next attempt only takes a checkpoint
    * @param skipsHash see {@link #hashOf}; 0 if it is not known
@@ -74,21 +74,6 @@ public final class Control {
           | 1;
     }
   }
-
-  /**
-   * Do no more in this attempt, which is fenced, and say how far it has come. Nothing is undone.
-   */
-  @Message(tag = 140)
-  public record Halt(long epoch, long job, Fence fence) {}
-
-  /**
-   * The answer to {@link Halt}.
-   *
-   * @param confirmed the attempt's last batch that the worker knows to be committed
-   * @param keptAfter its kept shuffle buffers begin after this batch
-   */
-  @Message(tag = 141)
-  public record Halted(long job, Fence fence, int seat, long confirmed, long keptAfter) {}
 
   /**
    * The answer to {@link Stop}.

@@ -16,16 +16,8 @@ import takt.engine.policy.ShuffleTuning;
  * @param lanes by place, how many it has. No member has fewer.
  * @param hotRecordsPerMs see {@link takt.runtime.Splitting}. Partners must agree on it.
  */
-public record Pairing(int[] sides, int[] lanes, Sending sending, int hotRecordsPerMs) {
+public record Pairing(int[] sides, int[] lanes, int hotRecordsPerMs) {
   private static final int MOST_SIDES = 4;
-
-  /** Whom a member sends a frame to. */
-  public enum Sending {
-    /** To the member on its own side. The other asks if its own sender is late. */
-    HEDGED,
-    /** To both members. */
-    EAGER
-  }
 
   /** The length of a row: the first two sides of four, and otherwise the first. */
   public int columns() {

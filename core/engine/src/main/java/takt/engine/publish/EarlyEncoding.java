@@ -2,9 +2,7 @@ package takt.engine.publish;
 
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,8 +17,8 @@ import takt.store.BlockRef;
 
 /**
  * Encodes the sections that come ahead of their commit. It guesses that a batch has as many blocks
- * as the last of its attempt that had any. The work is used only if the commit names every one of
- * those very blocks, and gives them the spread by which they were split. Used on the loop.
+ * as the last that had any. The work is used only if the commit names every one of those very
+ * blocks, and gives them the spread by which they were split. Used on the loop.
  */
 final class EarlyEncoding {
   /** The blocks of one batch from one attempt. */
@@ -29,7 +27,7 @@ final class EarlyEncoding {
     final Set<BlockRef> blocks = new HashSet<>();
     final Fence fence;
     final Spread spread;
-    final int pieces;
+    final int pieces = usualPieces;
     final BatchEncoder encoder;
     long sizeBytes;
     boolean committed;
@@ -37,7 +35,6 @@ final class EarlyEncoding {
     Guess(GatherPlan.Blocks first) {
       fence = first.refs().get(0).id().fence();
       spread = first.spread();
-      pieces = usualPieces.getOrDefault(fence, 0);
       var own = new BatchPass.Context(scope, context.blocks(), context.openLogs(), this::failed);
       encoder = new BatchEncoder(own, first.batch(), null);
     }
@@ -52,10 +49,7 @@ final class EarlyEncoding {
         blocks.addAll(refs);
         sizeBytes += sections.sizeBytes();
         encoder.add(sections.counts(), sections.own(), () -> {});
-        // Of twins, the first to be complete is likely to win, and encoding both would delay it.
-        if (blocks.size() == pieces
-            && guessesOf(sections.of().batch()).stream()
-                .noneMatch(each -> each.encoder.isSealed())) {
+        if (blocks.size() == pieces) {
           encoder.seal();
         }
       }
@@ -86,11 +80,9 @@ final class EarlyEncoding {
 
   private final BatchPass.Context context;
 
-  private final NavigableMap<Long, List<Guess>> guesses = new TreeMap<>();
+  private final NavigableMap<Long, Guess> guesses = new TreeMap<>();
   private @Nullable CommittedBatch last;
-
-  /** For the last two attempts that have committed, which may be twins. */
-  private final Map<Fence, Integer> usualPieces = new LinkedHashMap<>();
+  private int usualPieces;
 
   EarlyEncoding(BatchPass.Context context) {
     this.context = context;
@@ -100,17 +92,21 @@ final class EarlyEncoding {
   void offer(GatherPlan.Sections sections) {
     long batch = sections.of().batch();
     Fence fence = sections.of().refs().get(0).id().fence();
-    Guess guess =
-        guessesOf(batch).stream().filter(each -> each.fence.equals(fence)).findAny().orElse(null);
+    Guess guess = guesses.get(batch);
+    if (guess != null && guess.fence.isBelow(fence)) {
+      guess.scope.close();
+      guesses.remove(batch);
+      guess = null;
+    }
     if (guess == null
         && last != null
         && batch > last.whole().lastBatch()
         && batch <= last.whole().lastBatch() + PublishTuning.MOST_PASSES
         && hasRoom()) {
       guess = new Guess(sections.of());
-      guesses.computeIfAbsent(batch, first -> new ArrayList<>()).add(guess);
+      guesses.put(batch, guess);
     }
-    if (guess != null) {
+    if (guess != null && guess.fence.equals(fence)) {
       guess.offer(sections);
     }
   }
@@ -124,33 +120,18 @@ final class EarlyEncoding {
             .map(block -> block.id().fence())
             .findFirst()
             .orElse(null);
-    if (fence != null) {
-      usualPieces.remove(fence);
-      usualPieces.put(fence, output.pieces().size());
-      if (usualPieces.size() > 2) {
-        usualPieces.remove(usualPieces.keySet().iterator().next());
-      }
-    }
-    BatchPass.Start start = null;
-    for (Guess guess : guessesOf(output.whole().batch())) {
-      start = guess.fence.equals(fence) ? guess.startOf(output) : start;
-    }
+    usualPieces = fence == null ? usualPieces : output.pieces().size();
+    Guess guess = guesses.get(output.whole().batch());
+    BatchPass.Start start =
+        guess != null && guess.fence.equals(fence) ? guess.startOf(output) : null;
     var over = guesses.headMap(output.whole().lastBatch(), true).values();
-    over.stream()
-        .flatMap(List::stream)
-        .filter(each -> !each.committed)
-        .forEach(each -> each.scope.close());
+    over.stream().filter(each -> !each.committed).forEach(each -> each.scope.close());
     over.clear();
     return start;
   }
 
-  private List<Guess> guessesOf(long batch) {
-    return guesses.getOrDefault(batch, List.of());
-  }
-
   private boolean hasRoom() {
-    long bytes =
-        guesses.values().stream().flatMap(List::stream).mapToLong(each -> each.sizeBytes).sum();
+    long bytes = guesses.values().stream().mapToLong(each -> each.sizeBytes).sum();
     return bytes * PublishTuning.GROWTH
         < Math.min(PublishTuning.OPEN_BYTES, context.openLogs().memoryBytes);
   }

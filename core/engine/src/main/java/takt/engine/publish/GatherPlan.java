@@ -102,7 +102,7 @@ record GatherPlan(
     }
   }
 
-  /** Is odd where it can be, since twins may take seats in turn. */
+  /** Is odd where it can be, since partners may take seats in turn. */
   static int groupsAmong(int workers) {
     return Math.min(workers, (int) Math.ceil(Math.sqrt(workers)) | 1);
   }

@@ -64,8 +64,7 @@ public final class Publisher {
   private final Relays relays;
   private final LogAudit audit;
 
-  /** Null in a second twin, after whose start the first commits too. */
-  private final AppendProgress.@Nullable Start ownStart;
+  private final AppendProgress.Start ownStart;
 
   /** Its ranks are the positions of the {@link Seating}. */
   private Place place;
@@ -110,10 +109,7 @@ public final class Publisher {
     topic = publisherContext.route().about("publishing");
     this.place = place;
     awaitsArchive = job.spec().archiving() != null;
-    ownStart =
-        job.fence().equals(job.twin())
-            ? null
-            : new AppendProgress.Start(job.fence().attempt(), place.inheritedThrough());
+    ownStart = new AppendProgress.Start(job.fence().attempt(), place.inheritedThrough());
     scope = new Scope(world).containing(this::broke);
     attempt = scope.child();
     turn = scope.child();

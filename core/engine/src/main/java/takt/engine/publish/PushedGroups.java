@@ -10,9 +10,8 @@ import takt.store.BlockRef;
 
 /**
  * Collects the blocks of one group as they are pushed, and guesses when a batch has them all: once
- * one attempt has pushed as many as when an owner last had to ask. A wrong guess makes the owners
- * ask again, which mends it. Twins' blocks are collected apart, since nothing here foretells the
- * winner.
+ * as many have come as when an owner last had to ask. A wrong guess makes the owners ask again,
+ * which mends it.
  */
 final class PushedGroups {
   /** Gets a batch's blocks, and a guess of its input records. */
@@ -20,7 +19,7 @@ final class PushedGroups {
     void complete(long batch, long records, Map<BlockRef, byte[]> blocks);
   }
 
-  /** One attempt's blocks of one batch. */
+  /** The blocks of one batch. */
   private static final class Open {
     Map<BlockRef, byte[]> blocks = new LinkedHashMap<>();
     long sizeBytes;
@@ -29,11 +28,12 @@ final class PushedGroups {
 
   private final long mostBytes;
   private final Listener listener;
-  private final NavigableMap<Long, Map<Fence, Open>> batches = new TreeMap<>();
+  private final NavigableMap<Long, Open> batches = new TreeMap<>();
 
-  /** For the last two attempts heard of, which may be twins. */
-  private final Map<Fence, Integer> sizes = new LinkedHashMap<>();
+  /** The attempt that an owner last asked about. Blocks of others are ignored. */
+  private Fence fence = Fence.NONE;
 
+  private int size;
   private long learnedOf = -1;
   private long records;
   private long heldBytes;
@@ -50,26 +50,19 @@ final class PushedGroups {
     }
     learnedOf = ask.of().batch();
     records = ask.records();
-    while (!batches.isEmpty() && batches.firstKey() < learnedOf) {
+    Fence its = ask.of().refs().get(0).id().fence();
+    while (!batches.isEmpty() && (batches.firstKey() < learnedOf || !its.equals(fence))) {
       dropFirst();
     }
-    Fence fence = ask.of().refs().get(0).id().fence();
-    sizes.remove(fence);
-    sizes.put(fence, ask.groupSize());
-    if (sizes.size() > 2) {
-      sizes.remove(sizes.keySet().iterator().next());
-    }
+    fence = its;
+    size = ask.groupSize();
   }
 
   void add(BlockRef block, byte[] rows) {
-    Integer size = sizes.get(block.id().fence());
-    if (size == null) {
+    if (!block.id().fence().equals(fence)) {
       return;
     }
-    Open open =
-        batches
-            .computeIfAbsent(block.id().batch(), batch -> new LinkedHashMap<>())
-            .computeIfAbsent(block.id().fence(), fence -> new Open());
+    Open open = batches.computeIfAbsent(block.id().batch(), batch -> new Open());
     if (!open.isOver) {
       Map<BlockRef, byte[]> blocks = open.blocks;
       blocks.put(block, rows);
@@ -92,8 +85,7 @@ final class PushedGroups {
   }
 
   private void dropFirst() {
-    for (Open open : batches.pollFirstEntry().getValue().values()) {
-      heldBytes -= open.isOver ? 0 : open.sizeBytes;
-    }
+    Open open = batches.pollFirstEntry().getValue();
+    heldBytes -= open.isOver ? 0 : open.sizeBytes;
   }
 }

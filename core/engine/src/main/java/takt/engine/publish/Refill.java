@@ -107,7 +107,7 @@ final class Refill {
         refusal -> await(from, refusal));
   }
 
-  /** Twins may each skip, and only the first to store that counts. */
+  /** Partners may each skip, and only the first to store that counts. */
   private void skip(AppendProgress from, Tip skipped) {
     LOG.warn(
         "Log {} of a sink goes on without its rows {} to {}, whose loss an operator has accepted",

@@ -20,7 +20,7 @@ final class EarlierOwners {
 
   private final LogReader reader;
   private boolean isSettled;
-  private long batchRangeBatches = CheckpointTuning.TWIN_ALIGNMENT;
+  private long batchRangeBatches = CheckpointTuning.PAIRED_ALIGNMENT;
 
   /** The batches that it has read and that were run. */
   private long seen;

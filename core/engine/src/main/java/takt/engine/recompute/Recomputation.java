@@ -509,7 +509,7 @@ final class Recomputation {
 
   private void storeIndex(IndexParts chunks) {
     Checkpoint lost = head.checkpoint();
-    JobRecord own = job.withAttempts(requireNonNull(team).fence(), null);
+    JobRecord own = job.withFence(requireNonNull(team).fence());
     new CommitterBlocks(trying, puts, own, recomputeContext.seat())
         .put(
             BlockId.Kind.CHECKPOINT,

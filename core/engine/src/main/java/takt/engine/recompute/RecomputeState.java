@@ -25,8 +25,8 @@ import takt.runtime.ShuffleBuffer;
  *
  * <p>A block has the rows of the key groups that one worker ran at the time. To tell those rows
  * apart, a lane here holds only key groups that were on one worker in every batch so far. Lanes are
- * split as needed and never joined, and key groups never leave their worker, so twins that commit
- * in turns move no state. A lane has the number of its lowest key group.
+ * split as needed and never joined, and key groups never leave their worker, so a change of owners
+ * moves no state. A lane has the number of its lowest key group.
  */
 final class RecomputeState {
   private final AttemptLayout layout;

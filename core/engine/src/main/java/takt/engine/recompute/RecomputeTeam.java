@@ -83,7 +83,7 @@ final class RecomputeTeam {
         origin.chunks().stream()
             .collect(
                 Collectors.groupingBy(c -> layout.placeOfGroup(Shelves.groupOf(c.id().shelf()))));
-    JobRecord own = job.withAttempts(fence, null);
+    JobRecord own = job.withFence(fence);
     for (int seat : layout.places()) {
       AttemptStart.Point all = origin.point();
       AttemptStart.Point base =

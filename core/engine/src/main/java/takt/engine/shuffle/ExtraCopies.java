@@ -42,7 +42,7 @@ final class ExtraCopies {
   }
 
   void asked(int rank, int seat) {
-    if (peers.isHedged) {
+    if (peers.isPaired) {
       askedSeats.computeIfAbsent(rank, unused -> new TreeSet<>()).add(seat);
     }
   }

@@ -233,7 +233,7 @@ final class FrameAsker {
     // Neither a hedge nor a late member's ask says that the link has failed.
     boolean isDirect =
         !needsAnswer
-            && peers.isHedged
+            && peers.isPaired
             && (its.get(0).isMade || peer.seat != peers.members.seatAt(rank, peers.members.side()));
     String via = isDirect ? null : detours.via(peer, tries, its.get(0)::cameDirectlyFrom);
     return ask(peer, via, keys(rank, its.stream()), needsAnswer);

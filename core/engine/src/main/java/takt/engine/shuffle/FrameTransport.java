@@ -120,7 +120,7 @@ public final class FrameTransport {
     relay = new PartnerRelay(setting, peers, ranges, this::toPartner);
     extras = new ExtraCopies(peers, ranges, waits.values(), this::toSeat);
     asker = new FrameAsker(setting, peers, waits.values(), assemblies, relay, extras);
-    if (peers.isHedged) {
+    if (peers.isPaired) {
       onPartner(PartnerRelay.Wanted.class, relay::heard);
       onPartner(PartnerRelay.Granted.class, answer -> relay.granted());
       onPartner(ExtraCopies.Enough.class, this::hasEnough);

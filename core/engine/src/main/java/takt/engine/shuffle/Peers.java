@@ -13,7 +13,6 @@ import takt.engine.protocol.PlaceMembers;
 final class Peers {
   final PlaceMembers members;
   final boolean isPaired;
-  final boolean isHedged;
   private final Supplier<Roster> roster;
   private final Map<Integer, PeerPaths> bySeat = new HashMap<>();
 
@@ -21,7 +20,6 @@ final class Peers {
     this.members = members;
     this.roster = roster;
     isPaired = pairing != null;
-    isHedged = pairing != null && pairing.sending() == Pairing.Sending.HEDGED;
     if (!isPaired) {
       members.latest().all().forEach(this::of);
     }
@@ -64,7 +62,7 @@ final class Peers {
 
   /** Whether only one member of a place sends this frame to each receiver, until that asks. */
   boolean isHedged(long key) {
-    return isHedged && FrameKeys.hasRecords(key);
+    return isPaired && FrameKeys.hasRecords(key);
   }
 
   boolean isLive(int rank, int side) {

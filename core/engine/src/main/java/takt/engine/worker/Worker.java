@@ -21,6 +21,7 @@ import takt.engine.job.JobLoader;
 import takt.engine.job.JobSpec;
 import takt.engine.log.KeyRead;
 import takt.engine.meta.Scope;
+import takt.engine.migrations.Twins;
 import takt.engine.pick.PickServer;
 import takt.engine.policy.FailureTuning;
 import takt.engine.protocol.AttemptStart;
@@ -113,7 +114,7 @@ public final class Worker {
     link.on(Control.Unload.class, Control.Unload::epoch, m -> unload(m.job()));
     link.on(Control.Trim.class, Control.Trim::epoch, m -> node.store().trim(m.trimMarks()));
     link.on(Control.Stop.class, m -> m.fence().epoch(), m -> withJob(m.job(), job -> job.stop(m)));
-    link.on(Control.Halt.class, Control.Halt::epoch, m -> withJob(m.job(), job -> job.halt(m)));
+    link.on(Twins.Halt.class, Twins.Halt::epoch, m -> withJob(m.job(), job -> job.halt(m.fence())));
     link.on(
         AttemptStart.class,
         m -> m.joins() ? m.plan().epoch() : m.fence().epoch(),

@@ -244,7 +244,7 @@ public final class LaneState {
 
   public void undoAfter(long batch) {
     lastBegunBatch = Math.min(lastBegunBatch, batch);
-    // A lane that drops all its state may join a twin that is behind it.
+    // A lane that drops all its state may join a partner that is behind it.
     committedBatch = Math.min(committedBatch, batch);
     if (checkpointBatch > batch) {
       abandonCheckpoint();

@@ -29,7 +29,6 @@ import takt.store.StoreMessages.Status;
 import takt.store.TrimMarks;
 import takt.store.disk.BlockCatalog.Series;
 import takt.store.disk.IndexRun.Place;
-import takt.store.repair.RepairPace;
 
 /**
  * One worker's copies, as the loop sees them. Five strands do the disk's work, so that none waits
@@ -59,8 +58,6 @@ public final class LocalBlocks implements BlockAppender.Owner {
 
   public final BlockCatalog catalog = new BlockCatalog();
   public final WantedBlocks wanted = new WantedBlocks();
-  public final LosingOutput losers = new LosingOutput();
-  private final Compaction compaction;
   private final EventLoop loop;
   private final SegmentFiles files;
   private final Listener listener;
@@ -80,10 +77,9 @@ public final class LocalBlocks implements BlockAppender.Owner {
   private DiskSpace space = DiskSpace.NONE;
   private boolean isMeasuring;
 
-  public LocalBlocks(World world, RepairPace pace, Listener listener) {
+  public LocalBlocks(World world, Listener listener) {
     this.listener = listener;
     loop = world.loop();
-    compaction = new Compaction(loop, this, pace);
     files = new SegmentFiles(world.disk(), world.allocator());
     output = new BlockAppender(world, files, this, "blocks-output", OUTPUT_PIECE_BYTES);
     bulk = new BlockAppender(world, files, this, "blocks-bulk", BULK_PIECE_BYTES);
@@ -112,7 +108,6 @@ public final class LocalBlocks implements BlockAppender.Owner {
   public void tick() {
     output.advance();
     bulk.advance();
-    compaction.tick();
     measure();
   }
 
@@ -159,8 +154,7 @@ public final class LocalBlocks implements BlockAppender.Owner {
     if (doubted.contains(ref)) {
       return Status.WRITING;
     }
-    // A losing twin's block counts as stored, since that twin still waits for the answer.
-    if (catalog.has(ref) || losers.has(ref.id())) {
+    if (catalog.has(ref)) {
       return Status.STORED;
     }
     if (writing.containsKey(ref)) {
@@ -208,17 +202,6 @@ public final class LocalBlocks implements BlockAppender.Owner {
         appender(ref, isRepair).add(block);
       }
     }
-  }
-
-  /** Stores a second copy of a block that has just been read here. The bytes are only lent. */
-  void writeAgain(Block block, Consumer<Status> outcome) {
-    if (!bulk.accepts() || writing.containsKey(block.ref())) {
-      outcome.accept(Status.REFUSED);
-      return;
-    }
-    writing.put(block.ref(), new ArrayList<>(List.of(outcome)));
-    block.bytes().retain();
-    bulk.add(block);
   }
 
   /**
@@ -325,9 +308,6 @@ public final class LocalBlocks implements BlockAppender.Owner {
   }
 
   public void trim(TrimMarks trimMarks) {
-    if (trimMarks.deleted()) {
-      losers.forget(trimMarks.job());
-    }
     if (wanted.merge(trimMarks)) {
       for (BlockId.Kind kind : BlockId.Kind.values()) {
         removeUnwanted(catalog.runs(new Series(trimMarks.job(), kind)));
@@ -365,7 +345,6 @@ public final class LocalBlocks implements BlockAppender.Owner {
     if (!index.isEmpty()) {
       chores.execute(() -> files.writeIndex(segment.name, index));
     }
-    compaction.ended(segment);
     maybeDelete(segment);
   }
 

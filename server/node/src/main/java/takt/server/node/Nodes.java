@@ -9,7 +9,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.apache.commons.io.FileUtils;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.Coordinator;
@@ -21,7 +20,6 @@ import takt.engine.meta.Scope;
 import takt.engine.meta.TolerantJobs;
 import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.Machine;
-import takt.engine.protocol.Pairing;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.kafka.Detours;
@@ -80,7 +78,7 @@ public final class Nodes {
       HostAndPort advertised,
       Rehearsing rehearsing) {
     private Rehearsals rehearsals() {
-      return new Rehearsals(access, pairs(), dir.resolve("rehearsal"));
+      return new Rehearsals(access, dir.resolve("rehearsal"));
     }
 
     private RealWorld open() {
@@ -221,7 +219,7 @@ public final class Nodes {
             place.listen.port() + 1);
     http.client().recallKeysFrom(place.dir);
     CoordinatorConfig config =
-        new CoordinatorConfig(place.id, http.url(), place.access.replicas(), hasServed, pairs());
+        new CoordinatorConfig(place.id, http.url(), place.access.replicas(), hasServed);
     Loader loader = place.loader(Loader.Rehearser.NONE);
     Coordinator coordinator = world.call(() -> new Coordinator(world, config, loader));
     JobEnds.watch((job, how) -> world.loop().execute(() -> coordinator.endedBy(job, how)));
@@ -246,17 +244,5 @@ public final class Nodes {
                         }));
     LOG.info("{} listens on {} and {}", place.id, world.network().address(), http.url());
     return new HealthPort.Check(world.loop(), () -> "", http::whyCutOff);
-  }
-
-  /** See {@link CoordinatorConfig#pairs}. */
-  private static Pairing.@Nullable Sending pairs() {
-    String asked = System.getenv().getOrDefault("TAKT_PAIRS", "");
-    return switch (asked) {
-      case "off" -> null;
-      case "", "hedged" -> Pairing.Sending.HEDGED;
-      case "eager" -> Pairing.Sending.EAGER;
-      default ->
-          throw new SetupException("TAKT_PAIRS is '" + asked + "'; use off, hedged or eager");
-    };
   }
 }

@@ -22,9 +22,9 @@ import takt.engine.worker.host.LogFollowers.Place;
 import takt.server.job.OpenJob;
 
 /**
- * One worker's share of filling one sink. The engine fills a {@link LogSink}, from both twins. Of
- * any other sink, shard s belongs to the worker of rank s modulo their number, and rank 0 stores
- * the progress. A shard that stays here carries on through a recovery. Used on its {@link
+ * One worker's share of filling one sink. The engine fills a {@link LogSink}, from both members of
+ * a pair. Of any other sink, shard s belongs to the worker of rank s modulo their number, and rank
+ * 0 stores the progress. A shard that stays here carries on through a recovery. Used on its {@link
  * JobPublisher}'s thread.
  */
 final class SinkFiller {

@@ -15,7 +15,6 @@ import takt.engine.coordinator.Coordinator;
 import takt.engine.coordinator.CoordinatorConfig;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.Machine;
-import takt.engine.protocol.Pairing;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.platform.Access;
@@ -44,7 +43,6 @@ final class Miniature implements AutoCloseable {
   private record Member(RealWorld world, Worker worker, Loadings jobs) {}
 
   private final Path dir;
-  private final Pairing.@Nullable Sending pairs;
   private final List<Loadings> loadings = new ArrayList<>();
   private final List<RealWorld> worlds = new ArrayList<>();
   private final List<Member> workers = new ArrayList<>();
@@ -53,9 +51,8 @@ final class Miniature implements AutoCloseable {
   private @Nullable Admin admin;
   private @Nullable TaktClient client;
 
-  /** Takes the real cluster's kind of transport and of protection. */
-  Miniature(Access real, Pairing.@Nullable Sending pairs, Path dir) {
-    this.pairs = pairs;
+  /** Takes the real cluster's kind of transport. */
+  Miniature(Access real, Path dir) {
     this.dir = dir;
     ClusterSettings settings =
         new ClusterSettings(
@@ -72,8 +69,7 @@ final class Miniature implements AutoCloseable {
             store.network().address(), access.replicas(), access.settings().transport());
     access = new Access(settings, access.secret(), access.tls(), Optional.empty());
     RealWorld world = open("coordinator");
-    CoordinatorConfig config =
-        new CoordinatorConfig("coordinator", "", access.replicas(), false, pairs);
+    CoordinatorConfig config = new CoordinatorConfig("coordinator", "", access.replicas());
     Loadings jobs = loadingsOf(program);
     admin = world.call(() -> new Coordinator(world, config, jobs)).admin();
   }

@@ -16,7 +16,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.client.TaktClient;
@@ -24,7 +23,6 @@ import takt.engine.coordinator.Admin;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.DeleteOption;
 import takt.engine.job.Submission;
-import takt.engine.protocol.Pairing;
 import takt.platform.Access;
 import takt.platform.Tls;
 
@@ -51,11 +49,11 @@ public final class Rehearsal {
   private Closeable last = () -> {};
   private Runnable chore = () -> {};
 
-  Rehearsal(Access access, Pairing.@Nullable Sending pairs, Path dir, LongPredicate isOverAfterMs) {
+  Rehearsal(Access access, Path dir, LongPredicate isOverAfterMs) {
     this.access = access;
     this.dir = dir;
     this.isOverAfterMs = isOverAfterMs;
-    cluster = new Miniature(access, pairs, dir);
+    cluster = new Miniature(access, dir);
   }
 
   /** Whether the calling thread belongs to a rehearsal, whose events are nothing to a user. */

@@ -8,9 +8,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobSpec;
-import takt.engine.protocol.Pairing;
 import takt.platform.Access;
 import takt.platform.Daemons;
 
@@ -20,7 +18,6 @@ public final class Rehearsals {
   private static final int MANY_PARTITIONS = 8;
 
   private final Access access;
-  private final Pairing.@Nullable Sending pairs;
   private final Path dir;
   private final Executor thread =
       new ThreadPoolExecutor(
@@ -30,8 +27,7 @@ public final class Rehearsals {
   /**
    * @param dir a folder of their own, which each removes
    */
-  public Rehearsals(Access access, Pairing.@Nullable Sending pairs, Path dir) {
-    this.pairs = pairs;
+  public Rehearsals(Access access, Path dir) {
     this.access = access;
     this.dir = dir;
   }
@@ -70,8 +66,7 @@ public final class Rehearsals {
   private CompletableFuture<Long> begin(
       ToLongFunction<Rehearsal> play, LongPredicate isOverAfterMs) {
     CompletableFuture<Long> batches = new CompletableFuture<>();
-    Rehearsal rehearsal =
-        new Rehearsal(access, pairs, dir, isOverAfterMs.or(ms -> batches.isDone()));
+    Rehearsal rehearsal = new Rehearsal(access, dir, isOverAfterMs.or(ms -> batches.isDone()));
     return batches.completeAsync(() -> play.applyAsLong(rehearsal), thread);
   }
 }

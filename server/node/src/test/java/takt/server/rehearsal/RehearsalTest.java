@@ -44,7 +44,7 @@ class RehearsalTest {
 
   @Test
   void commitsThroughALossWithoutTheRealClusterAndLeavesNothing() {
-    Rehearsals rehearsals = new Rehearsals(access(), null, own());
+    Rehearsals rehearsals = new Rehearsals(access(), own());
 
     assertThat(rehearsals.ofEngine(1, HANGS).join()).isGreaterThanOrEqualTo(8);
     assertThat(own()).doesNotExist();
@@ -66,8 +66,7 @@ class RehearsalTest {
       JobSpec spec = submitted(program, real, 8, format);
       assertThat(Rehearsals.suit(spec)).isTrue();
       AtomicReference<Rehearsal> playing = new AtomicReference<>();
-      playing.set(
-          new Rehearsal(access, null, own(), HANGS.or(ms -> playing.get().batches.get() > 20)));
+      playing.set(new Rehearsal(access, own(), HANGS.or(ms -> playing.get().batches.get() > 20)));
 
       long listed = playing.get().run(() -> new KafkaPlay(JobLikeness.of(spec).orElseThrow()));
 

@@ -204,7 +204,7 @@ public final class CommitJudge {
     boolean keepsWriter = commitsNothing && next.writtenBy().equals(head.writtenBy());
     if (!commitsNothing || !withRecord) {
       Violation.unless(
-          checksRecord && now.names(sender),
+          checksRecord && now.fence().equals(sender),
           () -> "a write under the stale fence " + sender + "; it is " + now.fence());
       Violation.unless(
           keepsWriter || next.writtenBy().equals(sender),

@@ -27,7 +27,6 @@ import takt.engine.log.Head;
 import takt.engine.meta.Leader;
 import takt.engine.meta.MetastorePaths;
 import takt.engine.protocol.Machine;
-import takt.engine.protocol.Pairing;
 import takt.engine.worker.Worker;
 import takt.engine.worker.WorkerConfig;
 import takt.sim.sink.SimPublishers;
@@ -41,7 +40,6 @@ public final class SimCluster {
 
   private final Simulation sim;
   private final int copies;
-  private final Pairing.@Nullable Sending pairs;
   private final SimLoader loader = new SimLoader();
   private final List<SimNode> coordinators = new ArrayList<>();
   private final Map<String, Worker> latestWorkers = new HashMap<>();
@@ -50,14 +48,6 @@ public final class SimCluster {
   private final Map<String, Coordinator> latestCoordinators = new HashMap<>();
 
   public SimCluster(Simulation sim, int copies) {
-    this(sim, copies, null);
-  }
-
-  /**
-   * @param pairs see {@link CoordinatorConfig#pairs}
-   */
-  public SimCluster(Simulation sim, int copies, Pairing.@Nullable Sending pairs) {
-    this.pairs = pairs;
     this.sim = sim;
     this.copies = copies;
   }
@@ -76,7 +66,7 @@ public final class SimCluster {
 
   public SimNode addCoordinator() {
     String id = "c" + coordinators.size();
-    CoordinatorConfig config = new CoordinatorConfig(id, "", copies, false, pairs);
+    CoordinatorConfig config = new CoordinatorConfig(id, "", copies);
     SimNode node =
         add(id, id, world -> latestCoordinators.put(id, new Coordinator(world, config, loader)));
     coordinators.add(node);

@@ -145,7 +145,7 @@ public final class Drill {
 
     sim.setScale(scale);
     Hardware.equip(sim, options);
-    trial = new Trial(sim, Shape.of(0).withPairs(options.sending));
+    trial = new Trial(sim, Shape.of(0));
     cluster = trial.cluster();
     cluster.loader().wrapPrograms((spec, program) -> ChargedLane.inAllLanesOf(program, scale));
     start(workers, scale.factor());

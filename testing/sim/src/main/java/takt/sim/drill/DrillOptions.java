@@ -1,10 +1,8 @@
 package takt.sim.drill;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import takt.engine.job.Settings;
-import takt.engine.protocol.Pairing;
 
 /** A drill's machines, job and load. Rates and keys are real ones. */
 public final class DrillOptions {
@@ -55,11 +53,6 @@ public final class DrillOptions {
 
   @Option(names = "--twin", description = "${COMPLETION-CANDIDATES} (default: AUTO).")
   Settings.Twin twin = Settings.Twin.AUTO;
-
-  @Option(
-      names = "--sending",
-      description = "${COMPLETION-CANDIDATES}: has pairs in place of twins.")
-  Pairing.@Nullable Sending sending;
 
   @Option(names = "--cores", description = "Cores and lanes of each worker (default: 1).")
   int cores = 1;

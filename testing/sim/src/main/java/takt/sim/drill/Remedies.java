@@ -5,23 +5,18 @@ package takt.sim.drill;
  *
  * @param deaths how often a worker was marked down that had not been struck
  * @param evictions how often the job left workers out as slow or starved
- * @param attempts those that were started, but for second twins
- * @param twins the second twins that were started
+ * @param attempts those that were started
  */
-public record Remedies(int deaths, int evictions, int attempts, int twins) {
-  public static final Remedies NONE = new Remedies(0, 0, 0, 0);
+public record Remedies(int deaths, int evictions, int attempts) {
+  public static final Remedies NONE = new Remedies(0, 0, 0);
 
   public Remedies plus(Remedies other) {
     return new Remedies(
-        deaths + other.deaths,
-        evictions + other.evictions,
-        attempts + other.attempts,
-        twins + other.twins);
+        deaths + other.deaths, evictions + other.evictions, attempts + other.attempts);
   }
 
   @Override
   public String toString() {
-    return "%d false deaths, %d evictions, %d attempts, %d twins started"
-        .formatted(deaths, evictions, attempts, twins);
+    return "%d false deaths, %d evictions, %d attempts".formatted(deaths, evictions, attempts);
   }
 }

@@ -75,17 +75,14 @@ final class RemedyWatch {
       for (int seat : roster.seats(Roster.Standing::answers)) {
         Roster.Member member = next.member(seat);
         if (member.standing() == Roster.Standing.DOWN && !isStruck.test(member.id())) {
-          counted = counted.plus(new Remedies(1, 0, 0, 0));
+          counted = counted.plus(new Remedies(1, 0, 0));
         }
       }
       roster = next;
     }
     JobRecord job = ledger.record();
     if (job != null && job.hasSchedule() && attempts.add(job.fence())) {
-      counted = counted.plus(new Remedies(0, 0, 1, 0));
-    }
-    if (job != null && job.twin() != null && attempts.add(job.twin())) {
-      counted = counted.plus(new Remedies(0, 0, 0, 1));
+      counted = counted.plus(new Remedies(0, 0, 1));
     }
   }
 
@@ -106,7 +103,7 @@ final class RemedyWatch {
       double seconds = (event.atMs() - Simulation.START_UNIX_MS) / 1000.0;
       events.add(String.format(Locale.ROOT, "%.1f %s", seconds, event.text()));
       if (EVICTION.matcher(event.text()).find()) {
-        counted = counted.plus(new Remedies(0, 1, 0, 0));
+        counted = counted.plus(new Remedies(0, 1, 0));
       }
     }
   }

@@ -10,7 +10,6 @@ import java.util.random.RandomGenerator;
 import takt.base.Roster;
 import takt.engine.log.Head;
 import takt.engine.protocol.Machine;
-import takt.engine.protocol.Pairing;
 import takt.sim.archive.SimBucket;
 import takt.sim.check.Fallbacks;
 import takt.sim.check.MemberJudge;
@@ -34,6 +33,7 @@ public final class Scenario {
   private final Simulation sim;
   private final RandomGenerator random;
   private final Shape shape;
+  private final boolean pairs;
   private final long stormMs;
 
   /** Whether the network or the cores are slow, which makes every step of a recovery longer. */
@@ -52,6 +52,7 @@ public final class Scenario {
    */
   public Scenario(Simulation sim, int workers, boolean pairs) {
     this.sim = sim;
+    this.pairs = pairs;
     random = sim.newRandom();
     int few = random.nextInt(16) == 0 ? random.nextInt(7, 21) : random.nextInt(1, 7);
     if (pairs) {
@@ -61,7 +62,8 @@ public final class Scenario {
     Shape drawn = Shape.random(random, workers == ANY_SIZE ? few : workers);
     if (pairs) {
       int perHost = Math.min(drawn.workersPerHost(), Math.max(1, drawn.workers() / 3));
-      drawn = drawn.onHostsOf(perHost).withPairs(Pick.of(random, Pairing.Sending.values()));
+      drawn = drawn.onHostsOf(perHost);
+      random.nextInt(2); // So that the seeds that tests name keep their storms.
     }
     drawn = lacksMemory(sim.seed()) ? drawn.on(smallMachine(sim.seed())) : drawn;
     shape = cutsFrames(sim.seed()) ? drawn.cuttingFramesOver(SMALL_FRAME_BYTES) : drawn;
@@ -140,15 +142,14 @@ public final class Scenario {
     for (int left = Pick.of(random, 1, 1, 1, 1, 2, 3); left > 0; left--) {
       Owner owner =
           trial.submit(
-              maybeWithArchive(
-                  shape.pairs() == null ? jobs.next("j" + left) : jobs.nextForPairs("j" + left)));
-      if (shape.pairs() != null) {
+              maybeWithArchive(pairs ? jobs.nextForPairs("j" + left) : jobs.next("j" + left)));
+      if (pairs) {
         judges.put(owner.job().name(), new MemberJudge(owner.ledger()));
       }
       owner.ledger().allowClockError(clockErrorMs);
       Sinks.maybeAdd(trial, owner, stormMs);
     }
-    Runnable calmDown = shape.pairs() == null ? () -> {} : Hiccups.begin(trial);
+    Runnable calmDown = pairs ? Hiccups.begin(trial) : () -> {};
     Storm storm = new Storm(trial, faults, Pick.scaled(random, 100, 3_000), sim.millis() + stormMs);
     sim.runFor(stormMs);
     calmDown.run();

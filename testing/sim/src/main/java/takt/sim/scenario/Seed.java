@@ -7,7 +7,7 @@ import takt.simworld.Simulation;
  * Names one {@link Scenario}.
  *
  * @param workers or {@link Scenario#ANY_SIZE}
- * @param pairs whether its jobs get pairs
+ * @param pairs whether most of its jobs get pairs
  */
 public record Seed(long number, int workers, boolean pairs) {
   public Seed(long number, int workers) {

@@ -2,10 +2,8 @@ package takt.sim.scenario;
 
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.Machine;
-import takt.engine.protocol.Pairing;
 import takt.runtime.Splitting;
 
 /**
@@ -14,7 +12,6 @@ import takt.runtime.Splitting;
  * @param lanes the most that a worker has; workers take turns to have 1 to this many
  * @param keptBytes the most that a worker keeps of a job's sent shuffle buffers
  * @param wholeFrameBytes a larger frame goes in pieces
- * @param pairs if present, jobs get pairs in place of twins
  */
 public record Shape(
     int workers,
@@ -25,8 +22,7 @@ public record Shape(
     long keptBytes,
     Machine machine,
     int hotRecordsPerMs,
-    int wholeFrameBytes,
-    Pairing.@Nullable Sending pairs) {
+    int wholeFrameBytes) {
   private static final long AMPLE_BYTES = 256 << 20;
 
   private static final Machine TWO_CORES = new Machine(BitSet.valueOf(new long[] {0b11}), 1L << 30);
@@ -49,8 +45,7 @@ public record Shape(
         keptBytes,
         machine,
         hotRecordsPerMs,
-        ShuffleTuning.WHOLE_FRAME_BYTES,
-        null);
+        ShuffleTuning.WHOLE_FRAME_BYTES);
   }
 
   /** One-core machines with all defaults. */
@@ -69,8 +64,7 @@ public record Shape(
         keptBytes,
         machine,
         hotRecordsPerMs,
-        wholeFrameBytes,
-        pairs);
+        wholeFrameBytes);
   }
 
   public Shape on(Machine each) {
@@ -83,8 +77,7 @@ public record Shape(
         keptBytes,
         each,
         hotRecordsPerMs,
-        wholeFrameBytes,
-        pairs);
+        wholeFrameBytes);
   }
 
   /** Simulated jobs have too few records for any key to be hot by the usual measure. */
@@ -98,8 +91,7 @@ public record Shape(
         keptBytes,
         machine,
         Splitting.EAGER,
-        wholeFrameBytes,
-        pairs);
+        wholeFrameBytes);
   }
 
   public Shape cuttingFramesOver(int bytes) {
@@ -112,22 +104,7 @@ public record Shape(
         keptBytes,
         machine,
         hotRecordsPerMs,
-        bytes,
-        pairs);
-  }
-
-  public Shape withPairs(Pairing.@Nullable Sending sending) {
-    return new Shape(
-        workers,
-        workersPerHost,
-        lanes,
-        coordinators,
-        copies,
-        keptBytes,
-        machine,
-        hotRecordsPerMs,
-        wholeFrameBytes,
-        sending);
+        bytes);
   }
 
   static Shape random(RandomGenerator random, int workers) {

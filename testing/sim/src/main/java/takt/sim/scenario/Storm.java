@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import takt.base.Fence;
 import takt.base.Metastore;
-import takt.engine.job.JobRecord;
+import takt.engine.coordinator.Admin;
+import takt.engine.coordinator.ClusterView;
 import takt.engine.meta.MetastorePaths;
 import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimNode;
@@ -48,7 +48,7 @@ final class Storm {
   private long strikes;
   private long hungUntilMs;
   private boolean aiming;
-  private boolean awaitsTwins;
+  private boolean awaitsPairs;
   private boolean over;
 
   Storm(Trial trial, List<Fault> faults, long meanGapMs, long endMs) {
@@ -151,7 +151,7 @@ final class Storm {
       case RESTART_WORKER -> cluster.terminate(worker, worker::start);
       case KILL_LEADER -> kill(leader());
       case KILL_WORKER_AND_LEADER -> List.of(worker, leader()).forEach(this::kill);
-      case STRIKE_BOTH_TWINS -> strikeBothTwins();
+      case STRIKE_A_PAIR -> strikeAPair();
       case KILL_READER -> cluster.nodes().stream().filter(this::isReader).forEach(this::kill);
       case FREEZE -> during(any::freeze, any::thaw);
       case FREEZE_LEADER -> during(leader().machine()::freeze, leader().machine()::thaw);
@@ -217,39 +217,34 @@ final class Storm {
     }
   }
 
-  /** One worker of each twin at the same instant, in every job that has twins, once one has. */
-  private void strikeBothTwins() {
-    boolean struck = false;
-    for (Owner owner : trial.owners()) {
-      JobRecord job = owner.ledger().record();
-      Fence twin = job == null ? null : job.twin();
-      if (job != null && twin != null) {
-        List<SimNode> first = workersOf(job, job.fence());
-        List<SimNode> second = workersOf(job, twin);
-        if (!first.isEmpty() && !second.isEmpty()) {
-          sim.log("both twins of " + owner.job().name() + " are struck");
-          List.of(Pick.from(random, first), Pick.from(random, second)).forEach(this::stopSomehow);
-          struck = true;
-        }
-      }
-    }
-    if (!struck && !awaitsTwins) {
-      awaitsTwins = true;
-      sim.after(
-          random.nextLong(1, 600),
-          () -> {
-            awaitsTwins = false;
-            if (!over) {
-              strikeBothTwins();
-            }
-          });
-    }
-  }
-
-  private List<SimNode> workersOf(JobRecord job, Fence attempt) {
-    return cluster.workers().stream()
-        .filter(worker -> cluster.attemptOn(worker.machine(), job.id()).equals(attempt))
-        .toList();
+  /** Both members of a place at the same instant, in every job that has pairs, once one has. */
+  private void strikeAPair() {
+    cluster.ask(
+        Admin::clusterView,
+        (view, failure) -> {
+          List<ClusterView.Job> paired =
+              view == null || over
+                  ? List.of()
+                  : view.jobs().stream().filter(job -> !job.pairs().isEmpty()).toList();
+          for (ClusterView.Job job : paired) {
+            List<String> pair = Pick.from(random, job.pairs());
+            sim.log("the pair " + pair + " is struck");
+            cluster.workers().stream()
+                .filter(worker -> pair.contains(worker.id()))
+                .forEach(this::stopSomehow);
+          }
+          if (paired.isEmpty() && !awaitsPairs) {
+            awaitsPairs = true;
+            sim.after(
+                random.nextLong(1, 600),
+                () -> {
+                  awaitsPairs = false;
+                  if (!over) {
+                    strikeAPair();
+                  }
+                });
+          }
+        });
   }
 
   private void stopSomehow(SimNode worker) {

@@ -50,7 +50,7 @@ public final class Trial {
     this.sim = sim;
     this.shape = shape;
     sim.log(shape.toString());
-    cluster = new SimCluster(sim, shape.copies(), shape.pairs());
+    cluster = new SimCluster(sim, shape.copies());
     RisingEpochs.watch(sim);
     for (int i = 0; i < shape.coordinators(); i++) {
       cluster.addCoordinator();

@@ -8,9 +8,9 @@ import takt.kafka.source.fetch.Fetches;
 import takt.kafka.source.fetch.TopicRecord;
 
 /**
- * Judges whether another reader of a partition, such as a twin or a second job, could cut a batch
- * otherwise than this one. That takes a record which surfaces between their two looks. A wrong
- * judgement costs an attempt, and never an answer. No I/O.
+ * Judges whether another reader of a partition, such as a partner or a second job, could cut a
+ * batch otherwise than this one. That takes a record which surfaces between their two looks. A
+ * wrong judgement costs an attempt, and never an answer. No I/O.
  */
 final class Rivals {
   /** A new reader takes it for granted that it has a rival, until one would have shown itself. */

@@ -305,9 +305,9 @@ class AgreementTest {
   void withProducersTimestampsEveryJobCutsSuchRecordsAsTheOneThatWasAway() throws Exception {
     String topic = newTopic(1);
     try (ReaderRun struck = new ReaderRun(topic, "").untilNow();
-        ReaderRun twin = new ReaderRun(topic, "").untilNow()) {
+        ReaderRun partner = new ReaderRun(topic, "").untilNow()) {
       struck.pause();
-      twin.pause();
+      partner.pause();
       long nowMs = System.currentTimeMillis();
       send(topic, 0, nowMs - 5_000, "late");
       send(topic, 0, nowMs + 1_000, "ahead");
@@ -318,7 +318,7 @@ class AgreementTest {
         assertThat(struck.values()).containsExactly("late", "ahead", "right");
         assertThat(struck.records)
             .isEqualTo(backfill.records)
-            .isEqualTo(twin.recoverUntil(3).records);
+            .isEqualTo(partner.recoverUntil(3).records);
       }
     }
   }

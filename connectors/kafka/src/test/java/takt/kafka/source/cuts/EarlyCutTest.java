@@ -95,7 +95,7 @@ class EarlyCutTest implements ReaderPartitions.Listener {
     assertThat(partitions.ready(1)).isFalse();
   }
 
-  /** This reader's clock is 90 ms behind that of its twin, which has sealed after the grace. */
+  /** This reader's clock is 90 ms behind that of its partner, which has sealed after the grace. */
   @Test
   void norFromARecordThatWasStampedAfterTheGrace() throws IOException {
     begin(50);

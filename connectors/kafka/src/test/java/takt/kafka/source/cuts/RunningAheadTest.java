@@ -151,7 +151,7 @@ class RunningAheadTest implements ReaderPartitions.Listener {
 
   @ParameterizedTest
   @CsvSource({"true", "false"})
-  void twinsWaitForNoSealOfABusyOrAnIdlePartition(boolean busy) throws IOException {
+  void partnersWaitForNoSealOfABusyOrAnIdlePartition(boolean busy) throws IOException {
     Reader one = new Reader(100);
     run(4_000, () -> produceIf(busy && nowMs % 3 == 0, 0), one, new Reader(100));
     assertThat(one.lateInRun()).allMatch(ms -> ms <= Grace.SHORT_MS);

@@ -137,26 +137,26 @@ class SealsTest {
       endOffset = 0;
       nowMs = ORIGIN_MS;
       long capBytes = seed % 3 == 0 ? 200 : 1 << 20;
-      List<Reader> twins = List.of(new Reader(100, capBytes), new Reader(100, capBytes));
+      List<Reader> partners = List.of(new Reader(100, capBytes), new Reader(100, capBytes));
       Reader otherInterval = new Reader(30, 1 << 20);
       for (int i = 0; i < 3_000; i++) {
         nowMs += random.nextInt(4);
         if (i / 300 % 2 == 0 && random.nextInt(8) == 0) {
           produce();
         }
-        twins.get(random.nextInt(2)).step(true);
+        partners.get(random.nextInt(2)).step(true);
         if (seed % 2 == 0) {
           otherInterval.step(true);
         }
       }
-      twins.forEach(Reader::finish);
+      partners.forEach(Reader::finish);
       nowMs += 1_000_000_000;
       Reader backfill = new Reader(100, capBytes);
       backfill.finish();
-      for (Reader twin : twins) {
-        assertThat(twin.batchOfOffset).as("seed %d", seed).isEqualTo(backfill.batchOfOffset);
-        twin.cuts.keySet().retainAll(backfill.cuts.keySet());
-        assertThat(backfill.cuts).as("seed %d", seed).containsAllEntriesOf(twin.cuts);
+      for (Reader partner : partners) {
+        assertThat(partner.batchOfOffset).as("seed %d", seed).isEqualTo(backfill.batchOfOffset);
+        partner.cuts.keySet().retainAll(backfill.cuts.keySet());
+        assertThat(backfill.cuts).as("seed %d", seed).containsAllEntriesOf(partner.cuts);
       }
     }
   }

@@ -84,7 +84,7 @@ record CodeTrial(LeaderTerm term, byte[] jar) {
               token,
               source.identity(),
               source.cutsRepeatably());
-      if (spec.settings().twin() == Settings.Twin.ON && !traits.allowsTwins()) {
+      if (spec.settings().twin() == Settings.Twin.ON && !traits.allowsPairs()) {
         throw new IllegalArgumentException(
             "--twin on needs a job that runs by the clock, on a source that always cuts its batches alike; use --twin auto");
       }

@@ -2,7 +2,7 @@ package takt.engine.coordinator.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,9 +26,9 @@ import takt.engine.protocol.Hold;
 
 /**
  * Upgrades a running job without a new attempt, where the new code can work on the live state. It
- * picks a batch shortly ahead, and has every worker of every attempt promise to stop after it. Only
- * then does it change the record, after which the workers go on with the new code. So no batch runs
- * both revisions, and a batch's code follows from the record alone.
+ * picks a batch shortly ahead, and has every worker promise to stop after it. Only then does it
+ * change the record, after which the workers go on with the new code. So no batch runs both
+ * revisions, and a batch's code follows from the record alone.
  *
  * <p>With pairs, one member of each place is enough. Others may run on with the old code, whose
  * frames the rest refuse. They may even be a whole grid, so the record changes only on the
@@ -61,7 +61,7 @@ public final class LiveUpgrade {
   private final Scope scope;
   private final ReadyWorkers readyWorkers;
   private final AttemptOwner owner;
-  private final Supplier<List<AttemptSupervisor>> attempts;
+  private final Supplier<@Nullable AttemptSupervisor> attempt;
   private @Nullable Proposal proposal;
   private long checkpointed = -1;
 
@@ -70,12 +70,12 @@ public final class LiveUpgrade {
       Scope scope,
       ReadyWorkers readyWorkers,
       AttemptOwner owner,
-      Supplier<List<AttemptSupervisor>> attempts) {
+      Supplier<@Nullable AttemptSupervisor> attempt) {
     this.term = term;
     this.scope = scope;
     this.readyWorkers = readyWorkers;
     this.owner = owner;
-    this.attempts = attempts;
+    this.attempt = attempt;
   }
 
   void begin(Request request) {
@@ -84,7 +84,7 @@ public final class LiveUpgrade {
         || !job.mode().onSchedule()
         || job.spec().predecessors().size() >= WarmUpTuning.MAX_PREDECESSORS
         || !stillFits(request, job)
-        || attempts.get().stream().noneMatch(AttemptSupervisor::isInStep)) {
+        || running().filter(AttemptSupervisor::isInStep).isEmpty()) {
       request.otherwise().run();
       return;
     }
@@ -109,18 +109,14 @@ public final class LiveUpgrade {
     if (state.revision() != job.spec().code().revision()) {
       term.send(seat, new Control.Load(term.epoch(), job.spec(), job.originMs(), true));
     } else if (hold != null && !isWanted(hold)) {
-      attempts.get().stream()
-          .filter(attempt -> attempt.fence().equals(hold.fence()))
-          .findFirst()
-          .ifPresent(
-              held -> owner.replace(held.fence(), new RestartRequest("an upgrade was broken off")));
+      owner.replace(hold.fence(), new RestartRequest("an upgrade was broken off"));
     }
   }
 
-  /** The record as it should be stored now, while its attempts go on. */
+  /** The record as it should be stored now, while its attempt goes on. */
   public JobRecord amended(JobRecord job) {
     Proposal now = proposal;
-    if (now == null || !stillFits(now.request(), job) || !allHold(now, job)) {
+    if (now == null || !stillFits(now.request(), job) || !allHold(now)) {
       return job.spec().predecessors().isEmpty()
           ? job
           : job.withSpec(job.spec().afterCheckpoint(checkpointed));
@@ -134,7 +130,7 @@ public final class LiveUpgrade {
     Proposal now = proposal;
     return now != null
             && !now.waiting().isOpen()
-            && attempts.get().stream().anyMatch(AttemptSupervisor::isPaired)
+            && running().filter(AttemptSupervisor::isPaired).isPresent()
         ? OptionalLong.of(now.lastBatch())
         : OptionalLong.empty();
   }
@@ -166,31 +162,27 @@ public final class LiveUpgrade {
   }
 
   private void askForHolds(Proposal now) {
-    for (AttemptSupervisor attempt : attempts.get()) {
-      loose(now, attempt).forEach(seat -> term.send(seat, holdOf(now, attempt.fence())));
-    }
+    running()
+        .ifPresent(
+            its -> loose(now, its).forEach(seat -> term.send(seat, holdOf(now, its.fence()))));
   }
 
-  /**
-   * Whether all workers of all attempts have promised to stop. Every attempt that the record names
-   * must have, since it can commit even if this leader has given it up.
-   */
-  private boolean allHold(Proposal now, JobRecord job) {
-    List<AttemptSupervisor> all = attempts.get();
-    return all.size() == (job.twin() == null ? 1 : 2)
-        && all.stream()
-            .allMatch(
-                attempt ->
-                    job.names(attempt.fence())
-                        && !attempt.seats().isEmpty()
-                        && (loose(now, attempt).findAny().isEmpty()
-                            || (scope.millis() >= now.impatientAtMs()
-                                && attempt.canDoWithout(loose(now, attempt)))));
+  /** Whether enough workers have promised to stop. */
+  private boolean allHold(Proposal now) {
+    AttemptSupervisor its = attempt.get();
+    return its != null
+        && !its.seats().isEmpty()
+        && (loose(now, its).findAny().isEmpty()
+            || (scope.millis() >= now.impatientAtMs() && its.canDoWithout(loose(now, its))));
   }
 
-  private IntStream loose(Proposal now, AttemptSupervisor attempt) {
-    Hold wanted = holdOf(now, attempt.fence());
-    return attempt.seats().stream()
+  private Optional<AttemptSupervisor> running() {
+    return Optional.ofNullable(attempt.get());
+  }
+
+  private IntStream loose(Proposal now, AttemptSupervisor its) {
+    Hold wanted = holdOf(now, its.fence());
+    return its.seats().stream()
         .filter(
             seat -> {
               Heartbeat.Job state = readyWorkers.stateOn(seat);

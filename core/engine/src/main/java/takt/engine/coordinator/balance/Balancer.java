@@ -193,11 +193,6 @@ public final class Balancer {
     reading = partitions.groups(weights.length);
   }
 
-  /** Starts from what a twin has measured. */
-  public void learnFrom(Balancer other) {
-    weights = other.weights;
-  }
-
   /** Says that an attempt goes on after this batch. */
   public void begins(RestartRequest request, long committed) {
     if (!request.moves().isEmpty()) {
@@ -229,7 +224,7 @@ public final class Balancer {
   }
 
   /**
-   * Passes the job's load to {@link Spread} and {@link TwinHalves}, once the attempt has run long
+   * Passes the job's load to {@link Spread} and {@link Halves}, once the attempt has run long
    * enough to measure it.
    */
   public void measure(AttemptLayout layout, Moment moment) {

@@ -111,11 +111,11 @@ public final class Lag {
 
   public boolean allows(Remedy remedy) {
     return switch (remedy) {
-      case START_TWIN -> lagMs == 0;
-      case LOAD_TWIN, RELEASE_WORKER -> !isBehind();
+      case JOIN_MANY -> lagMs == 0;
+      case JOIN_FEW, RELEASE_WORKER -> !isBehind();
       case RESERVE_HALF -> !needsAllWorkers;
       case MOVE_AT_ONCE -> needsAllWorkers;
-      case GIVE_TWINS_UP -> trend == Trend.OVERLOADED;
+      case GIVE_PAIRS_UP -> trend == Trend.OVERLOADED;
       case INVITE_SPARES -> trend == Trend.OVERLOADED || steadyMs() >= SpreadTuning.COMPILED_MS;
       case EVICT_SLOW_WORKER -> behindForMs == 0 || trend != Trend.GAINING;
       case EVICT_SILENT_WORKER -> !trend.followsOverload();

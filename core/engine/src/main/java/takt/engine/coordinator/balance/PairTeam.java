@@ -5,16 +5,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import takt.api.connector.Semantics;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
-import takt.engine.job.JobRecord;
-import takt.engine.job.JobSpec;
 import takt.engine.meta.Protection;
 import takt.engine.policy.PairTuning;
 import takt.engine.protocol.AttemptLayout;
@@ -22,9 +18,8 @@ import takt.engine.protocol.Members;
 import takt.engine.protocol.Pairing;
 
 /**
- * Chooses the workers of a job with pairs. A job gets pairs where it would get twins, on the
- * workers of both. One worker stands for each place, so that the {@link Balancer} and a recovery
- * weigh and move key groups as they do without pairs.
+ * Chooses the workers of a job with pairs. One worker stands for each place, so that the {@link
+ * Balancer} and a recovery weigh and move key groups as they do without pairs.
  */
 public final class PairTeam {
   /**
@@ -36,9 +31,8 @@ public final class PairTeam {
   private record Running(Pairing pairing, Members members) {}
 
   private final LeaderTerm term;
-  private final TwinHalves halves;
+  private final Halves halves;
   private final Lag lag;
-  private final Supplier<JobRecord> job;
   private @Nullable Running running;
 
   /** When the job last had two workers for each of its places. */
@@ -46,24 +40,10 @@ public final class PairTeam {
 
   private long retryAtMs = Long.MIN_VALUE;
 
-  public PairTeam(LeaderTerm term, Supplier<JobRecord> job, TwinHalves halves, Lag lag) {
-    this.job = job;
+  public PairTeam(LeaderTerm term, Halves halves, Lag lag) {
     this.term = term;
     this.halves = halves;
     this.lag = lag;
-  }
-
-  /**
-   * How pairs send, or null if the job gets twins instead. Before V4 a batch's first stage waits
-   * for the carry of the one before.
-   */
-  public Pairing.@Nullable Sending sending() {
-    JobSpec spec = job.get().spec();
-    boolean isRecent =
-        Stream.concat(
-                Stream.of(spec.code()), spec.predecessors().stream().map(JobSpec.Predecessor::code))
-            .allMatch(code -> code.semantics().compareTo(Semantics.V4) >= 0);
-    return isRecent && term.roster().hasLevel(6) ? term.context().config().pairs() : null;
   }
 
   /** Says what the job's latest attempt runs on. */
@@ -127,7 +107,7 @@ public final class PairTeam {
    * @param holders one seat for each place that has key groups
    */
   public @Nullable Choice choose(BitSet candidates, BitSet holders) {
-    if (sending() == null) {
+    if (halves.ruledOut().isPresent()) {
       return null;
     }
     Running now = running;
@@ -155,7 +135,7 @@ public final class PairTeam {
     return Pairing.placesWithin(Math.min(pairs, Math.max(wanted, held)));
   }
 
-  /** Why the job should have no second copy, as pairs or as twins. */
+  /** Why the job should have no second copy. */
   public Optional<Protection> obstacle(BitSet candidates, BitSet holders) {
     if (running != null && partners().mostPairs(candidates) >= running.members().places()) {
       return halves.obstacleToKeepingPairs();

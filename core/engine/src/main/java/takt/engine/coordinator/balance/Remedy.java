@@ -2,14 +2,14 @@ package takt.engine.coordinator.balance;
 
 /** What the coordinator may do for a job at the cost of work. {@link Lag#allows} says when. */
 public enum Remedy {
-  /** Start or repair a second twin. */
-  START_TWIN,
-  /** Let a second twin go on loading its state. */
-  LOAD_TWIN,
-  /** Keep half of the workers for a second twin. */
+  /** Have many workers join as partners at once. */
+  JOIN_MANY,
+  /** Have a few join. */
+  JOIN_FEW,
+  /** Keep half of the workers for a second copy. */
   RESERVE_HALF,
   /** Do without a second copy until there is room for it. */
-  GIVE_TWINS_UP,
+  GIVE_PAIRS_UP,
   /** Take the key groups of a worker that is starved or not needed. */
   RELEASE_WORKER,
   /** Leave out a worker that is slow. */

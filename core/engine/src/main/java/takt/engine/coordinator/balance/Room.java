@@ -92,7 +92,7 @@ final class Room {
   /**
    * Those of the workers that find a core on their machine, if they claim them in this order.
    *
-   * @param rivals the other twin's workers, who get half of the cores of any machine they are on
+   * @param rivals the other half's workers, who get half of the cores of any machine they are on
    */
   BitSet withOwnCores(int[] seats, BitSet rivals) {
     Map<Machines.Shared, Integer> taken = new HashMap<>();
@@ -101,8 +101,8 @@ final class Room {
       Machines.Shared machine = machines.of(seat);
       int lanes = roster.member(seat).lanes();
       int lanesBefore = taken.merge(machine, lanes, Integer::sum) - lanes;
-      int twins = machine.hasAnyOf(rivals) ? 2 : 1;
-      kept.set(seat, machine.cores() == 0 || lanesBefore * twins < machine.cores());
+      int copies = machine.hasAnyOf(rivals) ? 2 : 1;
+      kept.set(seat, machine.cores() == 0 || lanesBefore * copies < machine.cores());
     }
     return kept;
   }

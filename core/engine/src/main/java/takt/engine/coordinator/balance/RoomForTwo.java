@@ -2,8 +2,8 @@ package takt.engine.coordinator.balance;
 
 import takt.base.Grid;
 import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.ProtectionTuning;
 import takt.engine.policy.SpreadTuning;
-import takt.engine.policy.TwinTuning;
 import takt.engine.policy.WarmUpTuning;
 
 /**
@@ -31,7 +31,7 @@ final class RoomForTwo {
     /** Whether one copy's workers would have their slack. */
     boolean fits() {
       double factor = Math.max(sample.cpuFactor(), sample.memoryFactor()) * (isOnHalf ? 1 : 2);
-      return factor <= (isAskedFor ? TwinTuning.ASKED_LOAD : 1);
+      return factor <= (isAskedFor ? ProtectionTuning.ASKED_LOAD : 1);
     }
   }
 
@@ -70,19 +70,19 @@ final class RoomForTwo {
     // Compilers take all the time that is left, so only the lanes' own share counts while they run.
     isCold =
         look.isCompiling()
-            || (workedMs < TwinTuning.COLD_WORK_MS
+            || (workedMs < ProtectionTuning.COLD_WORK_MS
                 && sample.busy() < SpreadTuning.STEP * SpreadTuning.BUSY_AIM);
-    hasOneBusyLane = !lacksCpu && look.busiest() >= TwinTuning.ONE_BUSY_LANE;
+    hasOneBusyLane = !lacksCpu && look.busiest() >= ProtectionTuning.ONE_BUSY_LANE;
     mostlyTalks =
         sample.workers() > Grid.DIRECT_LIMIT
             && Math.min(sample.available(), 1 - sample.available()) > 2 * sample.busy();
     boolean hasNoSlack = lacksMemory || (lacksCpu && look.isUsual() && !isCold);
-    if ((lag.allows(Remedy.GIVE_TWINS_UP) && !isExcused()) || (hasNoSlack && !look.isAskedFor())) {
+    if ((lag.allows(Remedy.GIVE_PAIRS_UP) && !isExcused()) || (hasNoSlack && !look.isAskedFor())) {
       giveUp(nowMs, lacksCpu || lacksMemory);
     }
-    boolean fits = look.fits() && lag.allows(Remedy.START_TWIN);
+    boolean fits = look.fits() && lag.allows(Remedy.JOIN_MANY);
     fitsSinceMs = fits ? Math.min(fitsSinceMs, nowMs) : Long.MAX_VALUE;
-    if (isGivenUp && fits && nowMs >= Math.max(retryAtMs, fitsSinceMs + TwinTuning.ROOM_MS)) {
+    if (isGivenUp && fits && nowMs >= Math.max(retryAtMs, fitsSinceMs + ProtectionTuning.ROOM_MS)) {
       isGivenUp = false;
       returnedAtMs = nowMs;
     }
@@ -113,9 +113,9 @@ final class RoomForTwo {
    */
   private void giveUp(long nowMs, boolean isMeasured) {
     if (!isGivenUp) {
-      boolean hasFailed = !isMeasured && nowMs - returnedAtMs < TwinTuning.FIRST_RETRY_MS;
-      retryMs = hasFailed ? Math.max(TwinTuning.FIRST_RETRY_MS, 2 * retryMs) : 0;
-      retryMs = Math.min(retryMs, TwinTuning.LONGEST_RETRY_MS);
+      boolean hasFailed = !isMeasured && nowMs - returnedAtMs < ProtectionTuning.FIRST_RETRY_MS;
+      retryMs = hasFailed ? Math.max(ProtectionTuning.FIRST_RETRY_MS, 2 * retryMs) : 0;
+      retryMs = Math.min(retryMs, ProtectionTuning.LONGEST_RETRY_MS);
     }
     isGivenUp = true;
     retryAtMs = nowMs + retryMs;

@@ -23,7 +23,7 @@ import takt.engine.protocol.Members;
 
 /**
  * Leaves out of a job the few workers that keep making its batches late, though they answer. To the
- * job they are lost, so a twin that has one is replaced.
+ * job they are lost.
  */
 public final class SlowWorkers {
   /** A backlog this old has begun before the delays that are now reported. */
@@ -77,7 +77,8 @@ public final class SlowWorkers {
     boolean hasCaughtUp = hadBacklog && readyWorkers.lag().behindForMs() == 0;
     hadBacklog = readyWorkers.lag().behindForMs() > BACKLOG_MS;
     evidence.keep(
-        fence -> !hasCaughtUp && record.state() == JobState.RUNNING && record.names(fence), nowMs);
+        fence -> !hasCaughtUp && record.state() == JobState.RUNNING && record.fence().equals(fence),
+        nowMs);
     out.removeIf(seat -> !readyWorkers.exclusions().has(seat));
     out.forEach(this::probe);
     List<Charge> charges = evidence.charges(Control.HeldUp.harmfulMs(record));

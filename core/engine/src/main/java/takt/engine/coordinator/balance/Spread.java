@@ -54,9 +54,9 @@ public final class Spread {
   }
 
   /**
-   * The same for one of two twins.
+   * The same for one of two halves.
    *
-   * @param rivals the other twin's candidates
+   * @param rivals the other half's candidates
    */
   BitSet choose(BitSet candidates, BitSet holders, BitSet rivals) {
     int asked = job.get().spec().settings().spread();

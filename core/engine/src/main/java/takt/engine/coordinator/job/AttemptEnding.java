@@ -58,7 +58,7 @@ record AttemptEnding(
 
   /** Applies the change, unless this attempt has been fenced meanwhile. */
   private void endAs(UnaryOperator<JobRecord> end) {
-    change.accept(now -> now.names(job.fence()) ? end.apply(now) : now);
+    change.accept(now -> now.fence().equals(job.fence()) ? end.apply(now) : now);
   }
 
   private void whenPublished(long batch, Runnable done) {

@@ -8,22 +8,16 @@ import takt.engine.job.JobRecord;
 public interface AttemptOwner {
   JobRecord record();
 
-  /** Ends all of the job's attempts, and starts a new one. */
+  /** Ends the job's attempt, and starts a new one. */
   void restart(RestartRequest why);
 
-  /** Ends one attempt. If its twin can, that goes on; if not, a new attempt starts. */
+  /** The same, unless that attempt is no longer the job's. */
   void replace(Fence attempt, RestartRequest why);
 
   /** Whether an attempt may ask to be replaced only for a better placement. */
   boolean mayRearrange();
 
-  /**
-   * Whether the job has a twin, which would go on during a pause of this attempt so that no batch
-   * is late.
-   */
-  boolean hasTwin();
-
-  /** Whether the attempts are to run no batch, since the job's archive lacks a change. */
+  /** Whether the attempt is to run no batch, since the job's archive lacks a change. */
   boolean onlyPublishes();
 
   /**

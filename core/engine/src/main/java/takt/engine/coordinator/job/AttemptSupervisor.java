@@ -85,16 +85,11 @@ public final class AttemptSupervisor {
   private long checkpointed;
   private long plannedAtMs;
   private long resendAtMs;
-  private boolean second;
-
-  /** Whether it began before the job's clock, and so had nothing to load. */
-  private boolean isAheadOfClock;
 
   /** Whether the job's code has thrown, so that this attempt only waits to be replaced. */
   private boolean isHeld;
 
   /**
-   * @param job for a second twin, {@link JobRecord#asTwin}
    * @param sessions of the workers that may take part
    * @param previous the attempt whose state those workers hold
    */
@@ -112,7 +107,6 @@ public final class AttemptSupervisor {
     this.readyWorkers = readyWorkers;
     this.job = job;
     this.sessions = sessions;
-    second = job.fence().equals(job.twin());
     sparedMs =
         previous != null && previous.wasCutShort
             ? 2 * previous.sparedMs
@@ -126,15 +120,9 @@ public final class AttemptSupervisor {
     scope.every(Intervals.REVIEW_MS, this::review);
   }
 
-  /** Places the key groups by the loads that the other twin has measured. */
-  void learnFrom(AttemptSupervisor twin) {
-    balancer.learnFrom(twin.balancer);
-  }
-
   /** Starts a new attempt. */
   void recover(FencedJob fenced, RestartRequest request) {
-    long after = fenced.resume().batch();
-    isAheadOfClock = fenced.isBeforeClock(term.context().clock().millis());
+    long after = fenced.head().committed();
     checkpointed = fenced.head().checkpoint().batch();
     fallback = fenced.fallback();
     balancer.begins(request, after);
@@ -254,15 +242,12 @@ public final class AttemptSupervisor {
   /**
    * @param now the job's current record, which a live upgrade changes while the attempt goes on
    */
-  ClusterView.Job clusterView(
-      JobRecord now, String waitingFor, int twinWorkers, boolean twinInStep) {
+  ClusterView.Job clusterView(JobRecord now, String waitingFor) {
     if (!(phase instanceof UnderWay underWay)) {
       return new ClusterView.Job(
           now, waitingFor, "", sessions.size(), 0, 0, -1, 0, false, List.of(), null);
     }
-    return underWay
-        .started()
-        .clusterView(term, now, waitingFor, twinWorkers, twinInStep, isInStep());
+    return underWay.started().clusterView(term, now, waitingFor, isInStep());
   }
 
   void allowMore() {
@@ -305,27 +290,9 @@ public final class AttemptSupervisor {
     return isLive() && lagMs() < LagTuning.BEHIND_MS;
   }
 
-  /** Whether it has its layout, and the job's first batch has not closed yet. */
-  boolean awaitsClock() {
-    return isAheadOfClock
-        && phase instanceof UnderWay
-        && term.context().clock().millis() < job.closesAtMs(0);
-  }
-
   /** Whether it commits batches of its own. */
   boolean isLive() {
     return phase.hasOwnBatches() && !isHeld;
-  }
-
-  /** Whether it has run about as far as its twin, even if both are late. */
-  boolean isLevelWith(AttemptSupervisor twin) {
-    long behindMs = (twin.committed() - committed()) * job.spec().settings().intervalMs();
-    return isLive() && behindMs < LagTuning.BEHIND_MS;
-  }
-
-  /** Whether it is a second twin that still loads its state, and so delays nobody. */
-  boolean isLoadingTwin() {
-    return second && !phase.hasOwnBatches() && !isAheadOfClock;
   }
 
   long committed() {
@@ -364,6 +331,11 @@ public final class AttemptSupervisor {
     return keeper != null;
   }
 
+  /** Whether each place has two members that have its state. */
+  boolean isWhole() {
+    return isPaired() && requireNonNull(crew).isWhole();
+  }
+
   /** Whether each place has a member in step beside these workers. */
   public boolean canDoWithout(IntStream workers) {
     return phase instanceof UnderWay now && now.started().crew().canDoWithout(workers);
@@ -381,39 +353,12 @@ public final class AttemptSupervisor {
     return phase instanceof UnderWay now && now.started().crew().hasLivePartner(seat);
   }
 
-  void becomeFirst() {
-    second = false;
-  }
-
-  /** Whether it has committed a batch after this one. */
-  boolean hasPassed(long batch) {
-    return phase instanceof Reporting now
-        && now.committed() > Math.max(batch, now.started().afterBatch());
-  }
-
-  /** Those of its workers that can take part in the job, and have not loaded it anew since. */
-  BitSet survivors() {
-    BitSet survivors = seats();
-    seats().stream().filter(this::isLost).forEach(survivors::clear);
-    return survivors;
-  }
-
-  /** Whether the job still runs, on the partitions that this attempt read. */
-  boolean ranAs(JobRecord now) {
-    return now.state() == JobState.RUNNING
-        && now.restarts() == job.restarts()
-        && now.partitionSet().equals(job.partitionSet());
+  boolean hasCommitted() {
+    return phase instanceof Reporting now && now.committed() > now.started().afterBatch();
   }
 
   boolean mayNeed(int seat) {
-    return phase instanceof UnderWay now
-        ? now.started().crew().has(seat)
-        : !second || sessions.containsKey(seat);
-  }
-
-  /** Whether one of its workers wants to leave. */
-  boolean hasLeaver() {
-    return seats().stream().anyMatch(term.membership()::isLeaving);
+    return !(phase instanceof UnderWay now) || now.started().crew().has(seat);
   }
 
   void close() {
@@ -514,7 +459,7 @@ public final class AttemptSupervisor {
         committed,
         term.context().clock(),
         term.room().pausesJobs() || owner.onlyPublishes(),
-        second ? Long.MAX_VALUE : owner.held().runsThrough(committed),
+        owner.held().runsThrough(committed),
         owner::allowedThrough,
         term.room()::tailBytes);
   }
@@ -550,10 +495,7 @@ public final class AttemptSupervisor {
   }
 
   private void troubled(Heartbeat.Trouble trouble) {
-    if (second && trouble.inputLost()) {
-      owner.replace(
-          job.fence(), new RestartRequest("the twin's input is gone: " + trouble.message()));
-    } else if (trouble.fatal()) {
+    if (trouble.fatal()) {
       if (fallback == null || !fallback.excuses(trouble.message())) {
         owner.fail(trouble.message());
       }
@@ -601,10 +543,7 @@ public final class AttemptSupervisor {
     if (latest.checkpointed() > checkpointed) {
       checkpointed = latest.checkpointed();
       balancer.checkpointed(checkpointed);
-      if (!second) {
-        event(
-            ClusterView.Kind.CHECKPOINT, "the checkpoint after batch " + checkpointed + " counts");
-      }
+      event(ClusterView.Kind.CHECKPOINT, "the checkpoint after batch " + checkpointed + " counts");
     }
     if (latest.metastoreStalledMs() >= FailureTuning.METASTORE_STALL_MS) {
       if (now.layout().places().length == 1) {
@@ -615,15 +554,13 @@ public final class AttemptSupervisor {
           job.fence(),
           new RestartRequest(
               "the committer cannot reach the metastore", Map.of(), now.committerSeat()));
-    } else if (second && latest.ended()) {
-      return false;
     } else if (latest.ended()
         || (job.state() == JobState.STOPPING && latest.checkpointed() == latest.committed())) {
       end(latest);
     } else if (now.planner().committed(latest.committed())) {
       plannedAtMs = scope.millis();
       now.sendPlan(term);
-      if (!second && now.planner().groupSize() > 1) {
+      if (now.planner().groupSize() > 1) {
         event(
             ClusterView.Kind.GROUP,
             "a group of "
@@ -674,18 +611,14 @@ public final class AttemptSupervisor {
       if (keeper == null && shouldBePaired()) {
         owner.replace(job.fence(), new RestartRequest("the job gets pairs"));
       } else {
-        placement.review(now, !second, keeper == null || !keeper.isBusy());
+        placement.review(now, keeper == null || !keeper.isBusy());
       }
     }
   }
 
   /** Whether the job has room for pairs, and its key groups are on few enough workers. */
   private boolean shouldBePaired() {
-    if (readyWorkers.pairs().sending() == null
-        || job.state() != JobState.RUNNING
-        || owner.hasTwin()
-        || !isOnTime()
-        || !owner.mayRearrange()) {
+    if (job.state() != JobState.RUNNING || !isOnTime() || !owner.mayRearrange()) {
       return false;
     }
     BitSet others = holders();

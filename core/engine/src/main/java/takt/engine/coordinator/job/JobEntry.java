@@ -6,7 +6,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.base.Metastore;
@@ -45,8 +44,7 @@ final class JobEntry {
     this.scope = scope;
     this.record = record;
     this.version = version;
-    attempts =
-        Math.max(record.fence().attempt(), record.twin() == null ? 0 : record.twin().attempt());
+    attempts = record.attempts().stream().mapToLong(Fence::attempt).max().orElseThrow();
   }
 
   JobRecord record() {
@@ -137,8 +135,8 @@ final class JobEntry {
               // A missing head was deleted by a later leader, and this term is about to end.
               if (found != null) {
                 Head head = Head.FORMAT.decode(found.data());
-                Stream.of(before.fence(), before.twin())
-                    .filter(fence -> fence != null && !record.names(fence))
+                before.attempts().stream()
+                    .filter(fence -> !record.attempts().contains(fence))
                     .forEach(over -> spend(over, head));
                 withVersion.accept(head, found.version());
               }

@@ -29,7 +29,6 @@ import takt.engine.coordinator.balance.SlowWorkers;
 import takt.engine.coordinator.membership.DiskRoomWatch;
 import takt.engine.coordinator.recovery.CheckpointFallback;
 import takt.engine.coordinator.recovery.FencedJob;
-import takt.engine.coordinator.recovery.ResumePoint;
 import takt.engine.job.ChangeToken;
 import takt.engine.job.Code;
 import takt.engine.job.DeleteOption;
@@ -50,8 +49,8 @@ import takt.runtime.Program;
 /**
  * Leads one job. A lost worker, a move or an operator's request all get the same answer: write the
  * job's record with a higher fence, read where its log stands, and start a new attempt from there.
- * There are three exceptions: a twin can go on in place of the other, a new leader can adopt a
- * running attempt, and a {@link LiveUpgrade} needs no new attempt.
+ * There are three exceptions: a member's partner can go on alone, a new leader can adopt a running
+ * attempt, and a {@link LiveUpgrade} needs no new attempt.
  */
 public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExpiry.Job {
   private final LeaderTerm term;
@@ -105,9 +104,9 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     parameters = new ParameterChanges(entry, new ValueMover(term, scope, this::record));
     readyWorkers = ReadyWorkers.of(term, scope, this::record);
     fallback = new CheckpointFallback(term, scope, record().id(), this::restart);
-    attempts = new JobAttempts(term, scope, readyWorkers, this, fallback);
+    attempts = new JobAttempts(term, scope, readyWorkers, this);
     loading = new JobLoading(term, scope, readyWorkers, this, this::record, attempts::hasPrevious);
-    upgrades = new LiveUpgrade(term, scope, readyWorkers, this, attempts::running);
+    upgrades = new LiveUpgrade(term, scope, readyWorkers, this, attempts::current);
     losses = new WorkerLosses(term, this::record);
     slowWorkers = new SlowWorkers(term, scope, readyWorkers, this::record);
     held = new HeldBatch(scope, this::record);
@@ -159,12 +158,12 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   @Override
   public boolean canWaitFor(int seat) {
-    return !readyWorkers.lag().allows(Remedy.EVICT_SILENT_WORKER) || attempts.isLoadingTwinOn(seat);
+    return !readyWorkers.lag().allows(Remedy.EVICT_SILENT_WORKER);
   }
 
   @Override
   public int standInFor(int seat) {
-    AttemptSupervisor attempt = attempts.first();
+    AttemptSupervisor attempt = attempts.current();
     return attempt == null ? -1 : attempt.standInFor(seat);
   }
 
@@ -231,7 +230,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
           parameters.add(change);
           restartFor("parameter " + change.name() + " is set");
         };
-    AttemptSupervisor attempt = attempts.first();
+    AttemptSupervisor attempt = attempts.current();
     if (attempt == null) {
       set.run();
     } else {
@@ -267,7 +266,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   /** Lets a shadow run up to this batch. */
   public void allowThrough(long batch) {
     shadowLimits.allowThrough(batch);
-    attempts.forEach(AttemptSupervisor::allowMore);
+    attempts.ifRunning(AttemptSupervisor::allowMore);
   }
 
   /** Has a shadow begin anew, with no batch allowed yet. */
@@ -278,7 +277,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   /** The last batch that its attempt is known to have committed; empty if it has no attempt. */
   public OptionalLong attemptsLastBatch() {
-    AttemptSupervisor attempt = attempts.first();
+    AttemptSupervisor attempt = attempts.current();
     return attempt == null || !attempt.knowsItsStart()
         ? OptionalLong.empty()
         : OptionalLong.of(attempt.committed());
@@ -286,8 +285,8 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   /** Whether it is late, and would gain from more of the cores. A held batch would not. */
   public boolean runsLate() {
-    return held.cause().isEmpty()
-        && attempts.running().stream().mapToLong(AttemptSupervisor::lagMs).min().orElse(0) > 0;
+    AttemptSupervisor attempt = attempts.current();
+    return held.cause().isEmpty() && attempt != null && attempt.lagMs() > 0;
   }
 
   @Override
@@ -353,7 +352,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   /** Asks for a checkpoint that the latest code has written, without a pause. */
   public void hastenCheckpoint() {
     Control.CheckpointWanted wish = new Control.CheckpointWanted(term.epoch(), record().id());
-    attempts.running().forEach(one -> one.tellCommitter(wish));
+    attempts.ifRunning(one -> one.tellCommitter(wish));
   }
 
   public LiveUpgrade upgrades() {
@@ -482,7 +481,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
       standstill.committed(state.committer().committed());
       catchUp.committed(state.committer().committed());
     }
-    AttemptSupervisor attempt = attempts.first();
+    AttemptSupervisor attempt = attempts.current();
     if (attempt != null && attempt.isOnTime()) {
       loading.wasOnTime();
     }
@@ -534,7 +533,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   public void rosterChanged() {
-    attempts.forEach(AttemptSupervisor::rosterChanged);
+    attempts.ifRunning(AttemptSupervisor::rosterChanged);
   }
 
   public void heldUp(Control.HeldUp report) {
@@ -542,23 +541,19 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   }
 
   public void copied(CopyAhead.Ready answer) {
-    attempts.forEach(one -> one.heard(answer));
+    attempts.ifRunning(one -> one.heard(answer));
   }
 
   public void audited(LogAudit.Passed answer) {
-    attempts.forEach(one -> one.heard(answer));
+    attempts.ifRunning(one -> one.heard(answer));
   }
 
   public void layoutIs(Control.LayoutIs answer) {
-    attempts.forEach(one -> one.layoutIs(answer));
+    attempts.ifRunning(one -> one.layoutIs(answer));
   }
 
   public void stopped(Control.Stopped answer) {
-    attempts.forEach(one -> one.stopped(answer));
-  }
-
-  public void halted(Control.Halted answer) {
-    attempts.heard(answer);
+    attempts.ifRunning(one -> one.stopped(answer));
   }
 
   public void close() {
@@ -599,31 +594,23 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
 
   @Override
   public void restart(RestartRequest why) {
-    attempts.endAll();
+    attempts.end();
     request = why;
     proceed();
   }
 
   @Override
   public void replace(Fence attempt, RestartRequest why) {
-    AttemptSupervisor which =
-        attempts.running().stream()
-            .filter(one -> one.fence().equals(attempt))
-            .findAny()
-            .orElse(null);
-    if (which == null) {
-      return;
-    }
-    losses.ends(which);
-    if (!attempts.goOnWithout(which, why)) {
+    AttemptSupervisor current = attempts.current();
+    if (current != null && current.fence().equals(attempt)) {
+      losses.ends(current);
       restart(why);
     }
-    proceed();
   }
 
   @Override
   public boolean mayRearrange() {
-    return !writing && !slowWorkers.hasSuspect() && attempts.mayRearrange();
+    return !writing && !slowWorkers.hasSuspect();
   }
 
   @Override
@@ -636,23 +623,19 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     return held;
   }
 
-  @Override
-  public boolean hasTwin() {
-    return attempts.hasTwin();
-  }
-
   private void review() {
-    if (attempts.first() != null && awaitsUpgrade != tolerantWait.lasts()) {
+    if (attempts.current() != null && awaitsUpgrade != tolerantWait.lasts()) {
       restart(tolerantWait.request());
     }
     if (record().state().isActive()
-        && (readyWorkers.maybeExclude() || slowWorkers.review(isCold(), attempts.first()))) {
+        && (readyWorkers.maybeExclude() || slowWorkers.review(isCold(), attempts.current()))) {
       rosterChanged();
     }
     if (attempts.review(isCold())) {
       proceed();
     }
-    standstill.review(attempts.hasTwin());
+    AttemptSupervisor attempt = attempts.current();
+    standstill.review(attempt != null && attempt.isPaired());
   }
 
   private WaitCause cause() {
@@ -662,7 +645,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     if (pause != null) {
       return pause.cause();
     }
-    AttemptSupervisor attempt = attempts.first();
+    AttemptSupervisor attempt = attempts.current();
     WaitCause own =
         attempt != null && !onlyPublishes
             ? shadowLimits.causeAfter(attempt.committed()).orElseGet(attempt::cause)
@@ -687,7 +670,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
   private void takeOn() {
     awaitsTakeOn = writing;
     // A request brings its own attempt.
-    boolean isIdle = !writing && attempts.first() == null && request == null;
+    boolean isIdle = !writing && attempts.current() == null && request == null;
     if (isIdle && tolerantWait.lasts()) {
       restart(tolerantWait.request());
     } else if (isIdle && record().state().isActive()) {
@@ -710,7 +693,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     RecordEdits.Applied edited = edits.applyTo(record());
     JobRecord next = AttemptEnding.unlessBegun(edited.next());
     if (!next.differsOnlyInTokensFrom(record())) {
-      attempts.endAll();
+      attempts.end();
       held.mayBeMended();
       request =
           new RestartRequest(
@@ -727,10 +710,8 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
         || (pause != null && pause.point() == null)
         || (request != null && mayStartAttempt())) {
       raiseFence(next, List.of(), () -> {});
-    } else if (attempts.first() != null) {
-      if (!maybeAmend()) {
-        writing = attempts.maybeRenameTwins(entry, this::renamed, this::proceed);
-      }
+    } else if (attempts.current() != null) {
+      maybeAmend();
     } else if (request != null && record().state().isActive() && !checking) {
       checking = true;
       scope.after(
@@ -750,7 +731,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     writing = true;
     JobRecord before = record();
     entry.store(
-        next.withAttempts(entry.newFence(), null),
+        next.withFence(entry.newFence()),
         also,
         () -> {
           fitToState();
@@ -759,11 +740,11 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
         });
   }
 
-  /** Stores what an upgrade changes while the attempts go on, and returns whether there is any. */
-  private boolean maybeAmend() {
+  /** Stores what an upgrade changes while the attempt goes on. */
+  private void maybeAmend() {
     JobRecord amended = upgrades.amended(record());
     if (amended.equals(record())) {
-      return false;
+      return;
     }
     Runnable stored =
         () -> {
@@ -773,7 +754,7 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     OptionalLong lastBatch = upgrades.lastBatchToCheck();
     if (lastBatch.isEmpty()) {
       storeInPlace(amended, stored);
-      return true;
+      return;
     }
     writing = true;
     entry.storeWithin(
@@ -788,7 +769,6 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
           }
           proceed();
         });
-    return true;
   }
 
   /** Writes the record and fences no attempt. */
@@ -801,12 +781,6 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
           stored.run();
           proceed();
         });
-  }
-
-  private void renamed(long committed) {
-    standstill.committed(committed);
-    losses.fenced(committed);
-    writing = false;
   }
 
   private void fenced(Head head, int headVersion) {
@@ -837,7 +811,6 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
                     head,
                     headVersion,
                     entry.spent(),
-                    ResumePoint.endOf(head),
                     fallback.choose(record(), head),
                     fallback,
                     losses.suspects(head.committed()),

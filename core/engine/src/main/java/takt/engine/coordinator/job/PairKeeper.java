@@ -297,10 +297,10 @@ final class PairKeeper {
 
   /** A copy takes time from a member that has no partner to make up for it. */
   private int mostJoining() {
-    if (readyWorkers.lag().allows(Remedy.START_TWIN)) {
+    if (readyWorkers.lag().allows(Remedy.JOIN_MANY)) {
       return Math.max(PairTuning.FEW_JOINING, crew.members().places() / PairTuning.PLACES_A_JOINER);
     }
-    return readyWorkers.lag().allows(Remedy.LOAD_TWIN) ? PairTuning.FEW_JOINING : 0;
+    return readyWorkers.lag().allows(Remedy.JOIN_FEW) ? PairTuning.FEW_JOINING : 0;
   }
 
   private void admit(int seat, int slot) {

@@ -46,10 +46,9 @@ final class PlacementReview {
   }
 
   /**
-   * @param measures whether this attempt's load stands for the job's
    * @param mayMove false while a new attempt would undo other work
    */
-  void review(Running running, boolean measures, boolean mayMove) {
+  void review(Running running, boolean mayMove) {
     AttemptLayout layout = running.started().layout();
     Heartbeat.Commits latest = running.commits();
     long nowMs = term.scope().millis();
@@ -63,18 +62,15 @@ final class PlacementReview {
       return;
     }
     Heartbeat.Timing timing = latest.timing();
-    if (measures && !isStuck(running)) {
+    if (!isStuck(running)) {
       balancer.measure(layout, new Balancer.Moment(nowMs, calmMs, timing));
       readyWorkers.memory().measure(layout.holders());
     }
     if (!mayMove || !owner.mayRearrange()) {
       return;
     }
-    if (owner.hasTwin()) {
-      timing = new Heartbeat.Timing(timing.resumedAtMs(), Long.MAX_VALUE, timing.lagMs());
-    }
     RestartRequest request = null;
-    if (move != null && (owner.hasTwin() || !move.hasItsTakers(readyWorkers))) {
+    if (move != null && !move.hasItsTakers(readyWorkers)) {
       move = null;
     }
     if (move != null) {
@@ -95,9 +91,9 @@ final class PlacementReview {
     if (move == null) {
       move = new PlannedMove(term, job, layout, request);
     }
-    if (!move.isDue() && !owner.hasTwin() && balancer.copiesAhead()) {
+    if (!move.isDue() && balancer.copiesAhead()) {
       move.sendOrders(readyWorkers);
-    } else if (owner.hasTwin() || nextCommit.isNow()) {
+    } else if (nextCommit.isNow()) {
       balancer.pauseBegins();
       owner.replace(job.fence(), request);
     }

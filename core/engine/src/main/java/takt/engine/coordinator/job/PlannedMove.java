@@ -43,7 +43,7 @@ final class PlannedMove {
     return request;
   }
 
-  /** Waits while a taker still runs a twin that has ended, since it would drop the pieces. */
+  /** Waits while a taker still runs an earlier attempt, since it would drop the pieces. */
   void sendOrders(ReadyWorkers workers) {
     if (takers()
         .mapToObj(workers::attemptOn)

@@ -20,6 +20,7 @@ import takt.base.Roster;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.balance.ColdWorkers;
+import takt.engine.coordinator.balance.Halves;
 import takt.engine.coordinator.balance.Lag;
 import takt.engine.coordinator.balance.MemoryNeed;
 import takt.engine.coordinator.balance.PairTeam;
@@ -27,7 +28,6 @@ import takt.engine.coordinator.balance.Remedy;
 import takt.engine.coordinator.balance.SpareLoaders;
 import takt.engine.coordinator.balance.Spread;
 import takt.engine.coordinator.balance.StarvedWorkers;
-import takt.engine.coordinator.balance.TwinHalves;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.meta.Protection;
@@ -46,7 +46,7 @@ public record ReadyWorkers(
     Exclusions exclusions,
     Spread spread,
     SpareLoaders spares,
-    TwinHalves halves,
+    Halves halves,
     PairTeam pairs,
     MemoryNeed memory,
     ColdWorkers cold,
@@ -56,7 +56,7 @@ public record ReadyWorkers(
     Spread spread = new Spread(term, job, lag);
     Exclusions exclusions = new Exclusions();
     SpareLoaders spares = new SpareLoaders(term, job.get().id(), spread, exclusions);
-    TwinHalves halves = new TwinHalves(term, job, spread, lag);
+    Halves halves = new Halves(term, job, spread, lag);
     return new ReadyWorkers(
         term,
         () -> job.get().spec(),
@@ -64,7 +64,7 @@ public record ReadyWorkers(
         spread,
         spares,
         halves,
-        new PairTeam(term, job, halves, lag),
+        new PairTeam(term, halves, lag),
         new MemoryNeed(term, scope, job.get().id(), job.get().mode(), spread::startWithState),
         new ColdWorkers(term, job, lag),
         lag);
@@ -137,46 +137,22 @@ public record ReadyWorkers(
     BitSet candidates = candidates(out);
     out.or(candidates);
     PairTeam.Choice paired = pairs.choose(candidates, holders);
-    out.andNot(
-        paired != null
-            ? paired.firsts()
-            : wantsTwins(candidates, holders)
-                ? halves.own(candidates, holders)
-                : spread.choose(candidates, holders));
+    out.andNot(paired != null ? paired.firsts() : spread.choose(candidates, holders));
     return unlessNeeded(out, holders);
   }
 
   /** Why a job on these holders should have no second copy, if so. */
   public Optional<Protection> obstacle(BitSet holders) {
-    return pairs.obstacle(candidates(unfit(holders)), holders);
+    Optional<Protection> own = pairs.obstacle(candidates(unfit(holders)), holders);
+    return own.isPresent() || term.roster().hasLevel(6)
+        ? own
+        : Optional.of(
+            Protection.missing("it gets pairs once the last node of the cluster is upgraded"));
   }
 
-  boolean wantsTwins(BitSet holders) {
-    return wantsTwins(candidates(unfit(holders)), holders);
-  }
-
-  private boolean wantsTwins(BitSet candidates, BitSet holders) {
-    return pairs.sending() == null && halves.isWanted(candidates, holders);
-  }
-
-  /** See {@link PairTeam#choose}. */
+  /** See {@link PairTeam#choose}. Null too until all nodes know pairs. */
   public PairTeam.@Nullable Choice pairTeam(BitSet holders) {
-    return pairs.choose(candidates(unfit(holders)), holders);
-  }
-
-  /**
-   * Where a second twin could run beside an attempt; empty if none is wanted, or there is no room
-   * yet.
-   *
-   * @param itsHolders the seats that have that twin's key groups already
-   */
-  BitSet otherHalf(BitSet holders, BitSet seats, BitSet itsHolders) {
-    BitSet candidates = candidates(unfit(holders));
-    BitSet team =
-        wantsTwins(candidates, holders)
-            ? halves.other(candidates, holders, itsHolders)
-            : new BitSet();
-    return halves.areApart(seats, team) ? team : new BitSet();
+    return term.roster().hasLevel(6) ? pairs.choose(candidates(unfit(holders)), holders) : null;
   }
 
   private BitSet candidates(BitSet unfit) {

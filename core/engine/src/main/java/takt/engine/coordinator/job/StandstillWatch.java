@@ -94,9 +94,9 @@ final class StandstillWatch {
   /**
    * Looks again, and logs what has changed.
    *
-   * @param hasTwin whether the job may move although some of its workers wait
+   * @param isPaired whether the job may move although some of its workers wait
    */
-  void review(boolean hasTwin) {
+  void review(boolean isPaired) {
     JobRecord record = job.get();
     Finding before = finding;
     if (!record.state().isActive()) {
@@ -106,7 +106,7 @@ final class StandstillWatch {
       return;
     }
     maybeAskSink(record);
-    finding = find(record, hasTwin);
+    finding = find(record, isPaired);
     if (finding != null && (before == null || !before.what().equals(finding.what()))) {
       term.context().events().add(ClusterView.Kind.JOB, record.spec().name(), sentence());
     } else if (finding == null && before != null) {
@@ -114,17 +114,17 @@ final class StandstillWatch {
     }
   }
 
-  private @Nullable Finding find(JobRecord record, boolean hasTwin) {
+  private @Nullable Finding find(JobRecord record, boolean isPaired) {
     Finding given = given();
     Finding seen = watch(record);
     if (isStill(record) && held.cause().isPresent()) {
       // Whatever the workers then wait for follows from it.
       return seen(held.cause().get(), stillSinceMs(record));
     }
-    return given != null && (seen != null || !hasTwin || isSinkBehind(record)) ? given : seen;
+    return given != null && (seen != null || !isPaired || isSinkBehind(record)) ? given : seen;
   }
 
-  /** Twins share the sink, so neither makes up for its pace. */
+  /** Partners share the sink, so neither makes up for its pace. */
   private boolean isSinkBehind(JobRecord record) {
     long dueMs =
         PublishTuning.SINK_STILL_MS + term.context().loader().gatheringMs(record.spec().sink());

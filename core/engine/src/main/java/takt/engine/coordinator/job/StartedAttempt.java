@@ -48,14 +48,7 @@ record StartedAttempt(
     return !missing.isEmpty();
   }
 
-  ClusterView.Job clusterView(
-      LeaderTerm term,
-      JobRecord job,
-      String waitingFor,
-      int twinWorkers,
-      boolean twinInStep,
-      boolean inStep) {
-    boolean paired = crew.now().isPaired();
+  ClusterView.Job clusterView(LeaderTerm term, JobRecord job, String waitingFor, boolean inStep) {
     return new ClusterView.Job(
         job,
         waitingFor,
@@ -64,8 +57,8 @@ record StartedAttempt(
         planner.groupStart(),
         planner.groupSize(),
         planner.plan().throughBatch(),
-        paired ? crew.seats().cardinality() - layout().places().length : twinWorkers,
-        paired ? crew.isWhole() && inStep : twinInStep,
+        crew.seats().cardinality() - layout().places().length,
+        crew.now().isPaired() && crew.isWhole() && inStep,
         crew.pairs(term.roster()),
         null);
   }

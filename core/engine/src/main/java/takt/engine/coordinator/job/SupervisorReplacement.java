@@ -52,7 +52,6 @@ record SupervisorReplacement(LeaderTerm term, Registry jobs, JobRecord broken) {
     JobEntry entry = new JobEntry(term, term.scope(), job, version);
     JobRecord next = why.isEmpty() ? job : job.withState(JobState.FAILED, why);
     entry.store(
-        next.withAttempts(entry.newFence(), null),
-        () -> jobs.add(term, entry.record(), entry.version()));
+        next.withFence(entry.newFence()), () -> jobs.add(term, entry.record(), entry.version()));
   }
 }

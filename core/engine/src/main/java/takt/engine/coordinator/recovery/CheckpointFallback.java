@@ -123,15 +123,10 @@ public final class CheckpointFallback {
   public Checkpoint choose(JobRecord record, Head head) {
     promotion = record.spec().promotions().stream().reduce((earlier, later) -> later).orElse(null);
     long earliest = record.spec().earliestBaseOf(head.committed() + 1);
-    return choose(
-        head,
+    List<Checkpoint> bases =
         head.bases(record.spec().beganEmpty()).stream()
             .filter(base -> base.batch() >= earliest)
-            .toList());
-  }
-
-  /** The same among these states, of which the newest comes first. */
-  public Checkpoint choose(Head head, List<Checkpoint> bases) {
+            .toList();
     hasChosen = true;
 
     Optional<Checkpoint> usable =
@@ -161,7 +156,7 @@ public final class CheckpointFallback {
     return checkpoint.baseBatch() <= damagedBatch;
   }
 
-  public void noteDamage(long checkpointBatch) {
+  private void noteDamage(long checkpointBatch) {
     damagedBatch = Math.max(damagedBatch, checkpointBatch);
   }
 

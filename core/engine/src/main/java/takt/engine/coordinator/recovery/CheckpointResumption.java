@@ -13,7 +13,6 @@ import takt.engine.protocol.Control;
 /**
  * Decides whether a new attempt goes on with the checkpoint that was under way. Survivors still
  * have their part of it, and rebuilt key groups can be saved again as the replay passes its batch.
- * A twin that is repaired is the second, which takes no checkpoints.
  */
 final class CheckpointResumption {
   private CheckpointResumption() {}
@@ -38,7 +37,6 @@ final class CheckpointResumption {
     CheckpointOrder order = parts.get(0).order();
     boolean goesOn =
         !fenced.head().ended()
-            && fenced.job().twin() == null
             && !layout.isPaired()
             && order.batch() > fenced.head().checkpoint().batch()
             && parts.stream().allMatch(part -> part.order().equals(order))

@@ -5,7 +5,7 @@ import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.Members;
 
 /**
- * The last attempt that this coordinator started, of a job or of one of its twins.
+ * The last attempt that this coordinator started for a job.
  *
  * @param members its latest, also without pairs
  * @param onFirsts see {@link AttemptLayout#onFirsts}; without pairs, the layout itself

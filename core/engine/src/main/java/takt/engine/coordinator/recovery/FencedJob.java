@@ -10,7 +10,6 @@ import takt.store.TrimMarks;
 /**
  * What an attempt starts from: the record with its fence, and the head as earlier attempts left it.
  *
- * @param resume the head's end, unless a twin is repaired
  * @param base the state that lost key groups are rebuilt from
  * @param suspects records on which workers have ended
  * @param singlyBefore see {@link takt.engine.protocol.AttemptStart#singlyBefore}
@@ -21,7 +20,6 @@ public record FencedJob(
     Head head,
     int headVersion,
     List<TrimMarks.Spent> spent,
-    ResumePoint resume,
     Checkpoint base,
     CheckpointFallback fallback,
     List<Trail.Place> suspects,

@@ -242,7 +242,7 @@ final class KeyGroupPlacement {
 
   static boolean isUsable(CopyAhead.Copy copy, FencedJob fenced) {
     return copy.throughBatch() >= fenced.head().checkpoint().batch()
-        && copy.throughBatch() <= fenced.resume().batch();
+        && copy.throughBatch() <= fenced.head().committed();
   }
 
   private void move(int group, int lane, int[] takers, long sinceBatch) {

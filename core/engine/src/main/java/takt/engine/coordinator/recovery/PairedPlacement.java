@@ -75,7 +75,7 @@ final class PairedPlacement {
   }
 
   /** Gives the single placement back if no worker would be left to be a partner. */
-  Placement make(long epoch, Pairing.Sending sending, Settings.Shuffling shuffling) {
+  Placement make(long epoch, Settings.Shuffling shuffling) {
     AttemptLayout layout = single.layout();
     int places = Pairing.placesFrom(layout.places().length);
     if (places - layout.places().length >= free.cardinality()) {
@@ -95,7 +95,7 @@ final class PairedPlacement {
     int hotRecordsPerMs = rates[rates.length / 2];
     return new Placement(
         AttemptLayout.paired(
-            new Pairing(sides, lanes, sending, hotRecordsPerMs),
+            new Pairing(sides, lanes, hotRecordsPerMs),
             rankOf[layout.places()[layout.committer()]],
             stride,
             IntStream.of(layout.laneOfGroup())

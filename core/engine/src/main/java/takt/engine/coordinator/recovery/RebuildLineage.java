@@ -52,7 +52,7 @@ final class RebuildLineage {
     iterates = fenced.job().mode().iterates();
     loaded = fenced.job().spec().afterCheckpoint(head.checkpoint().batch());
     base = fenced.base();
-    lastBatch = fenced.resume().batch();
+    lastBatch = fenced.head().committed();
     fallback = fenced.fallback();
     indexes = new Checkpoint.Index[base.layers().size()];
     long first = Math.max(0, base.batch());

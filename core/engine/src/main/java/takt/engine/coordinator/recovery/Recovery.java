@@ -2,7 +2,6 @@ package takt.engine.coordinator.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -33,12 +32,11 @@ import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Members;
-import takt.engine.protocol.Pairing;
 
 /**
  * Prepares every new attempt, once the fence is raised and the committed batch is known. It has
- * each worker return to the {@link ResumePoint} and say what it holds. It then works out what must
- * be rebuilt and where, reads the lineage for that, and writes each worker's {@link AttemptStart}.
+ * each worker return to the committed batch and say what it holds. It then works out what must be
+ * rebuilt and where, reads the lineage for that, and writes each worker's {@link AttemptStart}.
  */
 public final class Recovery {
   /** Gets the new attempt, with each member's start by its seat. */
@@ -51,7 +49,6 @@ public final class Recovery {
   private final FencedJob fenced;
   private final JobRecord job;
   private final Head head;
-  private final ResumePoint resume;
   private final RestartRequest request;
   private final long[] weights;
   private final ReadyWorkers readyWorkers;
@@ -90,7 +87,6 @@ public final class Recovery {
     this.done = done;
     job = fenced.job();
     head = fenced.head();
-    resume = fenced.resume();
     begunAtMs = scope.millis();
     LogReader log = LogReader.ofLineage(scope, term.context().blocks(), job.id());
     rebuildLineage = new RebuildLineage(log, fenced, sessions.size());
@@ -109,8 +105,8 @@ public final class Recovery {
         });
     log.readAll(
         head,
-        Math.max(0, resume.batch()),
-        resume.batch(),
+        Math.max(0, head.committed()),
+        head.committed(),
         manifests -> {
           last = manifests.isEmpty() ? null : manifests.get(0);
           arrived.run();
@@ -216,8 +212,8 @@ public final class Recovery {
             job.id(),
             job.fence(),
             head.committed(),
-            resume.batch(),
-            resume.ranBy(),
+            head.committed(),
+            head.writtenBy(),
             job.state() == JobState.STOPPING,
             Control.Stop.hashOf(job),
             head.basis());
@@ -226,10 +222,6 @@ public final class Recovery {
 
   private Placement placement() {
     int keyGroups = job.spec().settings().keyGroups();
-    Pairing.Sending sending = job.twin() == null ? readyWorkers.pairs().sending() : null;
-    if (sending == null) {
-      return singles(answers.values(), term.roster());
-    }
     PlaceHolders holders =
         new PlaceHolders(
             answers.values(),
@@ -249,22 +241,19 @@ public final class Recovery {
                 holders,
                 team.all(),
                 earlier)
-            .make(term.epoch(), sending, job.spec().settings().shuffling());
+            .make(term.epoch(), job.spec().settings().shuffling());
   }
 
   private Placement singles(Collection<Control.Stopped> workers, Roster roster) {
     RebuildPlanner rebuildPlanner =
         new RebuildPlanner(
-            workers, job.spec().settings().keyGroups(), fenced.base().batch(), resume.batch());
-    boolean isSecondTwin = job.fence().equals(job.twin());
+            workers, job.spec().settings().keyGroups(), fenced.base().batch(), head.committed());
     return new KeyGroupPlacement(
             term,
             roster,
             fenced,
             rebuildPlanner,
-            isSecondTwin
-                ? new BitSet()
-                : readyWorkers.sidelined(RebuildPlanner.holdersAmong(workers)),
+            readyWorkers.sidelined(RebuildPlanner.holdersAmong(workers)),
             weights,
             request,
             earlier == null ? null : earlier.onFirsts())
@@ -305,7 +294,7 @@ public final class Recovery {
     CheckpointOrder unfinished = CheckpointResumption.checkpoint(fenced, layout, workers);
     workers.forEach(worker -> starts.put(worker.seat(), writer.startOf(worker, unfinished)));
     done.planned(layout, placement.members(), starts);
-    int rebuilt = head.ended() || resume.batch() < 0 ? 0 : layout.rebuilt().cardinality();
+    int rebuilt = head.ended() || head.committed() < 0 ? 0 : layout.rebuilt().cardinality();
     String rebuilding =
         rebuilt == 0
             ? ""
@@ -321,7 +310,7 @@ public final class Recovery {
                 + "; attempt "
                 + job.fence()
                 + " goes on at batch "
-                + (resume.batch() + 1)
+                + (head.committed() + 1)
                 + " on "
                 + starts.size()
                 + " workers"

@@ -88,7 +88,7 @@ final class StartWriter {
     layout = placement.layout();
     this.plan = plan;
     this.earlier = earlier;
-    committed = lineage(fenced.resume().batch(), last, group -> true);
+    committed = lineage(fenced.head().committed(), last, group -> true);
     layout.rebuilt().stream().forEach(group -> rebuildingPlaces.set(layout.placeOfGroup(group)));
   }
 
@@ -114,7 +114,7 @@ final class StartWriter {
     double lanesShare = rebuiltShare / lanes;
     double workersShare = rebuiltShare / Math.max(1, rebuildingPlaces.cardinality());
     int mostBatches =
-        fenced.singlyBefore() > fenced.resume().batch() + 1
+        fenced.singlyBefore() > fenced.head().committed() + 1
             ? 1
             : RecoveryTuning.BATCH_RANGE_BATCHES;
     List<List<Lineage>> batchRanges = new ArrayList<>();

@@ -5,9 +5,7 @@
  * newest state that is whole: the same checkpoint without its later deltas, the older checkpoint or
  * its earlier layers, an anchor, or the job's start ({@code CheckpointFallback}). A long replay of
  * a streaming job begins anew on all workers if that saves time, within its {@code --spread}. The
- * job then writes a full checkpoint flat out. Until that counts, no twin starts and no slow worker
- * is left out. A new twin that finds a part missing does not replay: it ends, and the other twin
- * writes that checkpoint.
+ * job then writes a full checkpoint flat out. Until that counts, no slow worker is left out.
  *
  * <p>A recomputation takes the place of a replay that would cross an upgrade, that fails, or that
  * has over 200,000 / (workers + 8) batches with records or over 400 MB of lineage.

@@ -58,7 +58,7 @@ public final class ShadowAdmission {
     JobRecord job = live.record();
     require(!job.spec().isShadow(), "job " + name + " is a shadow itself; name its live job");
     require(
-        job.traits().allowsTwins(),
+        job.traits().allowsPairs(),
         "a shadow must make its live job's batches, so job %s would have to run by the clock, on sources that always cut their batches alike, as Kafka does unless it has cuts=none"
             .formatted(name));
     require(
@@ -85,7 +85,7 @@ public final class ShadowAdmission {
             .formatted(parameter, live.spec().name()));
   }
 
-  /** The settings with the live job's key groups, and no twin. */
+  /** The settings with the live job's key groups, and no pairs. */
   public Settings fit(Settings asked) {
     Settings its = seen.spec().settings();
     require(

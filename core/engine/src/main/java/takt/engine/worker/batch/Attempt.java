@@ -166,7 +166,7 @@ public final class Attempt implements Committer.Host {
     }
     context.tree.onNews(CommitNews.class, this::heard);
     followers = new FollowerPlace(context, onFailure, this::suspect);
-    followers.update(context.job.twin() == null);
+    followers.update();
     if (context.job.hasSchedule() && node.clock().millis() < context.job.originMs()) {
       // A handshake takes a core for some milliseconds, and the first batch would need dozens.
       new TreeSet<>(seatOfPeer.keySet()).forEach(scope.world().network()::connect);
@@ -250,7 +250,7 @@ public final class Attempt implements Committer.Host {
     context.scope.run(
         () -> {
           context.members.update(latest);
-          followers.update(true);
+          followers.update();
           if (ready) {
             checkpoints.proceed(done);
           }
@@ -617,12 +617,8 @@ public final class Attempt implements Committer.Host {
       return;
     }
     long base = context.start.committed().batch();
-    context.gate.heard(news.twin());
-    news.twin().winners().forEach(winners -> context.node.store().heard(context.job.id(), winners));
     if (context.pairedOutput != null) {
       context.pairedOutput.committed(news.done());
-    } else if (news.twin().isFirst()) {
-      followers.update(true);
     }
     if (replay != null && !schedule.hasBegun() && context.job.mode().iterates()) {
       // Before the replay goes on. Such a job rebuilds all key groups, so all can be saved on the

@@ -67,7 +67,6 @@ public final class AttemptContext {
   public final PartnerLink partner;
   final BatchTrace trace;
   public final Lull lull;
-  final OutputGate gate;
   final @Nullable PairedOutput pairedOutput;
   final DelayReporter delays;
 
@@ -131,7 +130,6 @@ public final class AttemptContext {
     }
     basis = new Basis(layout.isPaired(), this::revisionAt, mark, start.committed().cuts());
     tree = new MergeTree(transport);
-    gate = new OutputGate(scope, node.clock(), job);
     partner = new PartnerLink(this);
     lull = new Lull(scope, node.clock(), job);
     pairedOutput = layout.isPaired() ? new PairedOutput(this) : null;
@@ -335,7 +333,7 @@ public final class AttemptContext {
 
   /**
    * The shelf for a batch's rows. It prefers one with a second holder in this attempt, since all
-   * other workers may be busy, as when a twin is being rebuilt.
+   * other workers may be busy.
    */
   int outputShelf(long batch) {
     Blocks blocks = node.blocks();

@@ -18,7 +18,6 @@ final class FollowerPlace {
   private final Consumer<Exception> onFailure;
   private final FrameTransport.Doubts doubts;
   private @Nullable Members told;
-  private boolean isFirstTwin;
 
   FollowerPlace(
       AttemptContext context, Consumer<Exception> onFailure, FrameTransport.Doubts doubts) {
@@ -27,18 +26,13 @@ final class FollowerPlace {
     this.doubts = doubts;
   }
 
-  /**
-   * Does nothing if the place is as it was.
-   *
-   * @param isFirst whether the attempt does the work that only one twin should
-   */
-  void update(boolean isFirst) {
+  /** Does nothing if the place is as it was. */
+  void update() {
     Members members = context.members.latest();
-    if (told != null && !members.isNewerThan(told) && isFirst == isFirstTwin) {
+    if (told != null && !members.isNewerThan(told)) {
       return;
     }
     told = members;
-    isFirstTwin = isFirst;
     int[] near = IntStream.range(0, members.places()).map(this::nearSeat).toArray();
     context
         .node
@@ -53,7 +47,7 @@ final class FollowerPlace {
                     .mapToObj(rank -> addressOf(otherThan(near[rank], members, rank)))
                     .toList(),
                 busyRanks(),
-                isFirst && context.members.isFirst(),
+                context.members.isFirst(),
                 context.start.inheritedThrough(),
                 context.start.runsNoBatch(),
                 new SinkFailure(context.node, context.scope, context.job, onFailure),

@@ -113,7 +113,8 @@ final class PartnerCheck {
     if (stage >= 0 || mine.outputDigest() != other.outputDigest()) {
       List<String> names = context.program.stages(context.program.firstCarry());
       int culprit = stage >= 0 ? stage : names.size() - 1;
-      throw new JobFailedException(
+      throw new PartnersDifferException(
+          culprit,
           "stage %d (%s) is not deterministic: partners got different results for batch %d; %s"
               .formatted(culprit, names.get(culprit), mine.batch(), Digests.DETERMINISM_RULE));
     }

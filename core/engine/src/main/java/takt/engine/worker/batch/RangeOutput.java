@@ -19,7 +19,7 @@ import takt.store.BlockId;
 /**
  * Stores the rows of the batches that this worker has computed, and then reports them, in order. A
  * batch range's blocks go to the same holders in one turn of the loop. So they share their packets
- * and their fsyncs, while each batch keeps a block of its own for readers, twins and retention.
+ * and their fsyncs, while each batch keeps a block of its own for readers and retention.
  */
 final class RangeOutput {
   private static final byte[] NO_ROWS = {};
@@ -71,15 +71,15 @@ final class RangeOutput {
       batch.passed(Milestone.COMPUTED, context.sinceCloseMs(batch.batch));
       context.trace.note(BatchTrace.Step.COMPUTED, batch.batch, batch.batch);
       if (discards || batch.outputBytes() == 0) {
-        store(batch, false, shelf, stored);
+        batch.releaseRows();
+        stored.accept(batch.receipt(List.of(), NO_ROWS));
       } else {
         OutputLimit.require(batch.batch, batch.outputBytes());
         if (context.pairedOutput != null) {
           context.pairedOutput.store(
               batch, turn, blocks -> stored.accept(batch.receipt(blocks, NO_ROWS)));
         } else {
-          context.gate.ask(
-              batch.batch, context.scope.guarded(needed -> store(batch, needed, shelf, stored)));
+          store(batch, shelf, stored);
         }
       }
     }
@@ -93,13 +93,7 @@ final class RangeOutput {
         });
   }
 
-  /** Rows are not needed if they are discarded, or a twin has committed their batch. */
-  private void store(BatchSums batch, boolean needed, int shelf, Consumer<Receipt> stored) {
-    if (!needed) {
-      batch.releaseRows();
-      stored.accept(batch.receipt(List.of(), NO_ROWS));
-      return;
-    }
+  private void store(BatchSums batch, int shelf, Consumer<Receipt> stored) {
     ByteBuf rows = batch.takeRows(context.scope.world().allocator());
     if (rows.readableBytes() <= CommitTuning.MANIFEST_ROW_BYTES && context.computesAlone()) {
       byte[] few = ByteBufUtil.getBytes(rows);

@@ -20,7 +20,9 @@ import takt.engine.job.LoadedJob;
 import takt.engine.job.Promotion;
 import takt.engine.log.KeyRead;
 import takt.engine.meta.Scope;
+import takt.engine.migrations.Twins;
 import takt.engine.policy.Intervals;
+import takt.engine.policy.PairTuning;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.AttemptLayout;
@@ -36,6 +38,7 @@ import takt.engine.shuffle.ShuffleFrame;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.batch.Attempt;
 import takt.engine.worker.batch.CutLostException;
+import takt.engine.worker.batch.PartnersDifferException;
 import takt.engine.worker.batch.Rest;
 import takt.engine.worker.move.JoinMessages;
 import takt.engine.worker.move.Joining;
@@ -222,21 +225,12 @@ public final class JobHost {
     return taken == null ? null : taken.takeFor(upgraded);
   }
 
-  public void halt(Control.Halt order) {
-    LocalJobState held = localState;
-    long confirmed = Long.MIN_VALUE;
-    long keptAfter = Long.MAX_VALUE;
-    if (held != null && order.fence().equals(fence)) {
-      if (attempt != null) {
-        attempt.halt();
-      }
-      unfollowIfLeftOut(held);
-      confirmed = confirmed();
-      keptAfter = held.shuffleBackup().keptAfter();
+  /** See {@link Twins.Halt}. */
+  public void halt(Fence fenced) {
+    if (localState != null && attempt != null && fenced.equals(fence)) {
+      attempt.halt();
+      unfollowIfLeftOut(localState);
     }
-    int seat = node.coordinators().seat();
-    node.coordinators()
-        .tellLeader(new Control.Halted(spec.id(), order.fence(), seat, confirmed, keptAfter));
   }
 
   public void stop(Control.Stop stop) {
@@ -299,7 +293,9 @@ public final class JobHost {
             && start.job().spec().code().revision() == spec.code().revision()
             && stopped != null
             && attempt == null;
-    if (expected
+    if (expected && Twins.areIn(start.job())) {
+      fail(new IOException(Twins.REFUSAL));
+    } else if (expected
         && localState != null
         && node.coordinators().roster().version() >= start.rosterVersion()) {
       AttemptLayout sent = MessageCodec.unpack(AttemptLayout.class, start.layout());
@@ -490,10 +486,7 @@ public final class JobHost {
     }
   }
 
-  /**
-   * A taker may have no part in the attempt yet. Its fence then says nothing: it is higher than the
-   * attempt's if it last ran a twin.
-   */
+  /** A taker may have no part in the attempt yet. Its fence then says nothing. */
   public void receive(Messenger.Route from, CopyAhead.Piece piece) {
     if (localState != null && (attempt == null || piece.fence().equals(fence))) {
       var answer = new CopyAhead.Loaded(spec.id(), piece.fence(), piece.reached());
@@ -787,6 +780,10 @@ public final class JobHost {
     if (trouble != null) {
       return;
     }
+    if (cause instanceof PartnersDifferException difference) {
+      haltAndBlame(difference);
+      return;
+    }
     boolean fatal = !(cause instanceof IOException) || cause instanceof InputLostException;
     boolean foreseen = cause instanceof IOException || cause instanceof JobFailedException;
     String message = foreseen ? String.valueOf(cause.getMessage()) : cause.toString();
@@ -811,6 +808,16 @@ public final class JobHost {
       attempt.halt();
     }
     node.coordinators().report();
+  }
+
+  /** The job fails with the first report, so those that are nearer to the cause go first. */
+  private void haltAndBlame(PartnersDifferException difference) {
+    if (attempt != null) {
+      attempt.halt();
+    }
+    scope.after(
+        difference.stage() * PairTuning.BLAME_MS,
+        () -> fail(new JobFailedException(String.valueOf(difference.getMessage()))));
   }
 
   private void answerStop() {

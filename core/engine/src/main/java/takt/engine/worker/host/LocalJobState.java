@@ -285,8 +285,8 @@ public final class LocalJobState {
 
   /**
    * Undoes all batches after the one that the stop names. What this worker ran is the committed
-   * history only if the stop names its attempt too. If the job went on without this worker, or a
-   * twin goes on from a batch that is behind it, it drops all its state.
+   * history only if the stop names its attempt too. If the job went on without this worker, it
+   * drops all its state.
    *
    * @param confirmed the last batch that the lanes cannot undo
    * @param hasRun see {@link takt.engine.worker.batch.Attempt#hasRun}

@@ -42,7 +42,7 @@ public interface LogFollowers {
    *     same work, or an empty text. Without pairs there are none.
    * @param busy the ranks that have work which not all have: the committer, and readers of the
    *     source
-   * @param first false in a second twin or member, which does only what is safe to do twice at once
+   * @param first false in a place's second member, which does only what is safe to do twice at once
    * @param inheritedThrough see {@link takt.engine.protocol.AttemptStart#inheritedThrough}
    * @param runsNoBatch whether the job stands still in this attempt, and may wait for its sinks
    * @param failJob fails the job with the exception's message, once it can be exported

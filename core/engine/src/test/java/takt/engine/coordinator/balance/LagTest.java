@@ -13,7 +13,7 @@ class LagTest {
   @Test
   void aRecoveryAndItsCatchUpNeedNoMoreWorkers() {
     recover(4000);
-    assertThat(lag.allows(Remedy.LOAD_TWIN)).isFalse();
+    assertThat(lag.allows(Remedy.JOIN_FEW)).isFalse();
     run(3000, -1);
     assertThat(lag.allows(Remedy.MOVE_AT_ONCE)).isFalse();
   }
@@ -22,12 +22,12 @@ class LagTest {
   void aGrowingBacklogNeedsAllWorkersUntilItIsGone() {
     run(7000, 0.5);
     assertLosesGround();
-    assertThat(lag.allows(Remedy.GIVE_TWINS_UP)).isTrue();
+    assertThat(lag.allows(Remedy.GIVE_PAIRS_UP)).isTrue();
     recover(1000);
     run(4250, -1);
     assertThat(lag.allows(Remedy.MOVE_AT_ONCE)).isTrue();
     run(250, -1);
-    assertThat(lag.allows(Remedy.START_TWIN)).isTrue();
+    assertThat(lag.allows(Remedy.JOIN_MANY)).isTrue();
     assertThat(lag.allows(Remedy.MOVE_AT_ONCE)).isFalse();
   }
 

@@ -6,19 +6,22 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import takt.api.connector.Semantics;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.job.JobRecord;
+import takt.engine.job.JobSpec;
 import takt.engine.job.Settings;
 import takt.engine.meta.Protection;
 import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.ProtectionTuning;
 import takt.engine.policy.SpreadTuning;
-import takt.engine.policy.TwinTuning;
 import takt.engine.protocol.Heartbeat;
 
-/** Splits the workers in two for a job's twins, and decides whether the job has room for twins. */
-public final class TwinHalves {
+/** Decides whether a job should have a second copy, and has room for it on half of the workers. */
+public final class Halves {
   private final LeaderTerm term;
   private final Supplier<JobRecord> job;
   private final Spread spread;
@@ -27,7 +30,7 @@ public final class TwinHalves {
   private BitSet odd = new BitSet();
   private final RoomForTwo room;
 
-  public TwinHalves(LeaderTerm term, Supplier<JobRecord> job, Spread spread, Lag lag) {
+  public Halves(LeaderTerm term, Supplier<JobRecord> job, Spread spread, Lag lag) {
     this.term = term;
     this.job = job;
     this.spread = spread;
@@ -36,15 +39,10 @@ public final class TwinHalves {
   }
 
   /**
-   * Whether the job should have a second copy.
+   * Why it should have none, if so.
    *
-   * @param holders the seats that have one attempt's key groups
+   * @param holders the seats that have one copy's key groups
    */
-  public boolean isWanted(BitSet candidates, BitSet holders) {
-    return obstacle(candidates, holders).isEmpty();
-  }
-
-  /** Why it should have none, if so. */
   public Optional<Protection> obstacle(BitSet candidates, BitSet holders) {
     return ruledOut()
         .or(() -> lackOfWorkers(candidates))
@@ -58,7 +56,8 @@ public final class TwinHalves {
     return ruledOut().or(() -> lackOfRoom(new BitSet()).map(Protection::missing));
   }
 
-  private Optional<Protection> ruledOut() {
+  /** What no change of the workers or of the load would mend. */
+  Optional<Protection> ruledOut() {
     JobRecord record = job.get();
     Settings settings = record.spec().settings();
     String why = null;
@@ -66,8 +65,10 @@ public final class TwinHalves {
       why = "it does not run by the clock";
     } else if (settings.twin() == Settings.Twin.OFF) {
       why = record.spec().isShadow() ? "it is a shadow" : "it was submitted with --twin off";
-    } else if (!record.traits().allowsTwins()) {
+    } else if (!record.traits().allowsPairs()) {
       why = "its source may cut the same batch differently each time";
+    } else if (!hasRecentCode(record.spec())) {
+      why = "its code was submitted with a release before 0.4.0; run takt upgrade";
     } else if (!isAskedFor() && settings.spread() != Settings.AUTOMATIC) {
       why = "it was submitted with --spread, and without --twin on";
     } else if (!isAskedFor() && !spread.hasFewJobs()) {
@@ -75,6 +76,13 @@ public final class TwinHalves {
           "the cluster runs over %d jobs, and it lacks --twin on".formatted(SpreadTuning.FEW_JOBS);
     }
     return Optional.ofNullable(why).map(Protection::off);
+  }
+
+  /** Before V4 a batch's first stage waits for the carry of the one before. */
+  private static boolean hasRecentCode(JobSpec spec) {
+    return Stream.concat(
+            Stream.of(spec.code()), spec.predecessors().stream().map(JobSpec.Predecessor::code))
+        .allMatch(code -> code.semantics().compareTo(Semantics.V4) >= 0);
   }
 
   /** Protection is only missing if the workers that are away would allow it. */
@@ -93,16 +101,16 @@ public final class TwinHalves {
   }
 
   private Optional<String> faultOf(BitSet workers) {
-    if (!isAskedFor() && spread.room().machinesOf(workers) < TwinTuning.AUTOMATIC_MACHINES) {
+    if (!isAskedFor() && spread.room().machinesOf(workers) < ProtectionTuning.AUTOMATIC_MACHINES) {
       return Optional.of(
           "fewer than "
-              + TwinTuning.AUTOMATIC_MACHINES
+              + ProtectionTuning.AUTOMATIC_MACHINES
               + " machines can run it, and it lacks --twin on");
     }
     int one = half(workers, false).cardinality();
     int other = workers.cardinality() - one;
     return Math.min(one, other) == 0
-            || Math.max(one, other) > TwinTuning.MOST_UNEVEN * Math.min(one, other)
+            || Math.max(one, other) > ProtectionTuning.MOST_UNEVEN * Math.min(one, other)
         ? Optional.of("its workers' hosts divide into halves of " + one + " and " + other)
         : Optional.empty();
   }
@@ -120,16 +128,6 @@ public final class TwinHalves {
     return job.get().spec().settings().twin() == Settings.Twin.ON;
   }
 
-  /** The candidates that should compute the twin which these holders belong to. */
-  public BitSet own(BitSet candidates, BitSet holders) {
-    return choose(candidates, isOdd(holders), holders);
-  }
-
-  /** The candidates that should compute the other twin, whose own holders stay if they can. */
-  public BitSet other(BitSet candidates, BitSet holders, BitSet itsHolders) {
-    return choose(candidates, !isOdd(holders), itsHolders);
-  }
-
   /** The candidates that should compute in either half. Those that already do stay if they can. */
   BitSet both(BitSet candidates, BitSet computing) {
     BitSet both = new BitSet();
@@ -141,12 +139,7 @@ public final class TwinHalves {
     return both;
   }
 
-  /** Whether none of these seats shares a half with those. */
-  public boolean areApart(BitSet these, BitSet those) {
-    return half(these, isOdd(those)).isEmpty();
-  }
-
-  /** Takes a sample of the job's first attempt. */
+  /** Takes a sample of the job's attempt. */
   void review(BitSet holders, Need.Sample sample) {
     long heardMs = Heartbeat.intervalMs(term.roster().members().size());
     room.review(
