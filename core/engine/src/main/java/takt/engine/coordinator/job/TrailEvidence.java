@@ -1,7 +1,7 @@
 package takt.engine.coordinator.job;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -26,6 +26,9 @@ final class TrailEvidence {
 
   /** Ends on one record, with no attempt between them that may have survived it. */
   private record Row(Trail.Place place, @Nullable Fence afterSurvived) {}
+
+  /** Partners each meet the record in one attempt. */
+  private record Try(Fence attempt, String worker) {}
 
   /** What the attempts that were told of a suspect have made of it. */
   private record Watch(NavigableSet<Fence> toldTo, NavigableSet<Fence> outlivedIn) {
@@ -94,7 +97,7 @@ final class TrailEvidence {
     NavigableSet<Fence> survived = survived(job.id());
     // Nothing is known of the failures before the first, as after a change of leader.
     Fence knownFrom = failed.isEmpty() ? Fence.NONE : failed.first();
-    Map<Row, Map<Fence, String>> met = new LinkedHashMap<>();
+    Map<Row, Set<Try>> met = new LinkedHashMap<>();
     ends.forEach(
         (trails, worker) -> {
           for (Trail trail : trails) {
@@ -102,14 +105,18 @@ final class TrailEvidence {
                 && liesAhead(trail.place(), job, committed)
                 && !hasOtherSuspect(trails, job.id())) {
               Row row = new Row(trail.place(), lastToSurvive(trail, survived));
-              met.computeIfAbsent(row, any -> new LinkedHashMap<>()).put(trail.fence(), worker);
+              met.computeIfAbsent(row, any -> new LinkedHashSet<>())
+                  .add(new Try(trail.fence(), worker));
             }
           }
         });
     return met.entrySet().stream()
         .filter(each -> each.getValue().size() >= FailureTuning.TRAILS_TO_FAIL)
         .findFirst()
-        .map(each -> describe(each.getKey().place(), new ArrayList<>(each.getValue().values())));
+        .map(
+            each ->
+                describe(
+                    each.getKey().place(), each.getValue().stream().map(Try::worker).toList()));
   }
 
   /**
