@@ -43,7 +43,7 @@ class CostsTest {
     assertThat(kill.caughtUp()).as("%s", kill).isTrue();
     assertThat(percent(kill.median(), Work.LOADING)).as("%s", kill).isGreaterThan(0);
     assertThat(percent(kill.median(), Work.REPLAY)).as("%s", kill).isGreaterThan(0);
-    assertThat(kill.remedies()).isEqualTo(new Remedies(0, 0, 1, 0));
+    assertThat(kill.remedies()).isEqualTo(new Remedies(0, 0, 1));
   }
 
   private static double percent(Period.Cpu cpu, Work kind) {

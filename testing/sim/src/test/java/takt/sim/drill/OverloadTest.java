@@ -46,7 +46,7 @@ class OverloadTest {
   }
 
   @Test
-  void theSameSurgeLeavesNoLagWithNoTwinAndNoStarvedWorker() {
+  void theSameSurgeLeavesNoLagWithNoPairsAndNoStarvedWorker() {
     requireCatchUp(3, SURGE + " --twin off --stolen 0");
   }
 

@@ -41,7 +41,7 @@ class BacklogTest {
 
   @ParameterizedTest
   @EnumSource(names = {"AUTO", "ON"})
-  void aJobThatLosesGroundGetsItsTwinsWorkers(Settings.Twin twin) {
+  void aJobThatLosesGroundGetsItsPartnersWorkers(Settings.Twin twin) {
     Run run = submit(8, Settings.DEFAULT.withTwin(twin)).until(60);
     assertThat(job(run).twinInStep()).isTrue();
     run.owner().job().log().setCost(TOO_COSTLY_NANOS / 3 * 2);
@@ -52,7 +52,7 @@ class BacklogTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4000, 12_000})
-  void aSourceThatWasAwayCostsNoTwin(int awayMs) {
+  void aSourceThatWasAwayCostsNoPairs(int awayMs) {
     Run run = submit(4, Settings.DEFAULT.withTwin(Settings.Twin.ON)).until(60);
     hideSource(run, awayMs);
     run.sim().runFor(10_000);
@@ -69,15 +69,15 @@ class BacklogTest {
   }
 
   @Test
-  void noTwinStartsUntilTheBacklogIsGone() {
+  void aJobThatBeginsWithABacklogIsProtectedOnceThatIsGone() {
     Trial trial = Runs.cluster(1, 8);
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(8, 1000, 4), 100, 7);
     log.setBacklog(50);
     log.setCost(4_000_000);
-    Settings twins = Settings.DEFAULT.withTwin(Settings.Twin.ON);
-    Run run = Runs.submit(trial, new Fraud(500), log, twins).until(1);
-    run.trial().await(() -> run.ledger().record().twin() != null, 30_000, () -> "no twin starts");
-    assertThat(lagMs(run)).isLessThan(400);
+    Settings paired = Settings.DEFAULT.withTwin(Settings.Twin.ON);
+    Run run = Runs.submit(trial, new Fraud(500), log, paired).until(1);
+    run.paired(30_000);
+    assertThat(lagMs(run.until(run.ledger().head().committed() + 20))).isLessThan(400);
   }
 
   @Test
@@ -263,17 +263,6 @@ class BacklogTest {
   }
 
   @Test
-  void aTwinThatStillLoadsEndsWhenTheJobFallsBehind() {
-    Run run = submit(8, Settings.DEFAULT.withTwin(Settings.Twin.ON)).until(60);
-    worker(run, 1).kill();
-    run.owner().job().log().setCost(TOO_COSTLY_NANOS / 4);
-    run.sim().runFor(1000);
-    assertThat(job(run).twinWorkers()).isEqualTo(3);
-    hideSource(run, 2000);
-    assertThat(job(run).twinWorkers()).isZero();
-  }
-
-  @Test
   void aPauseDuringAWriteIsNoHungDisk() {
     Run run = submit(8, Runs.ONE_ATTEMPT).until(30);
     worker(run, 1).disk().hang(4300);
@@ -286,7 +275,7 @@ class BacklogTest {
   }
 
   @Test
-  void theLossOfATwinPutsNoCheckpointOff() {
+  void theLossOfAMemberPutsNoCheckpointOff() {
     Settings often = Runs.settings(50, 2000, Settings.Shuffling.AUTOMATIC);
     Run run = submit(8, often.withTwin(Settings.Twin.ON)).until(60);
     long counted = run.ledger().head().checkpoint().batch();

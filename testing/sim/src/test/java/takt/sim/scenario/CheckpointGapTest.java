@@ -39,7 +39,7 @@ class CheckpointGapTest {
     Run run = paced(settings(intervalMs, checkpointMs).withTwin(twin));
     assertThat(longestGapMs(run, step -> {}))
         .isLessThan(Math.max(intervalMs, checkpointMs) * 5 / 4 + 1);
-    assertThat(run.ledger().record().twin() != null).isEqualTo(twin == Twin.ON);
+    assertThat(run.view().twinWorkers() > 0).isEqualTo(twin == Twin.ON);
   }
 
   @Test

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
-import takt.engine.protocol.Pairing;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
@@ -54,7 +53,7 @@ class ColdStartTest {
 
   @Test
   void lanesThatAreFullOfColdCodeCostNoPairs() {
-    Trial trial = new Trial(new Simulation(1), Shape.of(8).withPairs(Pairing.Sending.HEDGED));
+    Trial trial = new Trial(new Simulation(1), Shape.of(8));
     Run run = submit(trial, 64, Settings.DEFAULT, 100_000).until(30);
     trial.cluster().workers().forEach(worker -> worker.machine().runCold(16));
     run.sim().runFor(15_000);

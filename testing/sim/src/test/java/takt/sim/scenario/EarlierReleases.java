@@ -3,8 +3,10 @@ package takt.sim.scenario;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
+import takt.base.Fence;
 import takt.base.Metastore;
 import takt.base.StoredFormat;
+import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
 import takt.engine.log.LogSegment;
 import takt.engine.log.Manifest;
@@ -12,7 +14,7 @@ import takt.engine.meta.MetastorePaths;
 import takt.sim.cluster.SimNode;
 import takt.sim.scenario.Runs.Run;
 
-/** Restarts a cluster with a resting job's log as an earlier release would have left it. */
+/** Restarts a cluster with a job as an earlier release would have left it. */
 final class EarlierReleases {
   private EarlierReleases() {}
 
@@ -49,6 +51,37 @@ final class EarlierReleases {
     StoredFormat<LogSegment> old = new StoredFormat<>("old", 2, LogSegment.class);
     changeTail(
         run, m -> old.decode(old.encode(new LogSegment(List.of(m), List.of()))).manifests().get(0));
+  }
+
+  /** Releases up to 2b5a7ad3 named a second attempt. The workers go on, under a new leader. */
+  static void nameTwin(Run run, Fence twin) {
+    JobRecord now = run.ledger().record();
+    JobRecord old =
+        new JobRecord(
+            now.spec(),
+            now.traits(),
+            now.fence(),
+            now.state(),
+            "",
+            null,
+            now.originMs(),
+            now.partitions(),
+            now.parameters(),
+            now.earlierCode(),
+            twin,
+            now.laterSources(),
+            now.changes(),
+            now.restarts(),
+            null,
+            null,
+            false,
+            false,
+            null,
+            0,
+            List.of());
+    run.trial().cluster().coordinators().forEach(node -> node.machine().kill());
+    rewrite(run, MetastorePaths.job(now.spec().name()), bytes -> JobRecord.FORMAT.encode(old));
+    run.trial().cluster().coordinators().forEach(SimNode::start);
   }
 
   private static void changeTail(Run run, UnaryOperator<Manifest> change) {

@@ -23,7 +23,6 @@ import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.Hold;
-import takt.engine.protocol.Pairing;
 import takt.runtime.Programs;
 import takt.runtime.Step;
 import takt.sim.cluster.SimJob;
@@ -96,12 +95,12 @@ class LiveUpgradeTest {
   void noAttemptEndsAndNoBatchIsLate(Settings.Twin twin) {
     Run run = submit(twin, 150).until(60);
     JobRecord before = run.ledger().record();
-    assertThat(before.twin() != null).isEqualTo(twin == Settings.Twin.ON);
+    assertThat(run.view().twinInStep()).isEqualTo(twin == Settings.Twin.ON);
     long sinceMs = run.sim().unixMs();
     long lastOld = upgrade(run, 1);
     JobRecord after = run.until(lastOld + 20).ledger().record();
     assertThat(after.fence()).isEqualTo(before.fence());
-    assertThat(after.twin()).isEqualTo(before.twin());
+    assertThat(run.view().twinInStep()).isEqualTo(twin == Settings.Twin.ON);
     assertThat(run.finish().catchUpMs(sinceMs)).isZero();
     assertThat(run.manifests()).allMatch(m -> m.revision() == (m.batch() <= lastOld ? 0 : 1));
   }
@@ -213,7 +212,7 @@ class LiveUpgradeTest {
   /** The member has halted by the time it hears of the upgrade, and its partner is then lost. */
   @Test
   void norIsStateKeptThatTheOldCodeMadeAfterTheHold() {
-    trial = new Trial(new Simulation(1), Shape.of(5).withPairs(Pairing.Sending.HEDGED));
+    trial = new Trial(new Simulation(1), Shape.of(5));
     long[] lastOld = {Long.MAX_VALUE};
     Doubled.loadIn(trial);
     Settings onePair = Settings.DEFAULT.withTwin(Settings.Twin.ON).withSpread(2);
@@ -247,7 +246,7 @@ class LiveUpgradeTest {
   }
 
   private Run submitPaired() {
-    trial = new Trial(new Simulation(1), Shape.of(8).withPairs(Pairing.Sending.HEDGED));
+    trial = new Trial(new Simulation(1), Shape.of(8));
     return submit(Settings.Twin.ON, 250).until(60);
   }
 

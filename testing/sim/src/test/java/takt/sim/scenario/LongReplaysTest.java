@@ -24,7 +24,7 @@ import takt.simworld.Simulation;
 /** How a job gets its state back when all its checkpoints are lost, and keeps it afterwards. */
 class LongReplaysTest {
   private static final Settings SINGLE = Runs.settings(50, 1_000, Settings.Shuffling.DIRECT);
-  private static final Settings TWINS = SINGLE.withTwin(Settings.Twin.ON);
+  private static final Settings PAIRS = SINGLE.withTwin(Settings.Twin.ON);
   private static final Settings SELDOM =
       Runs.settings(50, 20_000, Settings.Shuffling.DIRECT).withTwin(Settings.Twin.ON);
 
@@ -52,8 +52,8 @@ class LongReplaysTest {
   private final Trial trial = Runs.cluster(1, 8);
 
   @Test
-  void aLongReplayTakesAllWorkersAndTheJobThenHasTwinsAgain() {
-    Run run = Runs.paced(trial, new Laborious(), Traffic.steady(12, 900, 3), TWINS).until(400);
+  void aLongReplayTakesAllWorkersAndTheJobThenHasPairsAgain() {
+    Run run = Runs.paced(trial, new Laborious(), Traffic.steady(12, 900, 3), PAIRS).until(400);
     loseCheckpoints();
     awaitEvent(".*in a long replay.* on 8 workers.* from batch 0 .*");
     trial.sim().runFor(600);
@@ -61,7 +61,7 @@ class LongReplaysTest {
     run.until(460);
     assertThat(events()).anyMatch(text -> text.contains("takes over attempt"));
     assertThat(run.ledger().head().checkpoint().baseBatch()).isGreaterThan(400);
-    trial.await(() -> run.ledger().record().twin() != null, 40_000, () -> "no twin started");
+    run.paired(40_000);
     run.finish();
   }
 
@@ -77,7 +77,7 @@ class LongReplaysTest {
   }
 
   @Test
-  void noTwinStartsUntilALostCheckpointIsReplaced() {
+  void noAttemptEndsUntilALostCheckpointIsReplaced() {
     AtomicBoolean isHeldUp = new AtomicBoolean();
     Spy.onLanes(trial, (call, args) -> !(isHeldUp.get() && call.equals("continueCheckpoint")));
     Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 400, 3), SELDOM).until(240);
@@ -87,17 +87,18 @@ class LongReplaysTest {
     run.until(committed + 1);
     long attempt = run.ledger().record().fence().attempt();
     run.until(committed + 90);
-    assertThat(run.ledger().record().twin()).isNull();
     assertThat(run.ledger().record().fence().attempt()).isEqualTo(attempt);
 
     isHeldUp.set(false);
-    trial.await(() -> run.ledger().record().twin() != null, 3000, () -> "no twin started");
-    assertThat(run.ledger().head().checkpoint().baseBatch()).isGreaterThan(committed);
+    trial.await(
+        () -> run.ledger().head().checkpoint().baseBatch() > committed && run.view().twinInStep(),
+        3000,
+        () -> "no full checkpoint, or no pairs: " + events());
     run.finish();
   }
 
   @Test
-  void aTwinThatCannotLoadTheCheckpointHasTheOtherReplaceIt() {
+  void aMemberIsReplacedWithNoReplayThoughTheCheckpointIsLost() {
     Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(12, 500, 3), SELDOM).until(310);
     long committed = run.ledger().head().committed();
     assertThat(run.ledger().head().checkpoint().batch()).isPositive();
@@ -106,10 +107,8 @@ class LongReplaysTest {
       disk.names().stream().filter(name -> name.contains("CHECKPOINT")).forEach(disk::lose);
     }
     trial.cluster().workers().get(0).machine().kill();
-    trial.await(
-        () -> run.ledger().head().checkpoint().baseBatch() > committed,
-        6000,
-        () -> "no full checkpoint was taken: " + events());
+    trial.cluster().workers().get(0).start();
+    run.until(committed + 10).paired(6000);
     assertThat(events()).noneMatch(text -> text.matches(FALLBACK));
     run.finish();
   }

@@ -46,28 +46,29 @@ class OtherPublishersTest {
   }
 
   @Test
-  void norAreThoseOfATwinThatHasComeAndGone() {
+  void norAreThoseOfPartnersThatHaveComeAndGone() {
     submit(Settings.Twin.ON);
     run.until(43);
     stop();
     long listed = sink.nextListed();
 
     Fence first = resumeUnheard(workers);
-    trial.await(() -> run.ledger().record().twin() != null, 30_000, () -> "no twin starts");
-    List<SimNode> twin = workers.stream().filter(worker -> !runs(worker, first)).toList();
-    twin.forEach(worker -> sink.hearCallsOf(worker.machine().address()));
-    trial.await(() -> sink.nextListed() > listed, 5_000, () -> "the twin writes nothing");
-    twin.forEach(worker -> worker.machine().kill());
-    trial.await(() -> run.ledger().record().twin() == null, 5_000, () -> "the twin stays");
+    run.paired(30_000);
+    List<SimNode> partners =
+        run.view().pairs().stream().map(pair -> run.worker(pair.get(1))).toList();
+    partners.forEach(worker -> sink.hearCallsOf(worker.machine().address()));
+    trial.await(() -> sink.nextListed() > listed, 5_000, () -> "the partners write nothing");
+    partners.forEach(worker -> worker.machine().kill());
+    trial.await(() -> run.view().twinWorkers() == 0, 5_000, () -> "the partners stay");
 
     assertWaitsOnceForgotten(first);
   }
 
   @Test
-  void thoseOfAnEarlierRunsTwinHoldUpNoResume() {
+  void thoseOfAnEarlierRunsPartnersHoldUpNoResume() {
     submit(Settings.Twin.ON);
     run.until(1);
-    trial.await(() -> run.ledger().record().twin() != null, 30_000, () -> "no twin starts");
+    run.paired(30_000);
     run.until(100);
     stop();
     sink.purge(0, 3);
@@ -97,11 +98,11 @@ class OtherPublishersTest {
   }
 
   @Test
-  void soDoesOneWhoseTwinStartsBeforeThatLook() {
+  void soDoesOneWhosePairsFormBeforeThatLook() {
     assertGoesOnAfter(
         Settings.Twin.ON,
         () -> {
-          trial.await(() -> run.ledger().record().twin() != null, 30_000, () -> "no twin starts");
+          run.paired(30_000);
           trial.sim().runFor(500);
         });
   }
@@ -141,11 +142,6 @@ class OtherPublishersTest {
     long committed = run.ledger().head().committed();
     run.owner().request(Owner.Wish.RUN);
     return run.until(committed + 1).ledger().head().writtenBy();
-  }
-
-  private boolean runs(SimNode worker, Fence attempt) {
-    return Runs.clusterView(trial).heartbeats().get(worker.id()).jobs().stream()
-        .anyMatch(job -> job.started().equals(attempt));
   }
 
   private void assertWaitsOnceForgotten(Fence first) {

@@ -17,7 +17,6 @@ import takt.base.MessageCodec;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.protocol.CopyAhead;
-import takt.engine.protocol.Pairing;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
@@ -212,7 +211,7 @@ class PairRepairTest {
     if (Boolean.getBoolean("sim.log")) {
       sim.logTo(System.out::println);
     }
-    trial = new Trial(sim, Shape.of(workers).withPairs(Pairing.Sending.HEDGED));
+    trial = new Trial(sim, Shape.of(workers));
   }
 
   private void submit(Workload workload, int batches) {

@@ -15,8 +15,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Job;
 import takt.api.StateSpec;
@@ -28,7 +26,6 @@ import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
 import takt.engine.policy.PairTuning;
-import takt.engine.protocol.Pairing.Sending;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.sim.check.MemberJudge;
 import takt.sim.cluster.SimNode;
@@ -159,11 +156,9 @@ class PairedBatchesTest {
     assertThat(storm(5, 33)).isGreaterThan(200);
   }
 
-  /** Eager partners race at every hop, and take turns to win. */
-  @ParameterizedTest
-  @EnumSource
-  void hotKeysAreSplitAlikeWhileFramesMixOverFourHops(Sending sending) {
-    start(1, Shape.of(32).splittingEagerly().withPairs(sending), new Tallies(3), 32, 45);
+  @Test
+  void hotKeysAreSplitAlikeWhileFramesMixOverFourHops() {
+    start(1, Shape.of(32).splittingEagerly(), new Tallies(3), 32, 45);
     Hiccups.begin(trial);
     sim.network().setStraggling(0.01);
     run.finish();
@@ -176,9 +171,9 @@ class PairedBatchesTest {
    * some only the next, which begins at the wrong cut and ends at the right one.
    */
   @ParameterizedTest
-  @CsvSource({"EAGER, false", "EAGER, true", "HEDGED, false", "HEDGED, true"})
-  void aWrongGuessOfACutIsNeitherCommittedNorVerified(Sending sending, boolean guesserDies) {
-    start(2, Shape.of(9).splittingEagerly().withPairs(sending), new Timed(30, 2000), 4, 110);
+  @ValueSource(booleans = {false, true})
+  void aWrongGuessOfACutIsNeitherCommittedNorVerified(boolean guesserDies) {
+    start(2, Shape.of(9).splittingEagerly(), new Timed(30, 2000), 4, 110);
     for (int turn = 0; turn < 6; turn++) {
       long pauseMs = 20L * (turn % 3);
       log().guessWrongOnce(machine -> sim.after(0, () -> after(machine, pauseMs, guesserDies)));
@@ -198,7 +193,7 @@ class PairedBatchesTest {
    */
   @Test
   void aWrongGuessThatSplitsAKeyIsNotTakenForImpureCode() {
-    start(2, hedged(6).splittingEagerly(), new Counting(), 3, 60);
+    start(2, Shape.of(6).splittingEagerly(), new Counting(), 3, 60);
     member(1, 1).kill();
     Set<SimMachine> guesser = new HashSet<>(Set.of(member(0, 0)));
     long first = run.ledger().head().committed() + 20;
@@ -227,7 +222,7 @@ class PairedBatchesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aJobOfOneStageOutlastsAWrongGuessAndALoss(boolean hasWatermarks) {
-    start(3, hedged(7), new Passing(hasWatermarks), 6, 150);
+    start(3, Shape.of(7), new Passing(hasWatermarks), 6, 150);
     log().guessWrongOnce(machine -> sim.after(250, machine::kill));
     sim.runFor(1000);
     awaitPairs();
@@ -238,7 +233,7 @@ class PairedBatchesTest {
   /** The first members read each batch one record early, and store their rows at once. */
   @Test
   void noBlockOfAWrongGuessIsNamedThoughItHasTheRightRows() {
-    submit(3, hedged(6), new Parities(), 1, 60);
+    submit(3, Shape.of(6), new Parities(), 1, 60);
     Sinks.add(trial, run.owner(), new SimSink.Layout(1, false, 1_000, 1, 1 << 20));
     awaitStart();
     IntStream.range(0, job().pairs().size()).forEach(rank -> log().guessWrongOn(member(rank, 0)));
@@ -251,7 +246,7 @@ class PairedBatchesTest {
   @Test
   void aFirstCommitterThatJoinsAnewSealsEachBatchOnce() {
     heapBytes = 32 << 20;
-    start(6, hedged(4), new Wide(), 100, 120);
+    start(6, Shape.of(4), new Wide(), 100, 120);
     SimMachine first = machineOf(job().committer());
     List<SimNode> coordinators = trial.cluster().coordinators();
     coordinators.forEach(each -> each.machine().freeze());
@@ -266,7 +261,7 @@ class PairedBatchesTest {
   /** All the first one's news of a checkpoint comes after that has counted. */
   @Test
   void aSecondCommitterTakesOverNoOrderThatIsCarriedOut() {
-    start(4, hedged(8), new Timed(30, 2000), 8, 250);
+    start(4, Shape.of(8), new Timed(30, 2000), 8, 250);
     List<String> root =
         job().pairs().stream().filter(its -> its.contains(job().committer())).findAny().get();
     SimMachine first = machineOf(root.get(0));
@@ -286,7 +281,7 @@ class PairedBatchesTest {
 
   @Test
   void aLateMemberCatchesUpFromTheFramesThatOthersHaveKept() {
-    start(4, hedged(8), new Timed(30, 2000), 8, 100);
+    start(4, Shape.of(8), new Timed(30, 2000), 8, 100);
     loseMessagesOf(member(1, 0));
     sim.runFor(1000);
     member(1, 1).kill();
@@ -298,7 +293,7 @@ class PairedBatchesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMemberJoinsWithoutAPauseAndGoesOnAlone(boolean hasTable) {
-    start(5, hedged(10), hasTable ? new Enriched(300, 0) : new Timed(300, 2000), 12, 200);
+    start(5, Shape.of(10), hasTable ? new Enriched(300, 0) : new Timed(300, 2000), 12, 200);
     for (int side = 0; side < 2; side++) {
       SimMachine lost = member(2, side);
       lost.kill();
@@ -313,7 +308,7 @@ class PairedBatchesTest {
   @Test
   void oneThatTheRingsHaveLeftBehindJoinsAnew() {
     heapBytes = 32 << 20;
-    start(6, hedged(4), new Wide(), 100, 80);
+    start(6, Shape.of(4), new Wide(), 100, 80);
     SimMachine late = member(0, 1);
     SimMachine partner = member(0, 0);
     loseMessagesOf(late);
@@ -328,7 +323,7 @@ class PairedBatchesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theOtherMemberOfAPlaceSendsNoMoreWhenOneStalls(boolean isLost) {
-    start(8, hedged(8), new Wide(), 16, 80);
+    start(8, Shape.of(8), new Wide(), 16, 80);
     SimMachine stalled = member(3, 0);
     SimMachine other = member(3, 1);
     long[] sentBytes = {0};
@@ -351,7 +346,7 @@ class PairedBatchesTest {
 
   @Test
   void rowsAreStoredOnceAndAtOnceByTheMemberThatHasThem() {
-    start(7, hedged(8), new Passing(false), 4, 200);
+    start(7, Shape.of(8), new Passing(false), 4, 200);
     Map<BlockId, Long> putAfterMs = new HashMap<>();
     sim.network()
         .tap(
@@ -385,7 +380,7 @@ class PairedBatchesTest {
 
   @Test
   void aMemberHearsOfACommitOnceAndWhileOneOfItsParentsStandsStill() {
-    start(7, hedged(8), new Passing(false), 4, 200);
+    start(7, Shape.of(8), new Passing(false), 4, 200);
     Map<String, List<Long>> heard = new HashMap<>();
     sim.network()
         .tap(
@@ -412,7 +407,7 @@ class PairedBatchesTest {
 
   @Test
   void impureCodeFailsByName() {
-    assertThatThrownBy(() -> start(7, hedged(4), new Moody(), 4, 100))
+    assertThatThrownBy(() -> start(7, Shape.of(4), new Moody(), 4, 100))
         .hasMessageContaining("stage 1 (moods) is not deterministic: partners");
   }
 
@@ -440,10 +435,6 @@ class PairedBatchesTest {
     Scenario scenario = new Scenario(new Simulation(seed), workers, true);
     assertThat(scenario).as("seed %d on %d workers", seed, workers).satisfies(Scenario::run);
     return scenario.judges().stream().mapToLong(MemberJudge::agreements).sum();
-  }
-
-  private static Shape hedged(int workers) {
-    return Shape.of(workers).withPairs(Sending.HEDGED);
   }
 
   private long checkpointed() {

@@ -10,7 +10,6 @@ import takt.base.Fence;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.log.Checkpoint;
-import takt.engine.protocol.Pairing.Sending;
 import takt.sim.archive.SimBucket;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
@@ -25,7 +24,7 @@ import takt.simworld.Simulation;
  * state. Words expire all along, so that delta has removals.
  */
 class PairedStorageTest {
-  private final Trial trial = new Trial(new Simulation(1), Shape.of(7).withPairs(Sending.HEDGED));
+  private final Trial trial = new Trial(new Simulation(1), Shape.of(7));
   private final Set<Integer> makers = new HashSet<>();
   private Owner owner;
 

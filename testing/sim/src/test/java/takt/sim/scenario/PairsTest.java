@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.Fence;
@@ -19,7 +18,6 @@ import takt.base.Roster;
 import takt.engine.commit.PartnerNews;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
-import takt.engine.protocol.Pairing;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -35,24 +33,22 @@ class PairsTest {
   private long sinceMs;
   private Fence attempt;
 
-  @ParameterizedTest
-  @EnumSource
-  void aNewJobHasTwoMembersOnTwoHostsInEachPlace(Pairing.Sending sending) {
-    start(Shape.of(9).onHostsOf(3).withPairs(sending), 150);
+  @Test
+  void aNewJobHasTwoMembersOnTwoHostsInEachPlace() {
+    start(Shape.of(9).onHostsOf(3), 150);
     assertThat(job().pairs())
         .hasSize(4)
         .allSatisfy(
             pair -> assertThat(node(pair.get(0)).host()).isNotEqualTo(node(pair.get(1)).host()));
     assertThat(job().workers()).isEqualTo(4);
     assertThat(job().twinWorkers()).isEqualTo(4);
-    assertThat(run.ledger().record().twin()).isNull();
     finishesOnTimeInOneAttempt();
   }
 
   @ParameterizedTest
   @EnumSource(names = {"DEAD", "FROZEN", "CUT_OFF", "CUT_FROM_METASTORE", "CUT_FROM_LOG"})
   void noBatchIsLateWhenOneCommitterFailsAndThenTheOther(Scar scar) {
-    start(hedged(8), 1150);
+    start(Shape.of(8), 1150);
     for (int turn = 0; turn < 2; turn++) {
       Runnable mend = scar.inflict(trial, node(job().committer()));
       run.sim().runFor(12_000);
@@ -64,9 +60,9 @@ class PairsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"HEDGED, 0", "HEDGED, 1", "EAGER, 0"})
-  void norWhenMembersOfSeveralPlacesStall(Pairing.Sending sending, int seed) {
-    start(Shape.of(12).withPairs(sending), 300);
+  @ValueSource(ints = {0, 1})
+  void norWhenMembersOfSeveralPlacesStall(int seed) {
+    start(Shape.of(12), 300);
     Random random = new Random(seed);
     for (int turn = 0; turn < 10; turn++) {
       stallOneOfThreePlaces(random);
@@ -77,7 +73,7 @@ class PairsTest {
 
   @Test
   void norIsASinkLateThen() {
-    trial = new Trial(simulation(), hedged(16));
+    trial = new Trial(simulation(), Shape.of(16));
     run = submit(300, Settings.Twin.ON);
     SimSink sink = Sinks.add(trial, run.owner(), new SimSink.Layout(12, true, 1_000, 1, 1 << 20));
     run.until(40);
@@ -98,7 +94,7 @@ class PairsTest {
   /** The root's first member gets all lists of chunks while it is the second for a time. */
   @Test
   void aCheckpointCountsThoughTheCommittersSwapTheirRolesTwice() {
-    start(hedged(8), 420);
+    start(Shape.of(8), 420);
     List<SimNode> root =
         job().pairs().stream()
             .filter(pair -> pair.contains(job().committer()))
@@ -144,7 +140,7 @@ class PairsTest {
 
   @Test
   void aSpareTakesALostMembersPlace() {
-    start(hedged(9), 300);
+    start(Shape.of(9), 300);
     List<String> before = members();
     node(before.get(2)).machine().kill();
     run.sim().runFor(1000);
@@ -156,7 +152,7 @@ class PairsTest {
 
   @Test
   void aMemberThatFreezesForSecondsAgainAndAgainKeepsItsPlace() {
-    start(hedged(8), 400);
+    start(Shape.of(8), 400);
     List<String> before = members();
     SimNode frozen = node(before.get(2));
     for (int turn = 0; turn < 4; turn++) {
@@ -173,7 +169,7 @@ class PairsTest {
 
   @Test
   void aRollingRestartNeedsNoNewAttempt() {
-    start(hedged(8), 500);
+    start(Shape.of(8), 500);
     for (SimNode worker : trial.cluster().workers()) {
       trial.cluster().terminate(worker, worker::start);
       run.sim().runFor(1500);
@@ -184,7 +180,7 @@ class PairsTest {
 
   @Test
   void aNewLeaderTakesThePairsOverAsTheyRun() {
-    start(hedged(9), 300);
+    start(Shape.of(9), 300);
     String lost = members().get(1);
     trial.cluster().leader().machine().kill();
     node(lost).machine().kill();
@@ -196,7 +192,7 @@ class PairsTest {
 
   @Test
   void checkpointsCountWhileTheirWritersKeepDying() {
-    start(hedged(9), 900);
+    start(Shape.of(9), 900);
     for (int turn = 0; turn < 10; turn++) {
       SimNode first = node(job().pairs().get(turn % 4).get(0));
       first.machine().kill();
@@ -212,7 +208,7 @@ class PairsTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void theLossOfAZoneTakesNoWholePair(int zones) {
-    start(hedged(36).onHostsOf(36 / zones), 200);
+    start(Shape.of(36).onHostsOf(36 / zones), 200);
     String zone = trial.cluster().workers().get(0).host();
     trial.cluster().workers().stream()
         .filter(worker -> worker.host().equals(zone))
@@ -225,7 +221,7 @@ class PairsTest {
   @ParameterizedTest
   @ValueSource(ints = {8, 60})
   void aWholePairCostsOneRecovery(int workers) {
-    start(hedged(workers), 300);
+    start(Shape.of(workers), 300);
     run.until(120);
     job().pairs().get(1).forEach(id -> node(id).machine().freeze());
     long lostAtMs = run.sim().unixMs();
@@ -237,7 +233,7 @@ class PairsTest {
 
   @Test
   void aJobGetsPairsOnceThereIsRoomAndMorePlacesWithMoreWorkers() {
-    trial = new Trial(simulation(), hedged(6));
+    trial = new Trial(simulation(), Shape.of(6));
     run = submit(1000, Settings.Twin.AUTO).until(20);
     assertThat(job().pairs()).isEmpty();
     for (int places : new int[] {4, 6}) {
@@ -255,7 +251,7 @@ class PairsTest {
 
   @Test
   void aMoveKeepsBothMembersOfItsGiversAndTakers() {
-    start(hedged(8), 400);
+    start(Shape.of(8), 400);
     trial.addWorker();
     trial.addWorker();
     run.until(350);
@@ -268,10 +264,10 @@ class PairsTest {
     trial.audit();
   }
 
-  /** The four that are left would divide into twins of three and one. */
+  /** The four that are left would divide into halves of three and one. */
   @Test
   void pairsStayWhicheverWorkersAreLeftForThem() {
-    start(hedged(6), 400);
+    start(Shape.of(6), 400);
     assertThat(job().pairs()).contains(List.of("w0", "w3"));
     List.of("w0", "w3").forEach(id -> node(id).machine().kill());
     run.until(60);
@@ -283,10 +279,6 @@ class PairsTest {
     run.until(350);
     assertThat(members()).containsExactlyInAnyOrder("w0", "w2", "w4", "w5");
     finishesOnTimeInOneAttempt();
-  }
-
-  private static Shape hedged(int workers) {
-    return Shape.of(workers).withPairs(Pairing.Sending.HEDGED);
   }
 
   private static Simulation simulation() {

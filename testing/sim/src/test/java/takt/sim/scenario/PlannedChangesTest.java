@@ -9,9 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.coordinator.ClusterView;
-import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
-import takt.sim.cluster.SimCluster;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -96,16 +94,9 @@ class PlannedChangesTest {
   }
 
   @Test
-  void theWorkersOfATwinThatHasEndedTakeCopiesAtOnce() {
+  void aWholePairHandsItsPlaceOverAtOnce() {
     Run run = submit(Runs.cluster(1, 4), Settings.DEFAULT.withTwin(Settings.Twin.ON)).until(50);
-    SimCluster cluster = run.trial().cluster();
-    JobRecord job = run.ledger().record();
-    List<SimNode> ofFirst =
-        cluster.workers().stream()
-            .filter(one -> cluster.attemptOn(one.machine(), job.id()).equals(job.fence()))
-            .toList();
-    assertThat(ofFirst).hasSize(2);
-    assertThat(terminate(run, ofFirst, 30_000)).isLessThan(3000);
+    assertThat(terminate(run, run.members(0), 30_000)).isLessThan(3000);
     assertThat(events(run)).anyMatch(text -> text.contains("moving"));
   }
 

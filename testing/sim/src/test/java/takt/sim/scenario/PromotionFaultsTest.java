@@ -21,7 +21,6 @@ import takt.engine.job.Promotion;
 import takt.engine.job.Settings;
 import takt.engine.log.Head;
 import takt.engine.protocol.Machine;
-import takt.engine.protocol.Pairing.Sending;
 import takt.sim.archive.ArchiveJudge;
 import takt.sim.archive.SimBucket;
 import takt.sim.cluster.SimCluster;
@@ -125,7 +124,7 @@ class PromotionFaultsTest {
     RandomGenerator random = sim.newRandom();
     Shape shape =
         hasPairs
-            ? Shape.random(random, random.nextInt(4, 10)).onHostsOf(1).withPairs(Sending.HEDGED)
+            ? Shape.random(random, random.nextInt(4, 10)).onHostsOf(1)
             : Shape.random(random, random.nextInt(1, 7));
     Trial trial =
         new Trial(sim, seed % 4 == 3 ? shape.on(new Machine(new BitSet(), 8_000)) : shape);
@@ -175,7 +174,7 @@ class PromotionFaultsTest {
   @Test
   void aPlaceHasTheLanesThatTheShadowsStateIsOn() {
     Shape uneven = new Shape(6, 1, 2, 2, 3, 1 << 28, Machine.UNKNOWN, Integer.MAX_VALUE);
-    Trial trial = new Trial(new Simulation(1), uneven.withPairs(Sending.HEDGED));
+    Trial trial = new Trial(new Simulation(1), uneven);
     Shadowed jobs =
         Shadowed.ofReleases(trial, 2000, Settings.DEFAULT.withTwin(Settings.Twin.ON), null);
     SimSink sink = Sinks.add(trial, jobs.live, SINK);
@@ -190,7 +189,7 @@ class PromotionFaultsTest {
 
   @Test
   void aPromotedJobHasItsPairsAgainAndEitherMemberHasTheShadowsState() {
-    Trial trial = new Trial(new Simulation(1), Shape.of(6).withPairs(Sending.HEDGED));
+    Trial trial = new Trial(new Simulation(1), Shape.of(6));
     Shadowed jobs =
         Shadowed.ofReleases(trial, 2000, Settings.DEFAULT.withTwin(Settings.Twin.ON), null);
     SimSink sink = Sinks.add(trial, jobs.live, SINK);

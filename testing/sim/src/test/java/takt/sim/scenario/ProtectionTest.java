@@ -5,30 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.NullSource;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.meta.Protection;
-import takt.engine.protocol.Pairing;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
-import takt.simworld.Simulation;
 
-/** When a job has its second copy, as twins or as pairs, and what its status says of that. */
+/** When a job has its second copy, and what its status says of that. */
 class ProtectionTest {
-  @ParameterizedTest
-  @NullSource
-  @EnumSource(names = "HEDGED")
-  void bothCopiesStartBeforeTheClock(Pairing.@Nullable Sending pairs) {
-    Trial trial = cluster(pairs);
+  @Test
+  void bothCopiesStartBeforeTheClock() {
+    Trial trial = Runs.cluster(1, 8);
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(8, 20, 400), 100, 7);
     log.setAlwaysReady();
     Run run = Runs.submit(trial, new Fraud(500), log, Settings.DEFAULT);
@@ -43,11 +36,9 @@ class ProtectionTest {
     assertThat(run.until(15).catchUpMs(0)).isZero();
   }
 
-  @ParameterizedTest
-  @NullSource
-  @EnumSource(names = "HEDGED")
-  void oneBusyLaneCostsNoProtection(Pairing.@Nullable Sending pairs) {
-    Run run = submit(pairs, 1, Settings.DEFAULT).until(60);
+  @Test
+  void oneBusyLaneCostsNoProtection() {
+    Run run = submit(1, Settings.DEFAULT).until(60);
     assertThat(protection(run)).isEqualTo(Protection.WHOLE);
     run.owner().job().log().setCost(27_000_000);
     List<Integer> workers = new ArrayList<>();
@@ -62,9 +53,9 @@ class ProtectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({",AUTO", ",ON", "HEDGED,AUTO", "HEDGED,ON"})
-  void protectionReturnsSoonAfterEachSurge(Pairing.@Nullable Sending pairs, Settings.Twin twin) {
-    Run run = submit(pairs, 8, Settings.DEFAULT.withTwin(twin)).until(60);
+  @EnumSource(names = {"AUTO", "ON"})
+  void protectionReturnsSoonAfterEachSurge(Settings.Twin twin) {
+    Run run = submit(8, Settings.DEFAULT.withTwin(twin)).until(60);
     for (int surge = 0; surge < 2; surge++) {
       run.owner().job().log().setCost(20_000_000);
       run.sim().runFor(15_000);
@@ -80,24 +71,20 @@ class ProtectionTest {
 
   @Test
   void theStatusTellsAChoiceFromALack() {
-    assertThat(protection(submit(null, 8, Runs.ONE_ATTEMPT).until(20)))
+    assertThat(protection(submit(8, Runs.ONE_ATTEMPT).until(20)))
         .isEqualTo(Protection.off("it was submitted with --twin off"));
 
     Run few = Runs.paced(Runs.cluster(1, 3), new Fraud(500), traffic(8), Settings.DEFAULT);
     assertThat(protection(few.until(20)).state()).isEqualTo(Protection.State.OFF);
 
-    Run run = submit(null, 8, Settings.DEFAULT).until(20);
+    Run run = submit(8, Settings.DEFAULT).until(20);
     run.trial().cluster().workers().get(0).machine().kill();
     assertThat(protection(run.until(60)).state()).isEqualTo(Protection.State.MISSING);
     assertThat(protection(run).why()).startsWith("fewer than 8 machines");
   }
 
-  private static Trial cluster(Pairing.@Nullable Sending pairs) {
-    return new Trial(new Simulation(1), pairs == null ? Shape.of(8) : Shape.of(8).withPairs(pairs));
-  }
-
-  private static Run submit(Pairing.@Nullable Sending pairs, int partitions, Settings settings) {
-    return Runs.paced(cluster(pairs), new Fraud(500), traffic(partitions), settings);
+  private static Run submit(int partitions, Settings settings) {
+    return Runs.paced(Runs.cluster(1, 8), new Fraud(500), traffic(partitions), settings);
   }
 
   private static Traffic traffic(int partitions) {

@@ -341,7 +341,7 @@ class PublishingTest {
 
   @ParameterizedTest
   @EnumSource(names = {"DEAD", "FROZEN", "CUT_FROM_METASTORE"})
-  void twinsHideThePublisherThatFails(Scar scar) {
+  void pairsHideThePublisherThatFails(Scar scar) {
     submit(6, 200, SETTINGS.withTwin(Settings.Twin.ON));
     run.until(60);
     scar.inflict(trial, workers.get(0));

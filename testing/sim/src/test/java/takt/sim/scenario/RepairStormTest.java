@@ -12,8 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.base.MessageCodec;
 import takt.engine.job.Settings;
-import takt.engine.protocol.Control;
 import takt.engine.protocol.Machine;
+import takt.engine.worker.move.JoinMessages;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.workload.Enriched;
@@ -24,7 +24,7 @@ import takt.sim.workload.Workload;
 import takt.simworld.Simulation;
 import takt.store.StoreMessages;
 
-/** Storms in which twins are repaired and state is borrowed far more often than in the seeds'. */
+/** Storms in which members are replaced and state is borrowed far more often than in the seeds'. */
 class RepairStormTest {
   private static final long STORM_MS = 12_000;
   private static final int BATCHES = 160;
@@ -36,7 +36,7 @@ class RepairStormTest {
       List.of(
           Fault.KILL_LEADER,
           Fault.FREEZE_LEADER,
-          Fault.STRIKE_BOTH_TWINS,
+          Fault.STRIKE_A_PAIR,
           Fault.RESTART_WORKER,
           Fault.RETIRE,
           Fault.JOIN,
@@ -51,7 +51,7 @@ class RepairStormTest {
           Fault.EMPTY_DISK,
           Fault.FULL_DISK);
 
-  final LongAdder halts = new LongAdder();
+  final LongAdder joins = new LongAdder();
   final LongAdder borrowings = new LongAdder();
 
   @Test
@@ -63,7 +63,7 @@ class RepairStormTest {
                 assertThatCode(() -> storm(new Simulation(seed)))
                     .as("seed " + seed)
                     .doesNotThrowAnyException());
-    assertThat(halts.sum()).isPositive();
+    assertThat(joins.sum()).isPositive();
     assertThat(borrowings.sum()).isPositive();
   }
 
@@ -121,7 +121,7 @@ class RepairStormTest {
   }
 
   private void count(Class<?> message) {
-    halts.add(message == Control.Halted.class ? 1 : 0);
+    joins.add(message == JoinMessages.Snapshot.class ? 1 : 0);
     borrowings.add(message == StoreMessages.FetchParts.class ? 1 : 0);
   }
 }

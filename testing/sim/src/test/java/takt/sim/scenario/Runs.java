@@ -11,6 +11,7 @@ import takt.engine.job.Settings;
 import takt.engine.log.Manifest;
 import takt.sim.check.CommitJudge;
 import takt.sim.cluster.SimJob;
+import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.workload.Workload;
@@ -18,7 +19,7 @@ import takt.simworld.Simulation;
 
 /** One job on a cluster of one-core workers, with all that it commits written down. */
 final class Runs {
-  /** The defaults without twins, which would hide what one attempt does. */
+  /** The defaults without pairs, which would hide what one attempt does. */
   static final Settings ONE_ATTEMPT = Settings.DEFAULT.withTwin(Settings.Twin.OFF);
 
   private Runs() {}
@@ -49,6 +50,27 @@ final class Runs {
           100 * batch + Trial.PATIENCE_MS,
           () -> "batch " + batch + " was not committed: " + owner);
       return this;
+    }
+
+    ClusterView.Job view() {
+      return clusterView(trial).jobs().get(trial.owners().indexOf(owner));
+    }
+
+    /** Runs until each place has two members in step. */
+    Run paired(long withinMs) {
+      trial.await(() -> view().twinInStep(), withinMs, () -> "not all are paired: " + view());
+      return this;
+    }
+
+    List<SimNode> members(int place) {
+      return view().pairs().get(place).stream().map(this::worker).toList();
+    }
+
+    SimNode worker(String id) {
+      return trial.cluster().workers().stream()
+          .filter(worker -> worker.id().equals(id))
+          .findFirst()
+          .orElseThrow();
     }
 
     Run finish() {

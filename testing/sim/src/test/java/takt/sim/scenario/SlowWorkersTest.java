@@ -41,13 +41,12 @@ class SlowWorkersTest {
   }
 
   @Test
-  void itsTwinIsReplacedWithNoBatchLate() {
+  void itsPartnerHidesItAndALaterFailure() {
     Run run = submit(8, 8, 400, Settings.DEFAULT.withTwin(Settings.Twin.ON)).until(100);
     long sinceMs = run.sim().unixMs();
     worker(run, 1).machine().stutter(400, 100);
     run.until(200);
     assertThat(job(run).twinInStep()).isTrue();
-    assertThat(job(run).workers() + job(run).twinWorkers()).isEqualTo(7);
     worker(run, 2).machine().freeze();
     assertThat(run.until(300).catchUpMs(sinceMs)).isZero();
   }

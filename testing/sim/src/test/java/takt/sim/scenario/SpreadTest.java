@@ -129,7 +129,7 @@ class SpreadTest {
     Run run = paced(trial, Settings.DEFAULT, 80).until(60);
     assertThat(Runs.clusterView(trial).roster().placed()).hasSize(10);
     assertThat(computing(run)).hasSize(8);
-    assertThat(run.ledger().record().twin()).isNull();
+    assertThat(run.view().pairs()).isEmpty();
     run.finish();
   }
 

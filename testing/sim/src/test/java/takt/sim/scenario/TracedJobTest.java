@@ -40,9 +40,9 @@ class TracedJobTest {
         .isGreaterThan(300);
   }
 
-  /** A repaired twin went on from an earlier batch, and added it to the head's sums again. */
+  /** A second copy that goes on from an earlier batch must not add it to the head's sums again. */
   @Test
-  void aTwinThatBeginsBehindTheHeadCountsNothingTwice() {
+  void aMemberThatBeginsBehindTheHeadCountsNothingTwice() {
     assertThat(answersInStorm(2_126)).isPositive();
   }
 
@@ -59,7 +59,7 @@ class TracedJobTest {
   }
 
   @Test
-  void readsAreQuickAndMakeNoBatchLateAndATwinAnswersForAFrozenWorker() {
+  void readsAreQuickAndMakeNoBatchLateAndAPartnerAnswersForAFrozenWorker() {
     Trial trial = Runs.cluster(1, 8);
     Probed job = submit(trial, 200, Settings.Twin.ON);
     long sinceMs = job.run.until(20).sim().unixMs();

@@ -16,7 +16,6 @@ import takt.api.StateSpec;
 import takt.engine.coordinator.Admin;
 import takt.engine.job.Findings;
 import takt.engine.job.Settings;
-import takt.engine.protocol.Pairing;
 import takt.runtime.Programs;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -57,10 +56,10 @@ class TrialsTest {
   private Trial trial = Runs.cluster(1, 3);
 
   @ParameterizedTest
-  @ValueSource(strings = {"alone", "twins", "pairs"})
+  @ValueSource(strings = {"alone", "pairs"})
   void aValueThatMakesALaterStageThrowIsRefused(String copies) {
     if (copies.equals("pairs")) {
-      trial = new Trial(new Simulation(1), Shape.of(4).withPairs(Pairing.Sending.HEDGED));
+      trial = new Trial(new Simulation(1), Shape.of(4));
     }
     Run run = submit(copies.equals("alone") ? Settings.Twin.OFF : Settings.Twin.ON).until(100);
 

@@ -50,7 +50,7 @@ class UntracedEndsTest {
 
   /**
    * Each worker may be ended once, and once more for each that is back before the verdict. Those
-   * are the ones with too few trails, and the first of each twin, whose attempt was too old to
+   * are the ones with too few trails, and the first of each side, whose attempt was too old to
    * leave one.
    */
   @ParameterizedTest

@@ -11,7 +11,7 @@ import takt.runtime.ShuffleBuffer;
 import takt.simworld.Simulation;
 
 class ShuffleBackupTest {
-  /** A second twin hears of a checkpoint only when it counts. */
+  /** A member may hear of a checkpoint only when it counts. */
   @Test
   void afterAnOverflowTheNewestShuffleBuffersServeTheNextCheckpoint() {
     ShuffleBackup backup = new ShuffleBackup(105_000, new Simulation(1).addMachine("w").start());
