@@ -20,7 +20,7 @@ def main() -> int:
     results = Results(options.files)
     right = [(number, *batch) for number, batch in
              enumerate(digests.expected(results.setting, options.takt, options.digests))]
-    shares = zip(*(recording["batches"] for recording in results.recordings)) if results.has_rows else iter(())
+    shares = zip(*(recording["batches"] for recording in results.recordings if results.has_rows))
     found = {
         "manifests": [(each["batch"], each["records"], int(each["digest"], 16)) for each in results.manifests],
         "rows": [(parts[0][0] if all(part[0] == parts[0][0] for part in parts) else -1, parts[0][1],

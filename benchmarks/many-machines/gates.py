@@ -46,7 +46,9 @@ def by_stretch(results: Results) -> str:
 def course(results: Results) -> str:
     worst = (f"{second}:{max(results.batches[batch].read for batch in results.between(second, second + 2)):.0f}"
              for second in range(0, int(len(results.batches) * BATCH_S), 2))
-    return "The worst ms from close to rows, by second: " + " ".join(worst) + "\n"
+    first = (f"{batch.committed}/{batch.read:.0f}" for batch in results.batches[:30])
+    return (f"The first batches' ms from close to commit and to rows: {' '.join(first)}\n\n"
+            f"The worst ms from close to rows, by second: {' '.join(worst)}\n")
 
 
 def protection(results: Results) -> str:
@@ -54,7 +56,7 @@ def protection(results: Results) -> str:
     for view in results.overviews:
         for job in view["jobs"]:
             row = [job["status"]["attempt"], job["workers"], job["twin_workers"], job["twin_in_step"],
-                   job["status"].get("protection", ""), job["committer"]]
+                   ": ".join(filter(None, (job["status"].get("protection") or {}).values())), job["committer"]]
             if not rows or rows[-1][1:] != row:
                 rows.append([(view["now_ms"] - results.first_close_ms()) / 1000, *row])
     return table(["from second", "attempt", "places", "second members", "in step", "protection", "committer"], rows)

@@ -96,6 +96,22 @@ def cpu(results: Results, batches: range) -> str:
                   "whole interval: median", "90%", "most"], rows)
 
 
+def cpu_by_time(results: Results) -> str:
+    """The median of the workers that computed, for each window."""
+    counters = ("loop", "lane", "c1", "c2", "stolen", "idle")
+    rows = []
+    for start in range(0, len(results.batches), meter.WINDOW_BATCHES):
+        window = range(start, min(len(results.batches), start + meter.WINDOW_BATCHES))
+        shares = [[mean(worker.machine["by_batch"][name][window.start:window.stop]) * 100 / BATCH_MS
+                   for name in counters] for worker in computing(results, window)]
+        if shares:
+            rows.append([start * BATCH_S, float(quantile((results.batches[batch].committed for batch in window), 0.5)),
+                         len(shares), *(quantile(column, 0.5) for column in zip(*shares)),
+                         sum(each[-1] < 15 for each in shares)])
+    return table(["from second", "commit p50", "computing", *(name + " %" for name in counters), "under 15% idle"],
+                 rows)
+
+
 def others(results: Results, batches: range) -> str:
     rows = [[machine["setting"]["index"], machine["cores"],
              *(mean(machine["by_batch"][name][batches.start:batches.stop]) * 100 / BATCH_MS

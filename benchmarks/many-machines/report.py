@@ -17,7 +17,7 @@ def main() -> None:
     parser.add_argument("--late", type=int, default=12, metavar="N", help="tells of the first N runs of late batches")
     options = parser.parse_args()
     results = Results(options.files)
-    for part in (gates.summary, gates.by_stretch, gates.course, gates.protection):
+    for part in (gates.summary, gates.by_stretch, gates.course, gates.protection, phases.cpu_by_time):
         print(part(results))
     paths = Paths(results)
     firsts = [number for number, batch in enumerate(results.batches)
