@@ -17,7 +17,7 @@ Each run had new processes and empty disks, and its job was submitted 65 s after
 **Every figure is of one run,** and these are all the runs of a lease of 19 minutes, or 200 core-hours: hedged pairs, twins, and the probe. Clocks agree to about 1 ms, since times are the cluster's. The meter took 1.1% of each core.
 The hosts kept back 2% of the median worker's time, 12% at the 90th percentile and 30% at worst. Of one or two readers they kept a third, which counts against the result.
 
-**All 2,150 digests of the readers' rows with hedged pairs were the plain loop's.** With twins the job ended too late for its readers to record anything. Its first 500 manifests had the same digests.
+**All 2,150 digests of the readers' rows with hedged pairs were the plain loop's.** With twins the job ended too late for its readers to record anything. All of its 1,508 manifests had the plain loop's.
 
 ## How long it took, beside the limit
 
