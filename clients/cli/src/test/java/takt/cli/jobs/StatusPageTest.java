@@ -222,6 +222,28 @@ class StatusPageTest {
   }
 
   @Test
+  void runningJobsComeFirstAndTheShownOneStaysWhenItEnds() throws IOException {
+    List<String> names = List.of("a-of-two", "b-of-two");
+    for (String name : names) {
+      takt("submit", "--name", name, "fraud", "--source", new SampleTraffic(16, 600).paced()).ok();
+    }
+    try {
+      open(client().status().http() + "/?job=a-of-two");
+      browser.awaitText("From close to commit, batches");
+      browser.evaluate("history.pushState(null, '', '/'); dispatchEvent(new Event('popstate'))");
+
+      takt("cancel", "--name", "a-of-two").ok();
+
+      assertThat(browser.awaitText("a-of-two\tcancelled"))
+          .containsSubsequence("b-of-two\trunning", "a-of-two\tcancelled");
+      assertThat(browser.evaluate("document.getElementById('job-name').innerText"))
+          .isEqualTo("a-of-two");
+    } finally {
+      takt("cancel", "--name", "b-of-two").ok();
+    }
+  }
+
+  @Test
   void aJobThatDiscardsItsRejectsGetsNoAdviceToReadThem() throws IOException {
     Path input = Files.createDirectory(folder.resolve("discarded"));
     Files.writeString(

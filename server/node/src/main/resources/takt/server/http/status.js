@@ -1,6 +1,6 @@
 // Polls the HTTP API and draws the status page.
 
-/** @import { Batch, Happening, Job, Member, Overview, Worker } from './answers' */
+/** @import { Batch, Happening, Job, JobStatus, Member, Overview, Worker } from './answers' */
 /** @import { Child } from './charts.js' */
 import { clock, compact, delayMs, element, isEmpty, timeline } from './charts.js';
 import { elsewhere, get } from './cluster.js';
@@ -77,6 +77,22 @@ function table(columns, rows, otherwise, rowClass = () => '') {
   );
 }
 
+/**
+ * Those that need a look come first.
+ * @param {Job} job
+ */
+const urgency = ({ status }) => (status.state === 'failed' ? 0 : status.state === 'running' ? 1 : 2);
+
+/** @param {JobStatus} job */
+function stateOf(job) {
+  if (job.waiting_for) {
+    return element('span', { class: 'waiting', title: job.waiting_for }, `${job.state}, waiting`);
+  }
+  return job.protection?.state === 'missing'
+    ? element('span', { class: 'waiting', title: job.protection.why }, `${job.state}, not protected`)
+    : element('span', { class: job.state }, job.state);
+}
+
 /** @type {(jobs: Job[], chosen: Job | undefined) => void} */
 function drawJobs(jobs, chosen) {
   show(
@@ -84,13 +100,7 @@ function drawJobs(jobs, chosen) {
     table(
       [
         ['Name', (job) => element('a', { href: `?job=${encodeURIComponent(job.name)}` }, job.name)],
-        [
-          'State',
-          (job) =>
-            job.waiting_for
-              ? element('span', { class: 'waiting', title: job.waiting_for }, `${job.state}, waiting`)
-              : element('span', { class: job.state }, job.state),
-        ],
+        ['State', stateOf],
         ['Code', (job) => job.job + (job.revision > 0 ? `, revision ${job.revision}` : '')],
         ['Source', (job) => (job.shadow ? `shadow of ${job.shadow.of}` : job.source), 'long'],
         ['Batch', (job) => whole(job.committed_batch), 'number'],
@@ -99,7 +109,7 @@ function drawJobs(jobs, chosen) {
         ['Late for windows', (job) => whole(job.late_for_windows), 'number'],
         ['Output', (job) => bytes(job.output_bytes), 'number'],
       ],
-      jobs.map((job) => job.status),
+      [...jobs].sort((a, b) => urgency(a) - urgency(b)).map((job) => job.status),
       "No jobs yet. Start one with 'takt submit'.",
       (job) => (job === chosen?.status ? 'chosen' : ''),
     ),
@@ -312,13 +322,18 @@ function drawEvents(events) {
   );
 }
 
+/** @param {Job} job */
+const idOf = ({ status }) => `${status.name} ${status.submitted_at_ms}`;
+
 async function refresh() {
   /** @type {Overview} */
   const overview = await (await get('/v1/overview')).json();
   const name = wanted();
   const job = name
     ? overview.jobs.find((each) => each.status.name === name)
-    : (overview.jobs.find((each) => each.status.state === 'running') ?? overview.jobs[0]);
+    : (overview.jobs.find((each) => idOf(each) === seen.id) ??
+      overview.jobs.find((each) => each.status.state === 'running') ??
+      overview.jobs[0]);
   show('unknown', name && !job ? `There is no job '${name}'.` : '');
   const up = overview.workers.filter((worker) => worker.standing !== 'down').length;
   show(
@@ -336,7 +351,7 @@ async function refresh() {
       : []),
   );
   part('job').hidden = !job;
-  const id = job ? `${job.status.name} ${job.status.submitted_at_ms}` : '';
+  const id = job ? idOf(job) : '';
   if (seen.id !== id) {
     seen = new JobHistory(id);
     clear(JOB_PARTS);
