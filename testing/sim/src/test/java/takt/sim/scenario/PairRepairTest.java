@@ -167,6 +167,17 @@ class PairRepairTest {
   }
 
   @Test
+  void aJobThatAsksForFewWorkersGetsTheQuickest() {
+    cluster(12);
+    List<SimNode> workers = trial.cluster().workers();
+    IntStream.range(0, 12).forEach(i -> workers.get(i).machine().steal(11 - i));
+    sim.runFor(3000);
+    Settings settings = Settings.DEFAULT.withTwin(Settings.Twin.ON).withSpread(4);
+    run = Runs.paced(trial, new Fraud(500), Traffic.steady(8, 30, 4), settings).until(20);
+    assertThat(members()).containsExactlyInAnyOrder("w8", "w9", "w10", "w11");
+  }
+
+  @Test
   void onlySomePlacesGetAMemberAtOnce() {
     start(24, new Fraud(500), 300);
     List<SimMachine> lost = IntStream.range(0, 8).mapToObj(rank -> member(rank, 1)).toList();

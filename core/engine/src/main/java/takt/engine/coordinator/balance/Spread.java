@@ -1,5 +1,6 @@
 package takt.engine.coordinator.balance;
 
+import takt.engine.coordinator.membership.HeartbeatTable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -64,7 +65,9 @@ public final class Spread {
       return candidates;
     }
     if (asked != Settings.AUTOMATIC) {
-      return first(Math.max(1, rivals.isEmpty() ? asked : asked / 2), candidates, holders);
+      return rivals.isEmpty()
+          ? first(Math.max(1, asked), candidates, holders)
+          : quickest(Math.max(1, asked / 2), candidates, holders);
     }
     Room room = room();
     BitSet able = room.withOwnCores(inOrder(open(candidates, holders), holders, 0), rivals);
@@ -218,6 +221,23 @@ public final class Spread {
     }
     reserve.and(seats);
     return reserve;
+  }
+
+  /** Like {@link #first}, but by their speed where the job may have any of them. */
+  private BitSet quickest(int count, BitSet seats, BitSet holders) {
+    Roster roster = term.roster();
+    HeartbeatTable heartbeats = term.context().heartbeatTable();
+    BitSet chosen = new BitSet();
+    Arrays.stream(inOrder(seats, holders, count))
+        .boxed()
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(seat -> !holders.get(seat))
+                .thenComparing(roster::isSpare)
+                .thenComparingInt(
+                    seat -> hasFewJobs() ? heartbeats.stolenPercent(roster.member(seat)) : 0))
+        .limit(count)
+        .forEach(chosen::set);
+    return chosen;
   }
 
   private BitSet first(int count, BitSet seats, BitSet holders) {
