@@ -26,6 +26,7 @@ A job gives its copy up only where more workers would help. `RoomForTwo` decides
 
 The wait of 10 minutes is gone. The copy returns once the job is on time, and half of the workers would have their slack, for 2 s. It is given up at twice that load, so a load that wavers moves nothing.
 Only a try that fails within a minute for no measured cause puts the next off, by 1 to 10 minutes.
+So does the second such try in a row for any cause: on 32 workers with Kafka, pairs were set up and given up every 30 s, and each time put the job 4 s behind.
 
 That alone was not enough. Narrowing a job to one half is a planned move, and above about 150 workers no such pause fits, so it would have waited 15 minutes. It now counts as urgent, like relieving a saturated lane, and may make a few batches late.
 

@@ -51,6 +51,10 @@ final class RoomForTwo {
   private boolean mostlyTalks;
 
   private boolean isGivenUp;
+
+  /** Whether the last try was given up soon. */
+  private boolean wasSoon;
+
   private long fitsSinceMs = Long.MAX_VALUE;
   private long returnedAtMs = Long.MIN_VALUE / 2;
   private long retryAtMs = Long.MIN_VALUE;
@@ -109,11 +113,14 @@ final class RoomForTwo {
 
   /**
    * @param isMeasured whether samples show what it lacks. If not, as with slow disks, they do not
-   *     show its end either, so each try that fails soon puts the next one off.
+   *     show its end either, so each try that fails soon puts the next one off. So does the second
+   *     in a row in any case, since samples that promised room were then wrong.
    */
   private void giveUp(long nowMs, boolean isMeasured) {
     if (!isGivenUp) {
-      boolean hasFailed = !isMeasured && nowMs - returnedAtMs < ProtectionTuning.FIRST_RETRY_MS;
+      boolean isSoon = nowMs - returnedAtMs < ProtectionTuning.FIRST_RETRY_MS;
+      boolean hasFailed = isSoon && (!isMeasured || wasSoon);
+      wasSoon = isSoon;
       retryMs = hasFailed ? Math.max(ProtectionTuning.FIRST_RETRY_MS, 2 * retryMs) : 0;
       retryMs = Math.min(retryMs, ProtectionTuning.LONGEST_RETRY_MS);
     }

@@ -1,6 +1,5 @@
 package takt.engine.coordinator.balance;
 
-import takt.engine.coordinator.membership.HeartbeatTable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.membership.HeartbeatTable;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Settings;
 import takt.engine.policy.SpreadTuning;

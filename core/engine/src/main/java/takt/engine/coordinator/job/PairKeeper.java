@@ -154,7 +154,9 @@ final class PairKeeper {
     } else if (state.hasState() && !state.inStep() && isInStep(members.partnerOf(seat))) {
       long lateMs = scope.millis() - lateSinceMs.computeIfAbsent(seat, unused -> scope.millis());
       boolean isReplaced =
-          lateMs >= PairTuning.LATE_MEMBER_MS && replace(seat, 100, "does not keep up");
+          lateMs >= PairTuning.LATE_MEMBER_MS
+              && !readyWorkers.cold().has(seat)
+              && replace(seat, partners().stolenPercent(seat), "does not keep up");
       if (!isReplaced && lateMs >= PairTuning.LATE_FIRST_MS) {
         letPartnerLead(seat);
       }

@@ -37,6 +37,17 @@ class RoomForTwoTest {
   }
 
   @Test
+  void triesThatKeepFailingPutTheNextOffWhateverTheSamplesSay() {
+    run(60, 0.2, 1, -1);
+    for (int tries = 0; tries < 3; tries++) {
+      assertThat(room.isGivenUp()).isFalse();
+      run(10, 0.9, 1, 100);
+      run(15, 0.1, 1, -1);
+    }
+    assertThat(room.isGivenUp()).isTrue();
+  }
+
+  @Test
   void aTryThatFailsForNoMeasuredCausePutsTheNextOff() {
     run(15, 0.1, 1, 900);
     run(5, 0.1, 1, -1);
