@@ -192,7 +192,7 @@ public final class FailureTuning {
   public static final long TRAIL_LOOK_MS = 100;
 
   /**
-   * A job fails once this many attempts have ended on one record. Two kills may well come during a
+   * A job fails once this many tries have ended on one record. Two kills may well come during a
    * slow one. As many losses in a row are logged.
    */
   public static final int TRAILS_TO_FAIL = 3;

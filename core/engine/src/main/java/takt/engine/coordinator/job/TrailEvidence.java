@@ -27,6 +27,9 @@ final class TrailEvidence {
   /** Ends on one record, with no attempt between them that may have survived it. */
   private record Row(Trail.Place place, @Nullable Fence afterSurvived) {}
 
+  /** The end of a worker's process, with all its trails, of any job. */
+  private record End(String worker, List<Trail> trails) {}
+
   /** Partners each meet the record in one attempt. */
   private record Try(Fence attempt, String worker) {}
 
@@ -40,8 +43,7 @@ final class TrailEvidence {
   /** Only for the places of {@link #ends}. */
   private final Map<Trail.Place, Watch> watches = new LinkedHashMap<>();
 
-  /** The worker of each end, by all the trails of its process, of any job. */
-  private final Map<List<Trail>, String> ends = new LinkedHashMap<>();
+  private final Set<End> ends = new LinkedHashSet<>();
 
   /** The attempts in which a worker has reported a failure. */
   private final NavigableSet<Fence> failed = new TreeSet<>();
@@ -62,7 +64,8 @@ final class TrailEvidence {
   /** The suspects that the job's present attempt is told of. */
   List<Trail.Place> watch(JobRecord job, long committed) {
     List<Trail.Place> suspects =
-        ends.keySet().stream()
+        ends.stream()
+            .map(End::trails)
             .flatMap(List::stream)
             .map(Trail::place)
             .filter(place -> liesAhead(place, job, committed))
@@ -85,9 +88,9 @@ final class TrailEvidence {
 
   void heard(long job, String worker, List<Trail> trails) {
     if (trails.stream().anyMatch(trail -> trail.place().job() == job)) {
-      ends.put(trails, worker);
+      ends.add(new End(worker, trails));
       if (ends.size() > MOST_ENDS) {
-        ends.remove(ends.keySet().iterator().next());
+        ends.remove(ends.iterator().next());
       }
     }
   }
@@ -99,14 +102,14 @@ final class TrailEvidence {
     Fence knownFrom = failed.isEmpty() ? Fence.NONE : failed.first();
     Map<Row, Set<Try>> met = new LinkedHashMap<>();
     ends.forEach(
-        (trails, worker) -> {
-          for (Trail trail : trails) {
+        end -> {
+          for (Trail trail : end.trails()) {
             if (!trail.fence().isBelow(knownFrom)
                 && liesAhead(trail.place(), job, committed)
-                && !hasOtherSuspect(trails, job.id())) {
+                && !hasOtherSuspect(end.trails(), job.id())) {
               Row row = new Row(trail.place(), lastToSurvive(trail, survived));
               met.computeIfAbsent(row, any -> new LinkedHashSet<>())
-                  .add(new Try(trail.fence(), worker));
+                  .add(new Try(trail.fence(), end.worker()));
             }
           }
         });
@@ -125,7 +128,8 @@ final class TrailEvidence {
    */
   private NavigableSet<Fence> survived(long job) {
     NavigableSet<Fence> survived = new TreeSet<>(failed);
-    ends.keySet().stream()
+    ends.stream()
+        .map(End::trails)
         .flatMap(List::stream)
         .filter(trail -> trail.place().job() == job)
         .forEach(trail -> survived.remove(trail.fence()));
@@ -156,7 +160,8 @@ final class TrailEvidence {
     return trails.stream()
         .map(Trail::place)
         .filter(place -> place.job() != job)
-        .anyMatch(place -> ends.keySet().stream().filter(end -> has(end, place)).count() > 1);
+        .anyMatch(
+            place -> ends.stream().map(End::trails).filter(end -> has(end, place)).count() > 1);
   }
 
   private static boolean has(List<Trail> trails, Trail.Place place) {
