@@ -1,7 +1,7 @@
 # Pairs: a review of what was built
 
 The code departs from [the invariants](pairs.md), as that entry and [the control side's](pairs-control.md) list. Someone who wrote none of it read it for losses and wrong answers, and tried each suspicion in the simulator.
-It found three wrong answers, a stop of checkpoints and a crash of a job's supervisor. All are fixed, each with a test that fails without its fix. About 1,300 storms had met only one of them, and that was taken for a stop.
+It found three wrong answers, a stop of checkpoints and a crash of a job's supervisor. All are fixed, each with a test that fails without its fix. About 1,200 storms had met only one of them, and that was taken for a stop.
 
 | departure | suspicion | verdict |
 | --- | --- | --- |
@@ -29,3 +29,8 @@ Where a conditional write or the basis decides, we found nothing. Storms miss th
   That needs messages of one link to pass each other across a standstill of seconds, and no test has shown it.
 - `MemberJudge` compares the digests of writes, and not state, so storms would see a wrong copy only through a later row.
 - No real processes were run for this review, and `takt export` was tried only as the simulator's archives use it.
+
+## The storms
+
+With pairs, seeds 4,200,000 to 4,200,479 ran on four commits from e53e70ba to 5de52444, and 4,300,000 to 4,300,069 on d5eaa9bc. One of the 550 failed, for [a backlog of wrong guesses](../bugs/R6-a-backlog-of-wrong-guesses.md), which is not a matter of pairs.
+Of 48 storms that promote the shadow of a paired job, two failed for the lanes. Six more were broken off by a build that replaced their classes. All eight pass on d5eaa9bc, though a seed's storm shifts between commits.
