@@ -76,6 +76,21 @@ class PushTest {
   }
 
   @Test
+  void aBlockWhosePushIsHeldUpIsAskedOfAnotherHolderAtOnce() {
+    follow(follower);
+    cluster.sim.runFor(Pushes.LEASE_MS);
+    cluster.sim.network().cut(writer.machine, follower.machine);
+    int shelf = cluster.shelfOf(writer);
+    BlockId id = new BlockId(StoreCluster.JOB, StoreCluster.FENCE, Kind.OUTPUT, 1, shelf, 0);
+    Written put = cluster.put(writer, id, 10_000);
+    cluster.sim.runFor(50);
+    Reading reading = cluster.get(follower, put.ref);
+    cluster.sim.runFor(15);
+    assertThat(pushed).isEmpty();
+    assertThat(reading.isDone()).isTrue();
+  }
+
+  @Test
   void pushedBytesServeOnlyTheirOwnChecksumAndOnlyForAMoment() {
     follow(follower);
     BlockRef ref = write(Kind.OUTPUT, 1000).ref;

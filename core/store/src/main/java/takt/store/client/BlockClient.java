@@ -50,13 +50,17 @@ public final class BlockClient implements Blocks {
     loop = world.loop();
     routes = new WorkerRoutes(world);
     uploads = new Uploads(world, messenger, routes, placement);
-    downloads = new Downloads(world, messenger, routes, placement);
+    downloads = new Downloads(world, messenger, routes, placement, this::expects);
     partDownloads = new PartDownloads(world, messenger, routes, downloads, () -> placement);
     checks = new Checks(world, messenger, routes);
     searches = new Searches(world, messenger, routes);
     pushes = new Pushes(world.loop(), messenger);
     subscriptions =
         new Subscriptions(world.loop(), messenger, routes, placement, downloads::pushed);
+  }
+
+  private boolean expects(BlockId id) {
+    return subscriptions.expects(id);
   }
 
   @Override

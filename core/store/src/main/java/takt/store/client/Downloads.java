@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.EventLoop;
@@ -59,6 +60,7 @@ final class Downloads {
   private final EventLoop loop;
   private final Messenger messenger;
   private final WorkerRoutes routes;
+  private final Predicate<BlockId> isPushed;
   private final Map<Long, Download> byTicket = new LinkedHashMap<>();
   private final Map<BlockRef, List<Download>> byRef = new HashMap<>();
   private final EarlyBlocks early;
@@ -81,7 +83,16 @@ final class Downloads {
   private long windowBytes;
   private long movingBytes;
 
-  Downloads(World world, Messenger messenger, WorkerRoutes routes, BlockPlacement placement) {
+  /**
+   * @param isPushed whether a block's maker should have pushed it here
+   */
+  Downloads(
+      World world,
+      Messenger messenger,
+      WorkerRoutes routes,
+      BlockPlacement placement,
+      Predicate<BlockId> isPushed) {
+    this.isPushed = isPushed;
     this.loop = world.loop();
     this.messenger = messenger;
     this.routes = routes;
@@ -314,12 +325,17 @@ final class Downloads {
 
     private void listHolders() {
       sources.clear();
+      // If a push is missing, its maker or the link to it probably stands still.
+      int last =
+          isPushed.test(ref.id()) && ref.id().maker() != routes.ownSeat() ? ref.id().maker() : -1;
       List<Route> holders =
           IntStream.concat(
                   IntStream.of(routes.ownSeat()).filter(seat -> seat >= 0),
                   Arrays.stream(placement.holders(ref.id().shelf())))
               .distinct()
-              .mapToObj(seat -> routes.to(seat, 0))
+              .boxed()
+              .sorted(Comparator.comparing(seat -> seat == last))
+              .map(seat -> routes.to(seat, 0))
               .toList();
       holders.stream().filter(to -> !silent.contains(to.address())).forEach(sources::add);
       holders.stream().filter(to -> silent.contains(to.address())).forEach(sources::add);

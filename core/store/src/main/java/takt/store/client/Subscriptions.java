@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 import takt.base.EventLoop;
 import takt.base.Messenger;
 import takt.base.Messenger.Route;
+import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 import takt.store.Checksum;
@@ -99,6 +100,15 @@ final class Subscriptions {
         subscription.lingering.put(seats, loop.millis() + LINGER_MS);
       }
     };
+  }
+
+  /** Whether a block should have come unasked. */
+  boolean expects(BlockId id) {
+    Subscription subscription = byJob.get(id.job());
+    return subscription != null
+        && id.kind() == BlockId.Kind.OUTPUT
+        && !id.isSubstitute()
+        && subscription.followed.get(id.maker());
   }
 
   Blocks.Request listen(long job, BiConsumer<BlockRef, byte[]> action) {
