@@ -10,6 +10,11 @@ public final class Hedge {
     usualMs += (ms - usualMs) / PairTuning.SMOOTHED_WRITES;
   }
 
+  /** How long to wait for word that the partner has begun. A write crosses a link twice. */
+  public long headStartMs() {
+    return Math.min(PairTuning.HEAD_START_MS + (long) (usualMs / 2), PairTuning.LONGEST_HEDGE_MS);
+  }
+
   /**
    * @param isBehind whether the job is. Writes that are slow for all must then not be doubled.
    */

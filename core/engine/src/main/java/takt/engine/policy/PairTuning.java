@@ -69,8 +69,8 @@ public final class PairTuning {
   public static final long LONGEST_HEDGE_MS = 60;
 
   /**
-   * A member that has a batch's rows waits this long to hear that its partner stores them, if that
-   * one has stored the last. It is a few times what such a message takes.
+   * A member that has a batch's rows waits this long, and half of a put's usual time, to hear that
+   * its partner stores them, if that one has stored the last.
    */
   public static final long HEAD_START_MS = 4;
 

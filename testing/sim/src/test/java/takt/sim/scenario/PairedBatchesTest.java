@@ -375,7 +375,8 @@ class PairedBatchesTest {
             .sorted(Comparator.comparing(BlockId::batch))
             .map(putAfterMs::get)
             .toList();
-    assertThat(byBatch.get(1) - byBatch.get(2)).isEqualTo(PairTuning.HEAD_START_MS);
+    assertThat(byBatch.get(1) - byBatch.get(2))
+        .isBetween(PairTuning.HEAD_START_MS, PairTuning.HEDGE_MS - 1);
   }
 
   @Test

@@ -152,7 +152,7 @@ final class PairedOutput {
     } else if (leads || sums.batch <= partnerStores) {
       rows.claim();
     } else {
-      rows.next = context.scope.after(PairTuning.HEAD_START_MS, rows::claim);
+      rows.next = context.scope.after(hedge.headStartMs(), rows::claim);
     }
   }
 
