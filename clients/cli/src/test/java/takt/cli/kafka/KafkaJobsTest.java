@@ -55,6 +55,7 @@ import takt.tools.bench.BenchProfiles;
 import takt.tools.load.Listener;
 import takt.tools.load.Load;
 import takt.tools.load.LoadReport;
+import takt.tools.load.Timing;
 import takt.tools.load.TopicFeed;
 
 /** Whole jobs between real processes and a real broker. */
@@ -434,7 +435,7 @@ class KafkaJobsTest {
         TopicFeed.prepare(cluster.address("f-in?partitions=3&format=binary"), traffic.profile());
     cluster.submitFraud("f", cluster.address("f-in?format=binary"), cluster.address("f?shards=3"));
     try (Listener listener = new Listener(cluster.address("f"), feed);
-        Load load = new Load(feed, listener, 0)) {
+        Load load = new Load(feed, listener, Timing.after(0))) {
       awaitMarkers(listener, 5);
       for (LocalNode worker : cluster.local.nodes(Role.WORKER)) {
         cluster.local.pause(worker.id());

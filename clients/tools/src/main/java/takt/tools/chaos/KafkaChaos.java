@@ -13,6 +13,7 @@ import takt.tools.bench.WatchedNode;
 import takt.tools.load.Listener;
 import takt.tools.load.Load;
 import takt.tools.load.LoadReport;
+import takt.tools.load.Timing;
 import takt.tools.load.TopicFeed;
 
 /** The fraud job from Kafka to Kafka, under faults that strike the brokers too. */
@@ -38,7 +39,7 @@ final class KafkaChaos implements WatchedNode {
         .client()
         .submit(new Submission("chaos", "fraud", new byte[0], Map.of(), source, sink, settings));
     try (Listener listener = new Listener(output, feed);
-        Load load = new Load(feed, listener, 0)) {
+        Load load = new Load(feed, listener, Timing.after(0))) {
       try {
         BenchCluster.await("the first answer", () -> listener.answered() > 0);
         RandomFaults randomFaults = new RandomFaults(benchCluster, new KafkaChaos(listener), seed);

@@ -46,12 +46,11 @@ public final class Listener implements AutoCloseable {
   private final Thread checker = Daemons.unstarted("check", this::check);
   private final BlockingQueue<Poll> polls = new ArrayBlockingQueue<>(256);
   private final Answer answer = new Answer();
-  private final Latencies latencies = new Latencies();
   private final AtomicLong recentWorstMs = new AtomicLong();
   private final AtomicLong listedRecords = new AtomicLong();
   private final Map<TopicPartition, Long> lastBatches = new HashMap<>();
   private long startMs;
-  private long warmUpMs;
+  private Periods periods = new Periods(Timing.after(0));
   private volatile long lastWhole = -1;
   private volatile boolean closed;
 
@@ -101,10 +100,10 @@ public final class Listener implements AutoCloseable {
     return from;
   }
 
-  /** Starts to listen. Records that are due during the warm-up are checked, but not timed. */
-  public void start(long logStartMs, long warmUp) {
+  /** Starts to listen. */
+  public void start(long logStartMs, Timing timing) {
     startMs = logStartMs;
-    warmUpMs = warmUp;
+    periods = new Periods(timing);
     poller.start();
     checker.start();
   }
@@ -129,8 +128,8 @@ public final class Listener implements AutoCloseable {
   }
 
   /** Call once the listener is closed. */
-  Latencies latencies() {
-    return latencies;
+  Periods periods() {
+    return periods;
   }
 
   public void problem(String text) {
@@ -140,10 +139,13 @@ public final class Listener implements AutoCloseable {
   /** Stops listening, and checks all that was heard. */
   public LoadReport finish(long acknowledged, long intervalMs) {
     close();
+    Latencies latencies = periods.whole();
     return new LoadReport(
+        startMs,
         acknowledged,
         answered(),
         latencies.summary(),
+        periods.summaries(),
         latencies.stalls(),
         feed.isAllOfTopic(),
         audit.finish(intervalMs));
@@ -226,14 +228,13 @@ public final class Listener implements AutoCloseable {
         audit.take(answer, index);
         long dueMicros = feed.log().logTimeMicros(answer.partition, index);
         worstMs = Math.max(worstMs, logMs - dueMicros / 1000);
-        if (dueMicros >= warmUpMs * 1000) {
-          latencies.record(logMs * 1000 - dueMicros);
+        if (periods.record(dueMicros, logMs * 1000 - dueMicros)) {
           oldestMs = Math.min(oldestMs, dueMicros / 1000);
         }
       }
     }
     lastBatches.put(from, lastBatch);
-    latencies.came(oldestMs, logMs);
+    periods.came(oldestMs, logMs);
     recentWorstMs.accumulateAndGet(worstMs, Math::max);
   }
 }

@@ -23,21 +23,21 @@ public final class Load implements AutoCloseable {
   private final long startMs;
 
   /** Starts at once. */
-  public Load(TopicFeed feed, @Nullable Listener listener, long warmUpMs) throws IOException {
+  public Load(TopicFeed feed, @Nullable Listener listener, Timing timing) throws IOException {
     this(
         feed,
         new Feeder(feed),
         listener == null ? List.of() : List.of(listener),
         System.currentTimeMillis(),
-        warmUpMs);
+        timing);
   }
 
-  Load(TopicFeed feed, Feeder feeder, List<Listener> listeners, long startMs, long warmUpMs) {
+  Load(TopicFeed feed, Feeder feeder, List<Listener> listeners, long startMs, Timing timing) {
     this.feed = feed;
     this.feeder = feeder;
     this.listeners = listeners;
     this.startMs = startMs;
-    listeners.forEach(listener -> listener.start(startMs, warmUpMs));
+    listeners.forEach(listener -> listener.start(startMs, timing));
     feeder.start(startMs);
   }
 

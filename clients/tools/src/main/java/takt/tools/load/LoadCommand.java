@@ -2,6 +2,8 @@ package takt.tools.load;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +45,14 @@ public final class LoadCommand extends Subcommand {
   @Nullable Long warmUpMs;
 
   @Option(
+      names = "--split-at",
+      paramLabel = "TIME",
+      split = ",",
+      converter = Milliseconds.class,
+      description = "Also reports the latencies before, between and after these times.")
+  List<Long> splitsMs = new ArrayList<>();
+
+  @Option(
       names = "--batch",
       paramLabel = "TIME",
       converter = Milliseconds.class,
@@ -62,14 +72,14 @@ public final class LoadCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Profile profile = Profile.read(profileFile);
-    long warmUp = warmUpMs != null ? warmUpMs : profile.durationMs() / 10;
+    Timing timing = new Timing(warmUpMs != null ? warmUpMs : profile.durationMs() / 10, splitsMs);
     if (part != null) {
-      runPart(profile, LoadPart.parse(part), warmUp);
+      runPart(profile, LoadPart.parse(part), timing);
       return 0;
     }
     TopicFeed feed = prepare(profile);
     try (Listener listener = sink == null ? null : new Listener(sink, feed);
-        Load load = new Load(feed, listener, warmUp)) {
+        Load load = new Load(feed, listener, timing)) {
       load.await(this::tell);
       if (listener == null) {
         print(load.acknowledged() + " records acknowledged");
@@ -88,12 +98,12 @@ public final class LoadCommand extends Subcommand {
     return feed;
   }
 
-  private void runPart(Profile profile, LoadPart own, long warmUp) throws IOException {
+  private void runPart(Profile profile, LoadPart own, Timing timing) throws IOException {
     if (sink == null) {
       throw new IllegalArgumentException("--part needs --listen");
     }
     try (SplitLoad load = new SplitLoad(prepare(profile), sink, own)) {
-      Optional<LoadReport> report = load.run(warmUp, intervalMs, this::tell);
+      Optional<LoadReport> report = load.run(timing, intervalMs, this::tell);
       if (report.isPresent()) {
         show(report.get());
       }

@@ -30,7 +30,7 @@ final class LoadMeeting implements AutoCloseable {
   private static final int CLOCK_ROUNDS = 20;
 
   /** What a part has found, beside its sums. */
-  record Result(long acknowledged, Latencies.Sent latencies, List<String> problems) {}
+  record Result(long acknowledged, List<Latencies.Sent> periods, List<String> problems) {}
 
   /**
    * A part is there, or says one of the other things.

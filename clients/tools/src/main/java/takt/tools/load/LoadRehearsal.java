@@ -83,7 +83,7 @@ final class LoadRehearsal {
         new PracticeFeed(brokers, "out", PARTITIONS, () -> answerTo(offsets.getAndIncrement()));
     try (Listener listener =
             new Listener(connection, "out", feed, new AnswerSums(feed.log()), LoadPart.WHOLE);
-        Load load = new Load(feed, listener, 0)) {
+        Load load = new Load(feed, listener, Timing.after(0))) {
       for (int quiet = 0; !load.isOver() && quiet < QUIET_LOOKS; ) {
         answers.append(2);
         BenchCluster.sleep(LOOK_MS);

@@ -8,12 +8,15 @@ import takt.tools.bench.Verdict;
 /**
  * What a {@link Listener} saw.
  *
+ * @param startedAtMs the Unix time from which the other times count
  * @param valuesChecked whether the scores were compared with the plain loop's
  */
 public record LoadReport(
+    long startedAtMs,
     long acknowledged,
     long answered,
     Report.Latency latency,
+    List<Period> periods,
     List<Stall> stalls,
     boolean valuesChecked,
     List<String> problems)
@@ -26,17 +29,21 @@ public record LoadReport(
    */
   public record Stall(long fromMs, long untilMs, long worstMs) {}
 
+  /**
+   * The records that were due from a time on, until the next period.
+   *
+   * @param soFar also has those of the earlier periods
+   */
+  public record Period(long fromMs, Report.Latency latency, Report.Latency soFar) {}
+
   @Override
   public String text() {
     StringBuilder text = new StringBuilder();
     line(text, "records   %,d acknowledged, %,d answered", acknowledged, answered);
-    line(
-        text,
-        "latency   p50 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, worst %.0f ms",
-        latency.p50Ms(),
-        latency.p99Ms(),
-        latency.p999Ms(),
-        latency.worstMs());
+    line(text, "latency   %s", spell(latency));
+    for (Period period : periods) {
+      line(text, "period    from %.1f s: %s", period.fromMs() / 1000.0, spell(period.latency()));
+    }
     for (Stall stall : stalls) {
       line(
           text,
@@ -55,6 +62,16 @@ public record LoadReport(
               : "scores are not checked, as the topic had earlier records");
     }
     return text.toString();
+  }
+
+  private static String spell(Report.Latency latency) {
+    return String.format(
+        Locale.ROOT,
+        "p50 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, worst %.0f ms",
+        latency.p50Ms(),
+        latency.p99Ms(),
+        latency.p999Ms(),
+        latency.worstMs());
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

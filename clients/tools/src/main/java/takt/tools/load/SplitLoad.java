@@ -37,28 +37,30 @@ final class SplitLoad implements AutoCloseable {
   }
 
   /** Only the first part has a report. */
-  Optional<LoadReport> run(long warmUpMs, long intervalMs, Consumer<String> tell)
+  Optional<LoadReport> run(Timing timing, long intervalMs, Consumer<String> tell)
       throws IOException {
     Feeder feeder = new Feeder(feed, part);
     tell.accept("waiting for all " + part.count() + " parts");
     long startMs = meeting.awaitStart();
     BenchCluster.sleep(Math.max(0, startMs - System.currentTimeMillis()));
-    try (Load load = new Load(feed, feeder, listeners, startMs, warmUpMs)) {
+    try (Load load = new Load(feed, feeder, listeners, startMs, timing)) {
       long records = feed.log().profile().records();
       load.await(() -> listeners.stream().allMatch(one -> one.listedRecords() >= records), tell);
     }
     listeners.forEach(Listener::close);
     AnswerSums own = new AnswerSums(feed.log());
-    Latencies latencies = new Latencies();
-    listeners.forEach(listener -> latencies.add(listener.latencies().toSend()));
+    Periods periods = new Periods(timing);
+    listeners.forEach(listener -> periods.add(listener.periods().toSend()));
     for (AnswerSums tally : tallies) {
       own.add(tally.sums());
       tally.problems().forEach(own::problem);
     }
     meeting.tell(
         own.sums(),
-        new LoadMeeting.Result(feeder.acknowledged(), latencies.toSend(), own.problems()));
-    return part.index() == 0 ? Optional.of(check(intervalMs, tell)) : Optional.empty();
+        new LoadMeeting.Result(feeder.acknowledged(), periods.toSend(), own.problems()));
+    return part.index() == 0
+        ? Optional.of(check(startMs, timing, intervalMs, tell))
+        : Optional.empty();
   }
 
   @Override
@@ -67,20 +69,24 @@ final class SplitLoad implements AutoCloseable {
     meeting.close();
   }
 
-  private LoadReport check(long intervalMs, Consumer<String> tell) throws IOException {
+  private LoadReport check(long startMs, Timing timing, long intervalMs, Consumer<String> tell)
+      throws IOException {
     AnswerSums total = new AnswerSums(feed.log());
-    Latencies latencies = new Latencies();
+    Periods periods = new Periods(timing);
     long acknowledged = 0;
     for (LoadMeeting.Result result : meeting.collect(total)) {
       acknowledged += result.acknowledged();
-      latencies.add(result.latencies());
+      periods.add(result.periods());
       result.problems().forEach(total::problem);
     }
+    Latencies latencies = periods.whole();
     tell.accept("checking the answers; p99 is " + Math.round(latencies.summary().p99Ms()) + " ms");
     return new LoadReport(
+        startMs,
         acknowledged,
         total.answered(),
         latencies.summary(),
+        periods.summaries(),
         latencies.stalls(),
         true,
         total.finish(intervalMs));
