@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets other brokers read this one's logs, before Kafka starts here and while it runs. It takes one
- * request a connection and changes nothing. {@link PeerBroker} is the other end.
+ * request a connection, of which only {@link #ROOM} can be repeated, and changes nothing. {@link
+ * PeerBroker} is the other end.
  */
 final class CatchUpServer implements Closeable {
   static final int VERSION = 3;
@@ -139,7 +140,7 @@ final class CatchUpServer implements Closeable {
           out.writeLong(System.currentTimeMillis());
           out.writeLong(StampClock.OF_PROCESS.promisedMs());
         }
-        case ROOM -> out.writeByte(now.serving() ? DiskReserve.of(folder.root()).ordinal() : 0);
+        case ROOM -> tellRoom(accepted, in, out);
         default -> admitReader(accepted, request, in, out);
       }
       out.flush();
@@ -148,6 +149,18 @@ final class CatchUpServer implements Closeable {
     } finally {
       lobby.leave(accepted);
     }
+  }
+
+  /** Without TLS the asker is unknown, so it stays in the lobby, which ends its connection. */
+  private void tellRoom(Socket accepted, DataInputStream in, DataOutputStream out)
+      throws IOException {
+    if (tls.isPresent()) {
+      lobby.leave(accepted);
+    }
+    do {
+      out.writeByte(serving.getAsBoolean() ? DiskReserve.of(folder.root()).ordinal() : 0);
+      out.flush();
+    } while (in.read() == ROOM && !listener.isClosed());
   }
 
   /** A resumed session shows no certificate, and a JDK may resume one that another port began. */

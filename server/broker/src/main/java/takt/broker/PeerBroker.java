@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import javax.net.SocketFactory;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** Another broker's {@link CatchUpServer}. */
 final class PeerBroker implements Donor {
@@ -93,12 +95,37 @@ final class PeerBroker implements Donor {
     }
   }
 
-  /** A broker that is silent or does not serve takes no copies, and so holds nobody back. */
-  DiskReserve room() {
-    try (Call call = new Call(CatchUpServer.ROOM, ANSWER_TIMEOUT_MS)) {
-      return DiskReserve.values()[call.answer().readByte()];
-    } catch (IOException e) {
-      return DiskReserve.ENOUGH;
+  /**
+   * Asks for the broker's room again and again on one connection, since handshakes with every other
+   * broker would take much of a core. For one thread.
+   */
+  final class RoomLine implements RoomWatch.Gauge {
+    private @Nullable Call call;
+
+    /** A broker that is silent or does not serve takes no copies, and so holds nobody back. */
+    @Override
+    public DiskReserve room() {
+      if (call != null) {
+        try {
+          call.out.writeByte(CatchUpServer.ROOM);
+          return DiskReserve.values()[call.answer().readByte()];
+        } catch (IOException e) {
+          close(); // A broker of 0.5.0 answers only once.
+        }
+      }
+      try {
+        call = new Call(CatchUpServer.ROOM, ANSWER_TIMEOUT_MS);
+        return DiskReserve.values()[call.answer().readByte()];
+      } catch (IOException e) {
+        close();
+        return DiskReserve.ENOUGH;
+      }
+    }
+
+    @Override
+    public void close() {
+      Utils.closeQuietly(call, "a connection to another broker");
+      call = null;
     }
   }
 

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +15,14 @@ final class RoomWatch implements AutoCloseable {
   private static final Duration OWN_EVERY = Duration.ofMillis(20);
   private static final Duration OTHERS_EVERY = Duration.ofMillis(500);
 
+  /** Tells of one broker's disk. */
+  interface Gauge extends AutoCloseable {
+    DiskReserve room();
+
+    @Override
+    default void close() {}
+  }
+
   /** Only the brokers that lack room. */
   private final ConcurrentSkipListMap<Integer, DiskReserve> lacking = new ConcurrentSkipListMap<>();
 
@@ -23,7 +30,7 @@ final class RoomWatch implements AutoCloseable {
 
   /** Calls {@code full} while this broker's own disk has no room at all. */
   void start(int self, LogFolder folder, List<PeerBroker> peers, Runnable full) {
-    Supplier<DiskReserve> own =
+    Gauge own =
         () -> {
           DiskReserve room = DiskReserve.of(folder.root());
           if (room == DiskReserve.NONE) {
@@ -32,7 +39,7 @@ final class RoomWatch implements AutoCloseable {
           return room;
         };
     watch(self, own, OWN_EVERY);
-    peers.forEach(peer -> watch(peer.index(), peer::room, OTHERS_EVERY));
+    peers.forEach(peer -> watch(peer.index(), peer.new RoomLine(), OTHERS_EVERY));
   }
 
   /**
@@ -68,13 +75,15 @@ final class RoomWatch implements AutoCloseable {
         .formatted(broker);
   }
 
-  private void watch(int broker, Supplier<DiskReserve> room, Duration every) {
+  private void watch(int broker, Gauge gauge, Duration every) {
     Thread thread =
         new Thread(
             () -> {
-              while (!Thread.currentThread().isInterrupted()) {
-                note(broker, room.get());
-                LockSupport.parkNanos(every.toNanos());
+              try (gauge) {
+                while (!Thread.currentThread().isInterrupted()) {
+                  note(broker, gauge.room());
+                  LockSupport.parkNanos(every.toNanos());
+                }
               }
             },
             "room-" + broker);
