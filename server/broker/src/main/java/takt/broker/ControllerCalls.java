@@ -3,7 +3,9 @@ package takt.broker;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -11,16 +13,22 @@ import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeQuorumRequest;
+import org.apache.kafka.common.requests.DescribeQuorumResponse;
 import org.apache.kafka.common.requests.ElectLeadersRequest;
 import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
 import org.apache.kafka.server.common.ControllerRequestCompletionHandler;
 import org.apache.kafka.server.common.NodeToControllerChannelManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the controller on a broker's own connection, since an admin client might go through the slow
- * broker. A call is dropped while another is under way, and no answer is read: the caller sees in
- * the metadata what is left to do.
+ * broker. A call is dropped while another is under way. The caller of a change sees in the metadata
+ * what is left to do.
  */
 final class ControllerCalls {
   private static final int TIMEOUT_MS = 2_000;
@@ -54,7 +62,35 @@ final class ControllerCalls {
     }
   }
 
+  /** The offset after all metadata that is committed, or -1 if that is not learnt. */
+  CompletableFuture<Long> committedEnd() {
+    var end = new CompletableFuture<Long>();
+    send(
+        new DescribeQuorumRequest.Builder(
+            DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION)),
+        answer -> end.complete(endIn(answer)));
+    return end;
+  }
+
+  private static long endIn(@Nullable AbstractResponse answer) {
+    if (!(answer instanceof DescribeQuorumResponse quorum)) {
+      return -1;
+    }
+    return quorum.data().topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(log -> log.errorCode() == Errors.NONE.code())
+        .mapToLong(log -> log.highWatermark())
+        .findAny()
+        .orElse(-1);
+  }
+
   private void send(AbstractRequest.Builder<? extends AbstractRequest> request) {
+    send(request, answer -> {});
+  }
+
+  private void send(
+      AbstractRequest.Builder<? extends AbstractRequest> request,
+      Consumer<@Nullable AbstractResponse> answered) {
     if (isBusy.compareAndSet(false, true)) {
       channel.sendRequest(
           request,
@@ -62,13 +98,17 @@ final class ControllerCalls {
             @Override
             public void onComplete(ClientResponse response) {
               isBusy.set(false);
+              answered.accept(response.responseBody());
             }
 
             @Override
             public void onTimeout() {
               isBusy.set(false);
+              answered.accept(null);
             }
           });
+    } else {
+      answered.accept(null);
     }
   }
 }

@@ -145,13 +145,20 @@ final class FlowPatches {
     produce.instructions.set(
         step(produce, validates), call(LeaderAppends.class, "validateRecords"));
 
+    InsnList first = unlessTakenBy(call(Openings.class, "answer"));
+    first.add(unlessTakenBy(call(CurrentEnds.class, "putOff")));
+    method(requests, "handleListOffsetRequest").instructions.insert(first);
+  }
+
+  /** Returns from a request's handler if the hook says true. */
+  private static InsnList unlessTakenBy(AbstractInsnNode hook) {
     LabelNode ordinary = new LabelNode();
-    InsnList opening = code(SELF, FIRST, call(Openings.class, "answer"));
-    opening.add(new JumpInsnNode(Opcodes.IFEQ, ordinary));
-    opening.add(new InsnNode(Opcodes.RETURN));
-    opening.add(ordinary);
-    opening.add(new FrameNode(Opcodes.F_SAME, 0, null, 0, null));
-    method(requests, "handleListOffsetRequest").instructions.insert(opening);
+    InsnList steps = code(SELF, FIRST, hook);
+    steps.add(new JumpInsnNode(Opcodes.IFEQ, ordinary));
+    steps.add(new InsnNode(Opcodes.RETURN));
+    steps.add(ordinary);
+    steps.add(new FrameNode(Opcodes.F_SAME, 0, null, 0, null));
+    return steps;
   }
 
   private static void waitAtTheGate(ClassNode fetch) {

@@ -37,6 +37,7 @@ final class RunningKafka implements AutoCloseable {
   private final Leaders leaders;
   private final Growth growth;
   private final SlowCopies slowCopies;
+  private final CurrentEnds ends;
   private final QuorumContact contact = new QuorumContact(System::nanoTime);
   private final ConnectionGate doors;
   private final AgreedClock clock;
@@ -106,6 +107,8 @@ final class RunningKafka implements AutoCloseable {
                 Optional.of(metadata.currentImage())
                     .filter(any -> quorum.leaderAndEpoch().isLeader(options.index())));
     slowCopies = new SlowCopies(options.index(), settings.getProperty("log.dirs"), broker);
+    ends = new CurrentEnds(broker);
+    ends.start();
     slowCopies.start();
     growth.start();
     scrubber.start();
@@ -123,6 +126,7 @@ final class RunningKafka implements AutoCloseable {
     leaders.close();
     growth.close();
     slowCopies.close();
+    ends.close();
     clock.close();
     broker.shutdown(HANDOVER);
     kafka.shutdown();

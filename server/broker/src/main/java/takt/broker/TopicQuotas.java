@@ -17,7 +17,7 @@ public final class TopicQuotas {
   private static final String USER_PREFIX = "takt-topic-";
 
   /** The id of Takt's own producers, which no quota slows. Only a node is believed to be one. */
-  private static final String EXEMPT_ID = "takt";
+  static final String TAKTS_CLIENT_ID = "takt";
 
   private TopicQuotas() {}
 
@@ -30,8 +30,8 @@ public final class TopicQuotas {
       long nowMs,
       scala.collection.Map<TopicIdPartition, ?> written) {
     boolean poses =
-        EXEMPT_ID.equals(claimed) && ClientPrincipals.isClient(session.principal.getName());
-    String client = poses ? "not-" + EXEMPT_ID : claimed;
+        TAKTS_CLIENT_ID.equals(claimed) && ClientPrincipals.isClient(session.principal.getName());
+    String client = poses ? "not-" + TAKTS_CLIENT_ID : claimed;
     int longestMs = quotas.maybeRecordAndGetThrottleTimeMs(session, client, bytes, nowMs);
     if (!quotas.quotasEnabled()) {
       return longestMs;

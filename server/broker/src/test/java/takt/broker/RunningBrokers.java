@@ -6,11 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import kafka.cluster.Partition;
 import kafka.server.BrokerServer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.loader.MetadataLoader;
+import org.apache.kafka.queue.EventQueue;
 
 /**
  * Brokers in this process, whose insides a test may look at. Its own methods must not name Kafka's
@@ -36,9 +39,25 @@ final class RunningBrokers implements AutoCloseable {
   }
 
   Partition partition(int broker, TopicPartition name) {
+    return server(broker).replicaManager().getPartitionOrException(name);
+  }
+
+  /** Returns once a broker acts on no further metadata, which lasts until the latch opens. */
+  void holdUpMetadata(int broker, CountDownLatch until) throws InterruptedException {
+    var loader = server(broker).sharedServer().loader();
+    var queue = (EventQueue) HiddenFields.get(loader, MetadataLoader.class, "eventQueue");
+    CountDownLatch held = new CountDownLatch(1);
+    queue.append(
+        () -> {
+          held.countDown();
+          until.await();
+        });
+    held.await();
+  }
+
+  private BrokerServer server(int broker) {
     Object running = HiddenFields.get(brokers.get(broker), Broker.class, "kafka");
-    var server = (BrokerServer) HiddenFields.get(running, RunningKafka.class, "broker");
-    return server.replicaManager().getPartitionOrException(name);
+    return (BrokerServer) HiddenFields.get(running, RunningKafka.class, "broker");
   }
 
   /** How far a broker's ledger says that its copy is synced. */
