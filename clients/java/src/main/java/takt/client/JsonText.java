@@ -209,7 +209,6 @@ public final class JsonText {
     if (bytes.length > KEPT_BYTES) {
       bytes = new byte[FIRST_BYTES];
       lent = ByteBuffer.wrap(bytes);
-      lent = ByteBuffer.wrap(bytes);
     }
   }
 }

@@ -11,6 +11,7 @@ import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelState;
+import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -25,10 +26,13 @@ class HandshakeSelector extends Selector {
 
   HandshakeSelector(ConsumerConfig config, Metrics metrics, LogContext log, LongSupplier neededMs) {
     super(
+        NetworkReceive.UNLIMITED,
         config.getLong("connections.max.idle.ms"),
         metrics,
         Time.SYSTEM,
         "wire",
+        Map.of(),
+        /* metricsPerConnection= */ false,
         ClientUtils.createChannelBuilder(config, Time.SYSTEM, log),
         log);
     usualMs = config.getLong("socket.connection.setup.timeout.ms");

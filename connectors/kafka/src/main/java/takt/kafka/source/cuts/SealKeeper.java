@@ -43,6 +43,9 @@ final class SealKeeper {
   /** The wire gives up sooner, unless it has found the brokers slow. */
   private static final int REPLICATED_WITHIN_MS = 60_000;
 
+  /** Readers wake it when they have a proposal, so it need not look for one. */
+  private static final int IDLE_POLL_MS = 100;
+
   /** What is done next with a log. */
   private enum Task {
     /** Comes before the search, so that no seal written during the search is skipped. */
@@ -159,6 +162,7 @@ final class SealKeeper {
     }
     List<Cursor> behind = new ArrayList<>();
     Map<Node, Request> requests = new HashMap<>();
+    boolean isIdle = !logs.isEmpty() && readers.stream().noneMatch(ReaderPartitions::takeTurns);
     for (Log log : logs.values()) {
       if (log.task == Task.APPEND && log.content.awaitsStoredSeals()) {
         log.task = Task.CATCH_UP;
@@ -170,9 +174,11 @@ final class SealKeeper {
       } else {
         plan(log, requests);
       }
+      isIdle &= log.task == Task.APPEND && !delays.has(log.partition);
     }
     requests.values().forEach(this::send);
-    for (Fetches.Fetched fetched : fetches.poll(behind, unused -> Fetches.Hold.NONE)) {
+    int waitMs = isIdle ? IDLE_POLL_MS : Fetches.POLL_MS;
+    for (Fetches.Fetched fetched : fetches.poll(behind, unused -> Fetches.Hold.NONE, waitMs)) {
       Log log = requireNonNull(logs.get(fetched.partition()));
       OwnershipEntry.refuseOriginalJob(cuts.jobId, fetched.messages());
       if (log.skipsToEnd(fetched.messages())) {

@@ -41,9 +41,12 @@ public final class Fetches implements AutoCloseable {
   /** The last version of a fetch that names its topic, for brokers without ids. */
   private static final short BY_NAME = 12;
 
+  private static final int ANSWER_MS = 5;
   private static final Duration PATIENCE = Duration.ofSeconds(15);
   private static final Duration VERIFY_EVERY = Duration.ofSeconds(1);
-  private static final int POLL_MS = 20;
+
+  /** How soon what goes by the clock is looked at again. */
+  public static final int POLL_MS = 20;
 
   /**
    * A follower hears what is committed with its next fetch, which by default can take this long.
@@ -131,7 +134,8 @@ public final class Fetches implements AutoCloseable {
     public static final Hold NONE = new Hold(0, 1);
   }
 
-  private record Request(Node broker, List<Cursor> cursors, long askedAtMs, long sentNanos) {}
+  private record Request(
+      Node broker, List<Cursor> cursors, long askedAtMs, long sentNanos, int holdMs) {}
 
   private record Answer(Request request, @Nullable FetchResponse body) {}
 
@@ -270,6 +274,13 @@ public final class Fetches implements AutoCloseable {
    */
   public List<Fetched> poll(Collection<Cursor> cursors, Function<List<Cursor>, Hold> holds)
       throws IOException {
+    return poll(cursors, holds, POLL_MS);
+  }
+
+  /** Waits up to so long, or until the first hold is over if that is later. */
+  public List<Fetched> poll(
+      Collection<Cursor> cursors, Function<List<Cursor>, Hold> holds, int waitMs)
+      throws IOException {
     Map<Node, List<Cursor>> byBroker = new HashMap<>();
     List<Fetched> fetched = new ArrayList<>();
     for (Cursor cursor : cursors) {
@@ -286,11 +297,27 @@ public final class Fetches implements AutoCloseable {
     if (isSubject()) {
       byBroker.forEach((broker, its) -> send(broker, its, holds));
     }
-    wire.poll(answers.isEmpty() && fetched.isEmpty() ? POLL_MS : 0);
+    wire.poll(answers.isEmpty() && fetched.isEmpty() ? Math.max(waitMs, heldMs(cursors)) : 0);
     while (!answers.isEmpty()) {
       take(answers.remove(), fetched);
     }
     return fetched;
+  }
+
+  /**
+   * How long the brokers may yet hold all these cursors' fetches, with time for an answer. A thread
+   * that wakes meanwhile finds nothing to do, and takes as long as a thousand records do.
+   */
+  private long heldMs(Collection<Cursor> cursors) {
+    long nowNanos = System.nanoTime();
+    long leastMs = cursors.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (Cursor cursor : cursors) {
+      Request sent = underWay.get(cursor);
+      long leftMs =
+          sent == null ? 0 : sent.holdMs() + ANSWER_MS - (nowNanos - sent.sentNanos()) / 1_000_000;
+      leastMs = Math.min(leastMs, leftMs);
+    }
+    return leastMs;
   }
 
   private void goOnInBatch(Cursor cursor, List<Fetched> into) throws IOException {
@@ -326,7 +353,8 @@ public final class Fetches implements AutoCloseable {
     Hold hold = holds.apply(cursors);
     Uuid id = subject.id();
     Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
-    Request request = new Request(broker, cursors, clockMs.getAsLong(), System.nanoTime());
+    Request request =
+        new Request(broker, cursors, clockMs.getAsLong(), System.nanoTime(), hold.ms());
     for (Cursor cursor : cursors) {
       wanted.put(
           new TopicPartition(wire.topic(), cursor.partition),

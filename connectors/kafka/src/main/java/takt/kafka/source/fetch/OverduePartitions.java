@@ -60,6 +60,10 @@ public final class OverduePartitions {
     failed(partition, isMendedByMetadata(error) ? "" : reason);
   }
 
+  public boolean has(int partition) {
+    return oldestFirst.containsKey(partition);
+  }
+
   public void end(int partition) {
     oldestFirst.remove(partition);
   }
