@@ -48,6 +48,8 @@ def by_batch(trace: Path, batches: int) -> dict[str, list[int | None]]:
             name = f"hop {details[0]}" + "'" * int(details[1]) + f".{details[2]}"
             facts = {name + " sender": int(details[3]), name + " link": int(details[4]),
                      name + " link ms": int(details[5])}
+        elif step == "SINK":
+            name = ("learnt", "encoded", "released", "published")[int(details[0])]
         else:
             name = step.lower()
             if step == "COMMITTED":

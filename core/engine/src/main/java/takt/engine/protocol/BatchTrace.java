@@ -30,7 +30,9 @@ public final class BatchTrace {
      * The news of the commit has come: this worker's seat, its place's rank, the number of places,
      * its side and its partner's seat. The last two are -1 if there is none.
      */
-    COMMITTED
+    COMMITTED,
+    /** This worker, as a publisher, has passed a {@link SinkMilestone}: its number, from 0. */
+    SINK
   }
 
   private final @Nullable Consumer<String> lines;

@@ -47,7 +47,7 @@ final class Bypasses {
               own,
               batches,
               gatherers,
-              new SinkTimes(job, host.clock()),
+              new SinkTimes(job, host),
               from.nextBatch(),
               stage.get().slot()::owns,
               this::advance);

@@ -176,7 +176,7 @@ final class LogsPublisher {
     peers.reached(mark.nextBatch());
     long keptBytes = PublishTuning.SPLITS_HELD * openLogs.mostSplitBytes();
     Gatherers gatherers = new Gatherers(scope, host.messenger(), owner::stage, keptBytes);
-    times = new SinkTimes(job, host.clock());
+    times = new SinkTimes(job, host);
     steps =
         new PreparedAppends(
             context, log, gatherers, times, mark.nextBatch(), slot::owns, this::advance);

@@ -88,7 +88,7 @@ public final class Worker {
             loader,
             followers,
             link);
-    followers.join(new LogFollowers.Host(messenger, clock, blocks, node.reasons()));
+    followers.join(new LogFollowers.Host(world, messenger, clock, blocks, node.reasons()));
 
     LongSupplier stateBytes = () -> jobs.values().stream().mapToLong(JobHost::stateBytes).sum();
     recomputations =

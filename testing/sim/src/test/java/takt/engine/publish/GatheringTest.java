@@ -242,7 +242,8 @@ class GatheringTest {
     OpenLogs open =
         open(world, LOGS, 1, position == OWNER ? 16 << 20 : PublishTuning.LEAST_SPLIT_BYTES);
     GatherPlan stage = open.stageAmong(workers, position);
-    var gatherer = new Gatherer(scope, new Host(messenger, null, blocks, null), job(), open, stage);
+    var gatherer =
+        new Gatherer(scope, new Host(world, messenger, null, blocks, null), job(), open, stage);
     messenger.on(
         GatherPlan.Ask.class,
         (from, ask) -> {

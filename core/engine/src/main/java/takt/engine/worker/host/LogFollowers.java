@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import takt.base.Messenger;
+import takt.base.World;
 import takt.engine.job.JobRecord;
 import takt.engine.job.LoadedJob;
 import takt.engine.protocol.ClusterClock;
@@ -32,7 +33,8 @@ public interface LogFollowers {
       };
 
   /** The parts of a worker that followers use. */
-  record Host(Messenger messenger, ClusterClock clock, Blocks blocks, WaitReasons reasons) {}
+  record Host(
+      World world, Messenger messenger, ClusterClock clock, Blocks blocks, WaitReasons reasons) {}
 
   /**
    * A worker's place in an attempt.
