@@ -69,13 +69,14 @@ public final class AgreedClock implements AutoCloseable {
     List<Long> shifts = new ArrayList<>(List.of(ownMs - steadyMs()));
     long promisedMs = 0;
     for (PeerBroker peer : peers) {
-      long askedAtMs = steadyMs();
-      PeerBroker.Clocks its = peer.clocks().orElse(null);
-      long answeredAtMs = steadyMs();
-      if (its != null) {
-        shifts.add(its.machineMs() - answeredAtMs);
-        middle.heard(peer.index(), its.machineMs(), askedAtMs, answeredAtMs);
+      List<PeerBroker.Clocks> readings = peer.clocks(AgreedClock::steadyMs);
+      for (PeerBroker.Clocks its : readings) {
+        middle.heard(peer.index(), its.machineMs(), its.askedAtMs(), its.answeredAtMs());
         promisedMs = Math.max(promisedMs, its.promisedMs());
+      }
+      if (!readings.isEmpty()) {
+        PeerBroker.Clocks last = readings.get(readings.size() - 1);
+        shifts.add(last.machineMs() - last.answeredAtMs());
       }
     }
     int majority = (peers.size() + 1) / 2 + 1;

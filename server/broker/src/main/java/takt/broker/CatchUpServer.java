@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets other brokers read this one's logs, before Kafka starts here and while it runs. It takes one
- * request a connection, of which only {@link #ROOM} can be repeated, and changes nothing. {@link
- * PeerBroker} is the other end.
+ * request a connection, of which only {@link #ROOM} and {@link #CLOCK} can be repeated, and changes
+ * nothing. {@link PeerBroker} is the other end.
  */
 final class CatchUpServer implements Closeable {
   static final int VERSION = 3;
@@ -121,6 +121,7 @@ final class CatchUpServer implements Closeable {
   private void serve(Socket accepted) {
     try (accepted;
         Socket socket = secured(accepted)) {
+      accepted.setTcpNoDelay(true);
       socket.setSoTimeout(REQUEST_TIMEOUT_MS);
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       if (in.readByte() != VERSION || isClients(socket)) {
@@ -136,10 +137,7 @@ final class CatchUpServer implements Closeable {
       var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 1 << 16));
       switch (request) {
         case STANDING -> now.write(out);
-        case CLOCK -> {
-          out.writeLong(System.currentTimeMillis());
-          out.writeLong(StampClock.OF_PROCESS.promisedMs());
-        }
+        case CLOCK -> tellClocks(in, out);
         case ROOM -> tellRoom(accepted, in, out);
         default -> admitReader(accepted, request, in, out);
       }
@@ -149,6 +147,14 @@ final class CatchUpServer implements Closeable {
     } finally {
       lobby.leave(accepted);
     }
+  }
+
+  private static void tellClocks(DataInputStream in, DataOutputStream out) throws IOException {
+    do {
+      out.writeLong(System.currentTimeMillis());
+      out.writeLong(StampClock.OF_PROCESS.promisedMs());
+      out.flush();
+    } while (in.read() == CLOCK);
   }
 
   /** Without TLS the asker is unknown, so it stays in the lobby, which ends its connection. */

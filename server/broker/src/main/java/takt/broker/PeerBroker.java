@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import javax.net.SocketFactory;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,10 @@ final class PeerBroker implements Donor {
     SERVING
   }
 
-  /** A machine's time, and its broker's {@link StampClock#promisedMs}. */
-  record Clocks(long machineMs, long promisedMs) {}
+  /** A machine's time and its broker's {@link StampClock#promisedMs}, between two of ours. */
+  record Clocks(long machineMs, long promisedMs, long askedAtMs, long answeredAtMs) {}
 
+  private static final int CLOCK_READINGS = 4;
   private static final int ANSWER_TIMEOUT_MS = 1_500;
   private static final int DISK_TIMEOUT_MS = 60_000;
 
@@ -129,13 +131,24 @@ final class PeerBroker implements Donor {
     }
   }
 
-  /** Empty if it is silent, or of a release that does not tell. */
-  Optional<Clocks> clocks() {
+  /**
+   * Asks several times on one connection, since a reading is only as exact as its round trip, and
+   * the first has the handshake in it. A broker of 0.5.0 answers once, and a silent one never.
+   */
+  List<Clocks> clocks(LongSupplier steadyMs) {
+    List<Clocks> readings = new ArrayList<>();
     try (Call call = new Call(CatchUpServer.CLOCK, ANSWER_TIMEOUT_MS)) {
-      DataInputStream in = call.answer();
-      return Optional.of(new Clocks(in.readLong(), in.readLong()));
+      while (true) {
+        long askedAtMs = steadyMs.getAsLong();
+        DataInputStream in = call.answer();
+        readings.add(new Clocks(in.readLong(), in.readLong(), askedAtMs, steadyMs.getAsLong()));
+        if (readings.size() == CLOCK_READINGS) {
+          return readings;
+        }
+        call.out.writeByte(CatchUpServer.CLOCK);
+      }
     } catch (IOException e) {
-      return Optional.empty();
+      return readings;
     }
   }
 
@@ -196,6 +209,7 @@ final class PeerBroker implements Donor {
 
     Call(InetSocketAddress address, int request, int timeoutMs) throws IOException {
       try {
+        socket.setTcpNoDelay(true);
         socket.connect(address, ANSWER_TIMEOUT_MS);
         if (request != CatchUpServer.STANDING) {
           var unused = standingAt(address, timeoutMs);
