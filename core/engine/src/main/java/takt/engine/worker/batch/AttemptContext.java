@@ -128,7 +128,7 @@ public final class AttemptContext {
     if (layout.isPaired()) {
       transport.checkRevisions(this::revisionAt);
     }
-    basis = new Basis(layout.isPaired(), this::revisionAt, mark, start.committed().cuts());
+    basis = new Basis(layout.isPaired(), this::revisionAt, mark);
     tree = new MergeTree(transport);
     partner = new PartnerLink(this);
     lull = new Lull(scope, node.clock(), job);

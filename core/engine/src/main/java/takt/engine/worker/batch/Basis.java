@@ -1,7 +1,6 @@
 package takt.engine.worker.batch;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,7 +37,6 @@ public final class Basis {
 
   private final boolean isPaired;
   private final LongToIntFunction revisionAt;
-  private final Map<Integer, Position> cutOfPartition = new HashMap<>();
 
   /** By batch, what is still to be added to the place's level. Lanes read at their own paces. */
   private final NavigableMap<Long, Long> rises = new TreeMap<>();
@@ -47,13 +45,12 @@ public final class Basis {
   private List<Level> total = new ArrayList<>();
   private long tookThrough = Long.MIN_VALUE;
 
-  Basis(boolean isPaired, LongToIntFunction revisionAt, Mark start, List<Position> cuts) {
+  Basis(boolean isPaired, LongToIntFunction revisionAt, Mark start) {
     this.isPaired = isPaired;
     this.revisionAt = revisionAt;
     if (isPaired) {
       own.add(start.own());
       total.add(start.total());
-      cuts.forEach(cut -> cutOfPartition.put(cut.partition(), cut));
     }
   }
 
@@ -67,13 +64,14 @@ public final class Basis {
         : 0;
   }
 
-  /** Hears where a lane's partitions end after a batch. */
+  /**
+   * Hears where a lane's partitions end after a batch that has brought it something. Other batches
+   * do not count: a source may move its marks in them, and one partner may skip them.
+   */
   void read(long batch, List<Position> cuts) {
     for (Position cut : isPaired ? cuts : List.<Position>of()) {
-      if (!cut.equals(cutOfPartition.put(cut.partition(), cut))) {
-        long[] words = {cut.partition(), cut.offset(), cut.mark()};
-        rises.merge(batch, Hashes.of(Hashes.finish(batch), words, 0, words.length), Long::sum);
-      }
+      long[] words = {cut.partition(), cut.offset(), cut.mark()};
+      rises.merge(batch, Hashes.of(Hashes.finish(batch), words, 0, words.length), Long::sum);
     }
   }
 

@@ -43,6 +43,11 @@ final class BatchSums {
       return Math.max(batch + 1, Math.min(result.nextBatch(), cuts.nextBatch()));
     }
 
+    /** Whether the source has given the lane anything that can change a result. */
+    boolean hasInput() {
+      return result.records() > 0 || result.rejects() > 0 || cuts.changesPresence();
+    }
+
     void release() {
       ShuffleBuffers.release(result.allShuffleBuffers());
       result.rows().release();

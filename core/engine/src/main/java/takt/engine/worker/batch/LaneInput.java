@@ -43,11 +43,16 @@ public final class LaneInput {
    * Where a batch was cut.
    *
    * @param nextBatch the first later batch that may have input, or {@link Cut#ENDED}
+   * @param changesPresence whether {@link Source#hasJoined} has changed for a partition
    * @param pending the {@link Cut#confirmed confirmations} that had not come when it was read
    */
   record Cuts(
-      List<Position> ends, long nextBatch, long late, List<CompletableFuture<Void>> pending) {
-    static final Cuts NONE = new Cuts(List.of(), Cut.ENDED, 0, List.of());
+      List<Position> ends,
+      long nextBatch,
+      long late,
+      boolean changesPresence,
+      List<CompletableFuture<Void>> pending) {
+    static final Cuts NONE = new Cuts(List.of(), Cut.ENDED, 0, false, List.of());
   }
 
   /** One live batch's input. */
@@ -66,12 +71,14 @@ public final class LaneInput {
     public void read(IntFunction<RecordSink> sinks) throws IOException {
       long nextBatch = Cut.ENDED;
       long late = 0;
+      boolean changesPresence = false;
       int index = 0;
       List<CompletableFuture<Void>> pending = new ArrayList<>();
       for (Map.Entry<Integer, Position> partition : live.entrySet()) {
         Cut cut =
             requireNonNull(reader)
                 .read(batch, partition.getValue(), sinks.apply(partition.getKey()));
+        changesPresence |= source.hasJoined(partition.getValue()) != source.hasJoined(cut.end());
         partition.setValue(cut.end());
         nextBatches[index++] = cut.nextBatch();
         nextBatch = Math.min(nextBatch, cut.nextBatch());
@@ -80,7 +87,7 @@ public final class LaneInput {
           pending.add(cut.confirmed());
         }
       }
-      cuts = new Cuts(List.copyOf(live.values()), nextBatch, late, pending);
+      cuts = new Cuts(List.copyOf(live.values()), nextBatch, late, changesPresence, pending);
       last = cuts;
       lastBatch = batch;
       endsAt = nextBatch == Cut.ENDED ? Math.min(endsAt, batch) : Long.MAX_VALUE;
@@ -133,7 +140,7 @@ public final class LaneInput {
     start.committed().cuts().stream()
         .filter(cut -> own.contains(cut.partition()))
         .forEach(cut -> live.put(cut.partition(), cut));
-    last = new Cuts(List.copyOf(live.values()), 0, 0, List.of());
+    last = new Cuts(List.copyOf(live.values()), 0, 0, false, List.of());
     lastBatch = start.committed().batch();
     if (start.rebuild() != null) {
       start.rebuild().checkpoint().cuts().forEach(cut -> replayed.put(cut.partition(), cut));
@@ -145,7 +152,7 @@ public final class LaneInput {
     for (int partition : partitions) {
       live.computeIfAbsent(partition, source::start);
     }
-    last = new Cuts(List.copyOf(live.values()), 0, 0, List.of());
+    last = new Cuts(List.copyOf(live.values()), 0, 0, false, List.of());
     if (!live.isEmpty()) {
       reader = newReader();
       if (isFirstAttempt) {

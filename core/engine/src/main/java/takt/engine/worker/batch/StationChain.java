@@ -287,7 +287,7 @@ final class StationChain {
         boolean ended = context.job.traits().bounded() && nextInput == Cut.ENDED;
         partials.add(index, new Partials.Point(part.batch(), part.result().partial(), ended));
       }
-      if (stages > 1) {
+      if (stages > 1 && part.hasInput()) {
         context.basis.read(part.batch(), part.cuts().ends());
       }
       PendingCuts.watch(context, part.cuts());
