@@ -66,6 +66,7 @@ public final class SimLog {
   private long changes;
   private OptionalLong estimate = OptionalLong.empty();
   private boolean refusesCuts;
+  private boolean knowsOnlyThePast;
   private boolean flaky;
   private int wrongCutOneIn;
   private int timeOutEvery;
@@ -144,6 +145,15 @@ public final class SimLog {
   /** From now on, its readers give batches whose cuts are never confirmed. */
   public void refuseCuts() {
     refusesCuts = true;
+  }
+
+  /** Has its readers promise empty batches only up to the present, as those of a topic do. */
+  public void knowOnlyThePast() {
+    knowsOnlyThePast = true;
+  }
+
+  boolean knowsOnlyThePast() {
+    return knowsOnlyThePast || kind() == Kind.LIVE;
   }
 
   boolean refusesCuts() {

@@ -228,7 +228,9 @@ record SimSource(
 
     /** What the reader can tell of the batch in which a partition's next record is due. */
     long promise(long due) {
-      return due;
+      return log.knowsOnlyThePast() && (due != Cut.ENDED || log.kind() == SimLog.Kind.LIVE)
+          ? Math.min(due, (context.clockMs().getAsLong() - context.originMs()) / log.intervalMs)
+          : due;
     }
 
     private void hand(Position from, long end, RecordSink into) throws IOException {
@@ -289,11 +291,6 @@ record SimSource(
         throw new IOException("the log is out of reach");
       }
       return random.nextInt(6) == 0 ? random.nextInt(3) : Long.MAX_VALUE;
-    }
-
-    @Override
-    long promise(long due) {
-      return Math.min(due, (context.clockMs().getAsLong() - context.originMs()) / log.intervalMs);
     }
   }
 }

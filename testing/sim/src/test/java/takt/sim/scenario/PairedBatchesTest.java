@@ -29,6 +29,7 @@ import takt.engine.policy.PairTuning;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.sim.check.MemberJudge;
 import takt.sim.cluster.SimNode;
+import takt.sim.input.SimCuts;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -280,6 +281,19 @@ class PairedBatchesTest {
   }
 
   @Test
+  void aLateMemberThatSkipsEmptyBatchesHasItsPartnersBasis() {
+    submit(1, Shape.of(8), new Timed(30, 2000), Traffic.steady(8, 60, 4).withPauses(30, 60));
+    log().setCuts(new SimCuts());
+    log().knowOnlyThePast();
+    awaitStart();
+    run.until(40);
+    after(member(1, 1), 600, false);
+
+    finishesOnTimeInOneAttempt();
+    assertThat(logged).noneMatch(line -> line.contains("copies its state anew"));
+  }
+
+  @Test
   void aLateMemberCatchesUpFromTheFramesThatOthersHaveKept() {
     start(4, Shape.of(8), new Timed(30, 2000), 8, 100);
     loseMessagesOf(member(1, 0));
@@ -448,13 +462,17 @@ class PairedBatchesTest {
   }
 
   private void submit(long seed, Shape shape, Workload workload, int partitions, int batches) {
+    submit(seed, shape, workload, Traffic.steady(partitions, batches, 4));
+  }
+
+  private void submit(long seed, Shape shape, Workload workload, Traffic traffic) {
     sim = new Simulation(seed);
     sim.setHeapBytes(heapBytes);
     sim.logTo(Boolean.getBoolean("sim.log") ? System.out::println : logged::add);
     trial = new Trial(sim, shape);
     trial.cluster().loader().wrapPrograms((spec, program) -> judge.watch(program));
     Settings settings = Runs.settings(50, 3_000, Shuffling.GRID).withTwin(Settings.Twin.ON);
-    run = Runs.paced(trial, workload, Traffic.steady(partitions, batches, 4), settings);
+    run = Runs.paced(trial, workload, traffic, settings);
     judge = new MemberJudge(run.ledger());
   }
 
