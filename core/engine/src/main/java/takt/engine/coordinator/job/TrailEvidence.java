@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import takt.base.Fence;
 import takt.engine.job.JobRecord;
 import takt.engine.policy.FailureTuning;
+import takt.engine.protocol.Members;
 import takt.engine.protocol.Trail;
 import takt.runtime.Lane;
 
@@ -108,8 +109,11 @@ final class TrailEvidence {
                 && liesAhead(trail.place(), job, committed)
                 && !hasOtherSuspect(end.trails(), job.id())) {
               Row row = new Row(trail.place(), lastToSurvive(trail, survived));
-              met.computeIfAbsent(row, any -> new LinkedHashSet<>())
-                  .add(new Try(trail.fence(), end.worker()));
+              Set<Try> tries = met.computeIfAbsent(row, any -> new LinkedHashSet<>());
+              if (tries.stream().filter(its -> its.attempt().equals(trail.fence())).count()
+                  < Members.SIDES) {
+                tries.add(new Try(trail.fence(), end.worker()));
+              }
             }
           }
         });

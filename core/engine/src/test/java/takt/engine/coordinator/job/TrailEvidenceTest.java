@@ -51,7 +51,7 @@ class TrailEvidenceTest {
   }
 
   @Test
-  void workersThatEndInOneAttemptCountOnce() {
+  void workersThatEndInOneAttemptAreNotEnough() {
     TrailEvidence evidence = ofThreeEnds(end -> List.of(trail(OWN, 0, 5), trail(OTHER, end, end)));
 
     assertThat(evidence.verdict(JOB, BATCH - 1)).isEmpty();
