@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +43,69 @@ class HttpApiTest {
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     return http.send(request, HttpResponse.BodyHandlers.ofString());
+  }
+
+  @Test
+  void theStatusAndTheMetricsSayWhetherAJobIsProtected() throws Exception {
+    String source = "--source=" + new SampleTraffic(15, 600).paced();
+    takt("submit", "--name=bare", "fraud", source, "--twin=off").ok();
+    takt("submit", "--name=covered", "fraud", source, "--twin=on").ok();
+    try {
+      awaitProtection("bare", "off");
+      awaitProtection("covered", "protected");
+      assertThat(protection("bare").path("why").asText()).contains("--twin off");
+      Shared.await(
+          "the status in words",
+          () -> {
+            String said = takt("status").ok();
+            return said.contains("covered is protected by a second copy.")
+                && said.contains("bare has no second copy, since it was submitted with --twin off.");
+          });
+      cluster().pause("worker-1");
+      try {
+        awaitProtection("covered", "missing");
+        assertThat(protection("covered").path("why").asText()).isNotEmpty();
+      } finally {
+        cluster().resume("worker-1");
+      }
+      awaitProtection("covered", "protected");
+    } finally {
+      takt("cancel", "--name=bare").ok();
+      takt("cancel", "--name=covered").ok();
+    }
+    assertThat(protection("bare").isMissingNode()).isTrue();
+  }
+
+  private static JsonNode protection(String job) throws Exception {
+    return Json.MAPPER
+        .readTree(takt("status", "--json").ok())
+        .path("jobs")
+        .valueStream()
+        .filter(each -> each.path("name").asText().equals(job))
+        .findAny()
+        .orElseThrow()
+        .path("protection");
+  }
+
+  /** Waits until both the status and the metrics have this state, and no other. */
+  private void awaitProtection(String job, String state) {
+    List<String> samples =
+        Stream.of("protected", "missing", "off")
+            .map(
+                each ->
+                    "takt_job_protection{name=\"%s\",state=\"%s\"} %d"
+                        .formatted(job, each, each.equals(state) ? 1 : 0))
+            .toList();
+    Shared.await(
+        job + " as " + state,
+        () -> {
+          try {
+            return protection(job).path("state").asText().equals(state)
+                && get(url(true) + "/metrics").body().lines().toList().containsAll(samples);
+          } catch (Exception e) {
+            throw new AssertionError(e);
+          }
+        });
   }
 
   @Test

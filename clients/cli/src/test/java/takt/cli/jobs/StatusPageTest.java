@@ -192,6 +192,30 @@ class StatusPageTest {
   }
 
   @Test
+  void thePageSaysWhetherAJobIsProtected() throws IOException {
+    String source = "--source=" + new SampleTraffic(16, 600).paced();
+    takt("submit", "--name=unshielded", "fraud", source, "--twin=off").ok();
+    takt("submit", "--name=shielded", "fraud", source, "--twin=on").ok();
+    try {
+      open(client().status().http() + "/?job=unshielded");
+      browser.awaitText("It has no second copy, since it was submitted with --twin off.");
+      open(client().status().http() + "/?job=shielded");
+      browser.awaitText("Protected by a second copy.");
+      cluster().pause("worker-1");
+      try {
+        assertThat(browser.awaitText("It is not protected, since"))
+            .doesNotContain("Protected by a second copy.");
+      } finally {
+        cluster().resume("worker-1");
+      }
+      browser.awaitText("2 of 2 workers up");
+    } finally {
+      takt("cancel", "--name=unshielded").ok();
+      takt("cancel", "--name=shielded").ok();
+    }
+  }
+
+  @Test
   void aJobWithoutWorkersIsShownAsWaiting() throws IOException {
     takt("submit", "--name", "stuck", "fraud", "--source", new SampleTraffic(14, 600).paced()).ok();
     Shared.awaitBatches("stuck", 2);
