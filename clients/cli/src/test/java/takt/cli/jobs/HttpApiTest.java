@@ -13,8 +13,8 @@ import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -59,7 +59,8 @@ class HttpApiTest {
           () -> {
             String said = takt("status").ok();
             return said.contains("covered is protected by a second copy.")
-                && said.contains("bare has no second copy, since it was submitted with --twin off.");
+                && said.contains(
+                    "bare has no second copy, since it was submitted with --twin off.");
           });
       cluster().pause("worker-1");
       try {

@@ -52,9 +52,9 @@ public final class Nodes {
   /** Less than systemd waits before it kills a process. */
   private static final long LONGEST_HANDOVER_MS = 60_000;
 
-  private static final int WORKER_ROUNDS = 12;
+  private static final int WORKER_ROUNDS = 21;
   private static final int COORDINATOR_ROUNDS = 3;
-  private static final long LONGEST_REHEARSAL_MS = 60_000;
+  private static final long LONGEST_REHEARSAL_MS = 120_000;
 
   /** A job that comes sooner may wait for this much of a worker's rehearsal. */
   private static final long LEAST_REHEARSAL_MS = 15_000;

@@ -17,9 +17,8 @@ import org.slf4j.LoggerFactory;
 final class OneCoreCompiling {
   /**
    * The quick compiler takes a method after 30 calls in place of 200, since much of the engine runs
-   * once a batch. The optimizing one waits 30 times longer than usual, which is about when the
-   * slower code has cost as much as compiling it will. So it spreads its work over minutes, and a
-   * busy lane still gets its code within a second or two.
+   * once a batch. The optimizing one inlines no large method that it has compiled already, which
+   * halves its work.
    */
   static final List<String> FLAGS =
       List.of(
@@ -28,10 +27,7 @@ final class OneCoreCompiling {
           "-XX:Tier3MinInvocationThreshold=16",
           "-XX:Tier3CompileThreshold=500",
           "-XX:Tier3BackEdgeThreshold=10000",
-          "-XX:Tier4InvocationThreshold=150000",
-          "-XX:Tier4MinInvocationThreshold=2000",
-          "-XX:Tier4CompileThreshold=450000",
-          "-XX:Tier4BackEdgeThreshold=1000000");
+          "-XX:InlineSmallCode=600");
 
   private static final Logger LOG = LoggerFactory.getLogger(OneCoreCompiling.class);
   private static final String WAIT_FOR_THE_QUICK_COMPILER =

@@ -3,6 +3,8 @@ package takt.server.rehearsal;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import takt.client.Batch;
 import takt.client.JobReader;
 import takt.client.Reading;
@@ -23,33 +25,43 @@ final class EnginePlay implements Play {
 
   private static final long FIRST_INTERVAL_MS = 160;
   private static final long LEAST_INTERVAL_MS = 10;
-  private static final long LONGEST_INTERVAL_MS = 320;
   private static final long CHECKPOINT_BATCHES = 5;
-  private static final long LEAST_STRETCH_MS = 1000;
+  private static final long LEAST_STRETCH_MS = 2000;
   private static final long LONGEST_REST_MS = 3000;
   private static final long LONGEST_REJOIN_MS = 5000;
 
-  /** What the rounds are for, in the order in which a first job needs that. */
+  /** A job with this delay is on time at any interval, since a commit waits for disks. */
+  private static final long SHORT_DELAY_MS = 40;
+
+  /** In so many first seconds of a round, a key is split in every other one. */
+  private static final int CHANGING_SECONDS = 20;
+
   private enum Round {
-    /** The code of each message and batch. A worker is lost, and comes back. */
-    PROTECTED(Settings.Twin.ON, 800, 0.8, 16),
-    /** The code of each record, until the optimizing compiler takes it up. */
-    HEAVY(Settings.Twin.ON, 8000, 0.7, 30),
-    /** Frames that are passed on, and a recovery. */
-    UNPROTECTED(Settings.Twin.OFF, 400, 0, 12);
+    /** A worker is lost, and joins its partner again. */
+    JOIN(Settings.Twin.ON, 800, 16),
+    /** The code of each record. */
+    HEAVY(Settings.Twin.ON, 8000, 16),
+    /** Frames are passed on, and a lost worker is rebuilt. */
+    RECOVERY(Settings.Twin.OFF, 400, 12),
+    /** The code of each message and batch, until the optimizing compiler takes it up. */
+    CALM(Settings.Twin.ON, 800, 64);
 
     final Settings.Twin twin;
     final int recordsABatch;
-    final double hotShare;
     final int batchesAStretch;
 
-    Round(Settings.Twin twin, int recordsABatch, double hotShare, int batchesAStretch) {
+    Round(Settings.Twin twin, int recordsABatch, int batchesAStretch) {
       this.twin = twin;
       this.recordsABatch = recordsABatch;
-      this.hotShare = hotShare;
       this.batchesAStretch = batchesAStretch;
     }
   }
+
+  /** A job may end the rehearsal at any time, so what it would miss most comes first. */
+  private static final List<Round> OPENING = List.of(Round.JOIN, Round.HEAVY, Round.RECOVERY);
+
+  private static final List<Round> CYCLE =
+      List.of(Round.CALM, Round.CALM, Round.HEAVY, Round.CALM, Round.CALM, Round.JOIN);
 
   private final LentProgram program = new LentProgram(PracticeJob.compile());
   private final int rounds;
@@ -70,15 +82,19 @@ final class EnginePlay implements Play {
 
   @Override
   public void perform(Rehearsal rehearsal) {
-    List<Round> kinds = List.of(Round.values());
-    long[] intervalsMs = kinds.stream().mapToLong(kind -> FIRST_INTERVAL_MS).toArray();
+    long lightMs = FIRST_INTERVAL_MS;
     for (int number = 0; number < rounds; number++) {
-      int turn = number % kinds.size();
-      long intervalMs = intervalsMs[turn];
-      intervalsMs[turn] =
-          playRound(rehearsal, kinds.get(turn), number, intervalMs)
-              ? Math.max(LEAST_INTERVAL_MS, intervalMs / 2)
-              : Math.min(LONGEST_INTERVAL_MS, intervalMs * 2);
+      Round round =
+          number < OPENING.size()
+              ? OPENING.get(number)
+              : CYCLE.get((number - OPENING.size()) % CYCLE.size());
+      if (round == Round.HEAVY) {
+        playRound(rehearsal, round, number, FIRST_INTERVAL_MS);
+      } else if (playRound(rehearsal, round, number, lightMs)) {
+        lightMs = Math.max(LEAST_INTERVAL_MS, lightMs / 2);
+      } else {
+        lightMs = Math.min(FIRST_INTERVAL_MS, lightMs * 3 / 2);
+      }
       long restEndMs = rehearsal.elapsedMs() + LONGEST_REST_MS;
       rehearsal.await(() -> rehearsal.elapsedMs() > restEndMs || !Compilers.areBusy());
     }
@@ -96,11 +112,11 @@ final class EnginePlay implements Play {
       Daemons.start("reader", () -> follow(reader, batches, delayMs));
       rehearsal.await(() -> batches.get() > first);
       playStretch(rehearsal, round);
-      hadTime = delayMs.get() < intervalMs;
-      if (round != Round.HEAVY) {
+      hadTime = delayMs.get() < Math.max(SHORT_DELAY_MS, intervalMs);
+      if (round == Round.JOIN || round == Round.RECOVERY) {
         rehearsal.restartWorker(number % WORKERS);
         playStretch(rehearsal, round);
-        long endMs = rehearsal.elapsedMs() + (round == Round.PROTECTED ? LONGEST_REJOIN_MS : 0);
+        long endMs = rehearsal.elapsedMs() + (round == Round.JOIN ? LONGEST_REJOIN_MS : 0);
         rehearsal.await(() -> rehearsal.elapsedMs() >= endMs || rehearsal.isProtected());
       }
     }
@@ -126,17 +142,27 @@ final class EnginePlay implements Play {
   }
 
   private static Submission submission(String name, Round round, int seed, long intervalMs) {
+    String phases =
+        IntStream.rangeClosed(0, CHANGING_SECONDS)
+            .mapToObj(
+                second ->
+                    "{\"seconds\": %s, \"rate\": %s, \"hot_merchant_share\": %s}"
+                        .formatted(
+                            second < CHANGING_SECONDS ? 1 : 600,
+                            round.recordsABatch * 1000L / intervalMs,
+                            second % 2 == 0 ? 0.8 : 0))
+            .collect(Collectors.joining(", "));
     String source =
         """
         synthetic:{"seed": %s, "partitions": %s, "cards": 1000000, "merchants": 100000,
-         "phases": [{"seconds": 600, "rate": %s, "hot_merchant_share": %s}]}"""
-            .formatted(seed, 2 * WORKERS, round.recordsABatch * 1000L / intervalMs, round.hotShare);
+         "phases": [%s]}"""
+            .formatted(seed, 2 * WORKERS, phases);
     Settings settings =
         new Settings(
                 intervalMs,
                 Settings.AUTOMATIC,
                 Rehearsal.KEY_GROUPS,
-                Math.max(LEAST_STRETCH_MS / 2, CHECKPOINT_BATCHES * intervalMs),
+                Math.max(LEAST_STRETCH_MS / 4, CHECKPOINT_BATCHES * intervalMs),
                 Settings.DAY_MS,
                 Settings.Shuffling.GRID,
                 true)
