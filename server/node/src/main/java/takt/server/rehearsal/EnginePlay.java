@@ -114,7 +114,7 @@ final class EnginePlay implements Play {
       playStretch(rehearsal, round);
       hadTime = delayMs.get() < Math.max(SHORT_DELAY_MS, intervalMs);
       if (round == Round.JOIN || round == Round.RECOVERY) {
-        rehearsal.restartWorker(number % WORKERS);
+        rehearsal.restartWorker((number + 1) % WORKERS);
         playStretch(rehearsal, round);
         long endMs = rehearsal.elapsedMs() + (round == Round.JOIN ? LONGEST_REJOIN_MS : 0);
         rehearsal.await(() -> rehearsal.elapsedMs() >= endMs || rehearsal.isProtected());
