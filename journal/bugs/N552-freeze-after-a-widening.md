@@ -38,3 +38,16 @@ The room for kept buffers lasted 3 s there, and was always over full. The policy
 It now counts only the batches that the committer's worker still keeps. Freezes after 20, 21 and 22 s then take 10.7, 4.6 and 7.0 s.
 
 **So it is not mended.** On cores this busy a checkpoint takes over 3 s to write, whatever is asked of it, and a loss just before one counts rebuilds all key groups from 7 to 9 s back. Ordering a checkpoint at the start of an attempt whose room is half full did not help.
+
+## A quicker start where room is short
+
+Another change of timing made the test fail again, with 13.2 s. A checkpoint that was planned to take 1.3 s began at a quarter of that pace, like any other, and so outlasted the room that it was ordered to save.
+Where that room is half full it now begins at half of its pace. One run each:
+
+| a checkpoint begins at | seconds to catch up from a freeze after 21, 22, 23 and 24 s | calm p99 on 4 crowded workers | their worst row in a restart, two seeds |
+| --- | --- | --- | --- |
+| a quarter | over 12, over 12, over 12, 7.3 | 199 ms | 363, 277 |
+| **half** | 4.0, 8.1, 10.4, 3.7 | 277 | 317, 399 |
+| its full pace | 3.7, 4.4, 9.6, 11.9 | 293 | 391, 411 |
+
+With no slowdown at all while room is short, the restart put the job 2 s behind. **It is still not mended:** a loss within seconds of the widening, or just before a checkpoint counts, can take 10 to 13 s.

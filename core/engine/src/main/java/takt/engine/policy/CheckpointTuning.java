@@ -86,6 +86,9 @@ public final class CheckpointTuning {
    */
   public static final double FIRST_SLOWDOWN = 4;
 
+  /** The same where kept shuffle buffers may overflow, after which any loss rebuilds all state. */
+  public static final double FIRST_SLOWDOWN_WITHOUT_ROOM = 2;
+
   /** The pace that it returns to falls to about a third for each such time that it is behind. */
   public static final long SLOWING_MS = 100;
 

@@ -94,7 +94,6 @@ public final class CheckpointTaker {
     lastDeltaBytes =
         before == null ? 0 : before.isDelta() ? before.deltaBytes : before.lastDeltaBytes;
     slowdown = before == null ? new Slowdown() : before.slowdown;
-    slowdown.begin();
     this.scope = scope;
     this.lanes = lanes;
     this.order = order;
@@ -159,6 +158,7 @@ public final class CheckpointTaker {
       BooleanSupplier behind,
       Consumer<IndexParts> atRoot) {
     turn = new Turn(context, behind, atRoot);
+    slowdown.begin(context.localState.shuffleBackup().isHalfFull());
     context.lull.onBeginning(scope.guard(this::proceed));
     long beganAtMs = Math.max(order.atMs(), context.job.dueAtMs(order.batch()));
     // That lies ahead only if the cluster's time has been set back.

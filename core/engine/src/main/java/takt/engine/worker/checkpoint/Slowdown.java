@@ -15,9 +15,16 @@ final class Slowdown {
   /**
    * The batches right after a checkpoint's copy all that they change, so they have the least to
    * spare.
+   *
+   * @param lacksRoom whether kept shuffle buffers may overflow before this checkpoint counts
    */
-  void begin() {
-    factor = Math.max(factor, CheckpointTuning.FIRST_SLOWDOWN);
+  void begin(boolean lacksRoom) {
+    factor =
+        Math.max(
+            factor,
+            lacksRoom
+                ? CheckpointTuning.FIRST_SLOWDOWN_WITHOUT_ROOM
+                : CheckpointTuning.FIRST_SLOWDOWN);
   }
 
   /** It has no bound while the job is behind. */
