@@ -55,13 +55,11 @@ public final class ShuffleTuning {
   public static final long LATEST_HEDGE_MS = 40;
 
   /**
-   * A member that was asked in its partner's stead sends its next frames too, for this long or
-   * until the asker has enough.
+   * A relay, or a member that was asked in its partner's stead, goes on until the asker has enough.
+   * Failing that it ends after this, by when a silent member has been dropped. A routine ask goes
+   * to both members and blames neither, so it lasts only {@link #BOTH_WAYS_MS}.
    */
-  public static final long HEDGE_LASTS_MS = 1000;
-
-  /** A relay costs the sender nothing, so it may last until a silent member has been dropped. */
-  public static final long RELAY_LASTS_MS = 5000;
+  public static final long HEDGE_LASTS_MS = 5000;
 
   /**
    * What has been under way for this long has waited in a member that stood still, while the job

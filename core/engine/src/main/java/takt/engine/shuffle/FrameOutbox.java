@@ -155,7 +155,9 @@ final class FrameOutbox {
     long firstHedged = Long.MAX_VALUE;
     for (long key : ask.keys()) {
       if (peers.isHedged(key) && key > committedKey) {
-        peer.hedges(nowMs);
+        peer.hedges(
+            nowMs
+                + (ask.needsAnswer() ? ShuffleTuning.BOTH_WAYS_MS : ShuffleTuning.HEDGE_LASTS_MS));
       }
       Made old = find(key, ask.asker());
       Sent before = old == null ? null : old.to(peer, side);

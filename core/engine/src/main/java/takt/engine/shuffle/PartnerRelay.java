@@ -60,7 +60,7 @@ final class PartnerRelay {
 
   void heard(Wanted ask) {
     toPartner.accept(new Granted());
-    wantedUntilMs.put(ask.rank(), scope.millis() + ShuffleTuning.RELAY_LASTS_MS);
+    wantedUntilMs.put(ask.rank(), scope.millis() + ShuffleTuning.HEDGE_LASTS_MS);
     ranges.forEachFrom(ask.key(), ask.rank(), this::passOn);
   }
 

@@ -70,8 +70,8 @@ final class PeerPaths {
   }
 
   /** Notes that it has asked for a frame, and so wants this worker's next ones too. */
-  void hedges(long nowMs) {
-    hedgesUntilMs = nowMs + ShuffleTuning.HEDGE_LASTS_MS;
+  void hedges(long untilMs) {
+    hedgesUntilMs = Math.max(hedgesUntilMs, untilMs);
   }
 
   /** Notes that the usual way serves it again. */

@@ -16,6 +16,7 @@ import takt.base.Fence;
 import takt.base.MessageCodec;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
+import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.shuffle.ShuffleFrame;
 import takt.sim.cluster.SimNode;
@@ -25,6 +26,7 @@ import takt.sim.workload.Fraud;
 import takt.sim.workload.Workload;
 import takt.simworld.SimMachine;
 import takt.simworld.Simulation;
+import takt.store.StoreMessages.Copies;
 import takt.store.StoreMessages.Put;
 
 /** What faults and their repair cost the members that go on, and which workers those are. */
@@ -34,8 +36,8 @@ class PairRepairTest {
   private Run run;
   private Fence attempt;
 
-  /** Each record leaves 20 kB of state. */
-  private record Hoarding() implements Mute {
+  /** Each record leaves so many bytes of state, and no row. */
+  private record Hoarding(int bytes) implements Mute {
     @Override
     public Job job() {
       return (pipeline, options) ->
@@ -45,15 +47,15 @@ class PairRepairTest {
               .flatMap(
                   StateSpec.of("texts", String.class),
                   Key.class,
-                  (key, state, out) -> state.set("x".repeat(20_000)))
+                  (key, state, out) -> state.set("x".repeat(bytes)))
               .output("nothing");
     }
   }
 
   @Test
-  void aMemberThatStandsStillCostsOnlyOneBatchAWait() {
-    start(8, new Fraud(500), 100);
-    member(1, 1).freeze();
+  void membersThatStandStillCostOnlyOneBatchAWait() {
+    start(8, new Hoarding(1), 100);
+    onBothSides().forEach(SimMachine::freeze);
     int before = run.commits().size();
     sim.runFor(3500);
     assertThat(run.commits().subList(before + 2, run.commits().size()))
@@ -66,10 +68,10 @@ class PairRepairTest {
     List<Long> frames = sent((from, message) -> isFrameOfRecords(message));
     sim.runFor(500);
     int usual = frames.size();
-    SimMachine stalled = member(1, 1);
-    stalled.freeze();
+    List<SimMachine> stalled = onBothSides();
+    stalled.forEach(SimMachine::freeze);
     sim.runFor(200);
-    stalled.thaw();
+    stalled.forEach(SimMachine::thaw);
     sim.runFor(200);
     frames.clear();
     sim.runFor(500);
@@ -77,30 +79,38 @@ class PairRepairTest {
   }
 
   @Test
-  void aSlowMemberWithAPartnerCausesNoDetours() {
-    start(8, new Fraud(500), 100);
+  void aSlowPairCausesNoDetours() {
+    start(8, new Hoarding(1), 100);
     List<Long> detours = sent((from, message) -> isDetour(message));
-    member(1, 1).stutter(70, 30);
-    sim.runFor(3000);
+    List<SimMachine> pair = List.of(member(1, 0), member(1, 1));
+    sim.runFor(run.ledger().record().closesAtMs(committed() + 2) - 5 - sim.unixMs());
+    pair.forEach(SimMachine::freeze);
+    sim.runFor(100);
+    pair.forEach(SimMachine::thaw);
+    sim.runFor(500);
     assertThat(detours).isEmpty();
   }
 
   @Test
   void oneThatWakesUpDoesNotHaveItsFramesSentAgain() {
-    start(8, new Fraud(500), 100);
+    start(8, new Hoarding(1), 100);
     SimMachine frozen = member(1, 1);
-    sim.runFor(run.ledger().record().closesAtMs(committed() + 2) + 1 - sim.unixMs());
+    sim.network().setLatency(5000, 5000);
+    sim.runFor(run.ledger().record().closesAtMs(committed() + 2) + 3 - sim.unixMs());
     frozen.freeze();
     sim.runFor(3000);
-    List<Long> detours = sent((from, message) -> !from.equals(frozen) && isDetour(message));
+    List<Long> frames =
+        sent(
+            (from, message) ->
+                !from.equals(frozen) && (isFrameOfRecords(message) || isDetour(message)));
     frozen.thaw();
     sim.runFor(1000);
-    assertThat(detours).hasSizeLessThan(10);
+    assertThat(frames).as("of 210 that the others send in any second").hasSizeLessThan(300);
   }
 
   @Test
   void aCopyIsSlowWhileBatchesHaveLittleTimeToSpare() {
-    start(5, new Hoarding(), 300);
+    start(5, new Hoarding(20_000), 300);
     run.until(100);
     sim.network().setLatency(80_000, 80_000);
     sim.runFor(1000);
@@ -115,12 +125,13 @@ class PairRepairTest {
 
   @Test
   void aMemberThatStepsInLateDoesNotHurryTheCheckpoint() {
-    start(4, new Hoarding(), 600);
+    start(4, new Hoarding(20_000), 600);
     SimMachine first = member(1, 0);
     SimMachine second = member(1, 1);
     run.until(100);
-    sim.network().setLost(PairRepairTest::isChunk);
-    sim.runFor(25_000);
+    sim.network()
+        .setLost(message -> isChunk(message) || is(Copies.class, message) || isDetour(message));
+    sim.runFor(28_000);
     Map<Long, Long> bytes =
         bytesBySecond((from, message) -> from.equals(second) && isChunk(message));
     first.kill();
@@ -202,15 +213,35 @@ class PairRepairTest {
   void aJobThatIsBehindGivesNoPlaceUpForOneLoss() {
     start(8, new Fraud(500), 400);
     run.owner().job().log().setCost(100_000);
-    trial.cluster().workers().forEach(worker -> worker.machine().runCold(92));
+    trial.cluster().workers().forEach(worker -> worker.machine().runCold(80));
     sim.runFor(12_000);
     member(1, 1).kill();
     sim.runFor(3000);
     assertThat(run.catchUpMs(0)).isPositive();
-    trial.cluster().workers().forEach(worker -> worker.machine().runCold(70));
+    trial.cluster().workers().forEach(worker -> worker.machine().runCold(58));
     sim.runFor(20_000);
     assertThat(job().pairs()).hasSize(4);
     isInItsFirstAttempt();
+  }
+
+  @Test
+  void aJobThatGivesItsPairsUpWaitsForAllWhoAreToTakeKeyGroups() {
+    start(8, new Fraud(500), 600);
+    SimMachine second = member(1, 1);
+    run.owner().job().log().setCost(20_000_000);
+    sim.network()
+        .tap(
+            (from, to, message) -> {
+              if (to.equals(second.address()) && is(Control.Stop.class, message)) {
+                sim.after(0, second::freeze);
+                sim.after(500, second::thaw);
+              }
+            });
+    trial.await(
+        () -> job().pairs().isEmpty() && job().workers() > 0 && !job().committer().isEmpty(),
+        60_000,
+        () -> "it kept them");
+    assertThat(job().workers()).isEqualTo(8);
   }
 
   private void start(int workers, Workload workload, int batches) {
@@ -305,6 +336,11 @@ class PairRepairTest {
 
   private List<String> members() {
     return job().pairs().stream().flatMap(Collection::stream).toList();
+  }
+
+  /** Members of two places, so that neither side can run a batch by itself. */
+  private List<SimMachine> onBothSides() {
+    return List.of(member(1, 1), member(2, 0));
   }
 
   /** A place's first member has the index 0. */

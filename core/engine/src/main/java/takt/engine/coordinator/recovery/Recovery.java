@@ -2,6 +2,7 @@ package takt.engine.coordinator.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -140,7 +141,7 @@ public final class Recovery {
         && answers.putIfAbsent(answer.seat(), answer) == null) {
       if (answers.size() == sessions.size()) {
         goOn();
-      } else if (!awaitsPartners && hasEachPlace()) {
+      } else if (!awaitsPartners && hasEachPlace() && hasEachComer()) {
         awaitsPartners = true;
         scope.after(PairTuning.PARTNERS_MS, this::goOn);
       }
@@ -161,6 +162,18 @@ public final class Recovery {
                 seats ->
                     IntStream.of(seats).anyMatch(this::hasAnsweredWithState)
                         || IntStream.of(seats).noneMatch(this::isAwaited));
+  }
+
+  /**
+   * Whether all have answered that are to get their first key groups. One that was left out would
+   * soon be let in by another attempt, and that would lose the key groups that are on their way.
+   */
+  private boolean hasEachComer() {
+    AttemptLayout before = requireNonNull(earlier).onFirsts();
+    BitSet holders = before.holders();
+    return request.moves().values().stream()
+        .map(lane -> lane / before.laneStride())
+        .noneMatch(seat -> !holders.get(seat) && isAwaited(seat));
   }
 
   private boolean hasAnsweredWithState(int seat) {
