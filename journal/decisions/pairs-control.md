@@ -77,11 +77,9 @@ So pairs hide overlapping stalls, and no run met the gate of 1% in every stretch
 
 In order of worth:
 
-1. A lone member sends about four times the usual bytes, and its batches are late until it has a partner. A member that lags is not replaced by a spare.
-2. A paired job that starts cold still moves key groups or gives its pairs up, and needs several attempts to get them back.
-3. The threshold for hot keys is fixed for an attempt. To change it, both partners must switch at one batch.
-4. After a whole pair's loss, recent joiners copy their state again, and one job stayed at a single place for 50 s with four workers up.
-5. A checkpoint ends with its attempt. A holder with more lanes than every free worker gets no partner.
+1. The threshold for hot keys is fixed for an attempt. To change it, both partners must switch at one batch.
+2. After a whole pair's loss, recent joiners copy their state again.
+3. A checkpoint ends with its attempt. A holder with more lanes than every free worker gets no partner.
 
-[A review](pairs-review.md) has gone through the departures from the invariants. These fixes have no test that fails without them: `BasisProbe`, a second put in `PendingPuts`,
-the pace of joins, and a place's load by its quicker member.
+[Pairs under faults](pairs-under-faults.md) has what became of lone and slow members.
+[A review](pairs-review.md) has gone through the departures from the invariants. `BasisProbe` has no test that fails without it.
