@@ -15,7 +15,7 @@ final class SegmentWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
 
   /** Smaller blocks are gathered with their headers, so that many take only a few writes. */
-  private static final int GATHER_BYTES = 64 << 10;
+  private static final int GATHER_BYTES = 16 << 10;
 
   /** Room for more than this is checked first: a failed write would fill the disk with waste. */
   private static final int CHECK_ROOM_BYTES = 1 << 20;
