@@ -7,7 +7,7 @@ new links some never open.
 
 - **The protocol runs on Netty's event loop**, so a message is never handed between threads. Netty lets queued
   tasks keep the loop from its sockets for up to a second; here the limit is 1 ms.
-- **Messages under 2 KB are copied together**, and flushed once a turn. Longer ones are sent as they are.
+- **Messages under 2 KB are copied together** ([now under 32](calm-path.md)), and flushed once a turn. Longer ones are sent as they are.
 - **Each message that arrives gets a buffer of its own size.** Slices of a shared read buffer would save one copy,
   but the engine keeps some messages for seconds, and each would pin its neighbours. Without TLS, the bulk of a
   long message is read straight into its place. The sliced design was not built.
