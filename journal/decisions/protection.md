@@ -20,7 +20,7 @@ A job gives its copy up only where more workers would help. `RoomForTwo` decides
 | --- | --- |
 | Until the job is first on time, as the failure detector does | A job on Kafka is on time with empty batches, before its load begins. |
 | The first minute | The same. Work counts from when the load comes. |
-| The compilers' time, in heartbeats | A starved compiler looks busy for as long as an overload lasts, and a surge sets it off too. Not built. |
+| The compilers' time, in heartbeats | A starved compiler looks busy for as long as an overload lasts, and a surge sets it off too. It was [added later](#cold-workers), with the same limit on the lag. |
 
 ## The return
 
@@ -34,6 +34,27 @@ In the simulator, 8 workers, two surges of 15 s in a row: the job is protected a
 On 600 workers a heartbeat is 4.8 s and the move's price another 2.4, so 15 s is tight there. That was not measured.
 
 **What failed.** With `--twin on` the job first got its twin back as soon as it was on time, in the middle of the surge: an attempt's restart had hidden the overload from the sample. Such a job now needs a sample that fits too, at three times the usual load.
+
+## Cold workers
+
+On 248 machines the rule above saved the pairs, but other remedies still struck. Cold workers were left out as slow, restarted ones caused four attempts in 6 s, and key groups left a lane that was only cold.
+The job counted as cold only until it was first on time, and a worker that had just restarted never did.
+
+So each heartbeat now says how much of its cores the worker's compilers want, and from a tenth the worker is cold (`ColdWorkers`). Both objections to that are met by one limit: nobody is cold once the lag is 10 s.
+A surge that sets the compilers off does delay a move by some seconds, in which the loads would have misled it.
+
+| remedy | for a cold worker |
+| --- | --- |
+| leaving it out as slow | Not for delays of the 10 s since it was last cold. Pauses still count, from 7 seconds in 10. |
+| leaving it out as starved | Not while it has key groups. Hosts kept back 11% of a full core, and 2% of a half idle one. |
+| relieving its lane | no |
+| giving up the pairs | Not while most of the job's workers are cold, however busy their lanes are. |
+
+Three of the four tests in `ColdStartTest` fail without it, and the fourth has the limit. A job also began on 8 of 14 workers, since the others took over 3 s to load it, and was late for 20 s while it took them in.
+A heavy job now waits 12 s for such workers.
+
+**How many workers compute.** We kept all but the slowest seventh. On 600 a lane is 3% busy and messages take 42% of a core, but half as many places send as many messages each, with twice the bytes.
+On 248 machines, 2.4 times the load made a machine 59% busy in place of 42%.
 
 ## Saying so
 

@@ -143,6 +143,11 @@ public final class SimProcess implements World {
   }
 
   @Override
+  public boolean isCompiling() {
+    return machine.compilingPercent() > 0;
+  }
+
+  @Override
   public long loopCpuMs() {
     return loopThread == null ? 0 : loopThread.ranNanos / 1_000_000;
   }

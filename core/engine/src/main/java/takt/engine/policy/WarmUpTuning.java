@@ -14,6 +14,9 @@ public final class WarmUpTuning {
   /** The limit on the warm-up of a new job, whose first output waits for it. */
   public static final long FIRST_LIMIT_MS = 5000;
 
+  /** On one core a new job also waits for the compilers, until this long after it was loaded. */
+  public static final long COMPILING_LIMIT_MS = 10_000;
+
   /** The limit for a worker that joins a running job, which may be short of it. */
   public static final long LATE_LIMIT_MS = 3000;
 

@@ -18,7 +18,7 @@ final class OneCoreCompiling {
   /**
    * The quick compiler takes a method after 30 calls in place of 200, since much of the engine runs
    * once a batch. The optimizing one inlines no large method that it has compiled already, which
-   * halves its work.
+   * halves its work, and costs a full lane about a tenth of its speed.
    */
   static final List<String> FLAGS =
       List.of(

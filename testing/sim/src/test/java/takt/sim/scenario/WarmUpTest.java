@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
@@ -29,7 +30,27 @@ class WarmUpTest {
   }
 
   @Test
+  void aHeavyJobWaitsForCompilersButNotForEver() {
+    trial.cluster().workers().get(1).machine().runCold(1.1);
+    JobRecord job = submit(Traffic.steady(6, 12, 500)).finish().ledger().record();
+    assertThat(job.originMs() - job.traits().submittedAtMs()).isBetween(10_000L, 13_000L);
+  }
+
+  @Test
+  void aHeavyJobWaitsForAWorkerThatLoadsItLate() {
+    Run run = submit(Traffic.steady(6, 12, 500));
+    trial
+        .cluster()
+        .workers()
+        .get(2)
+        .machine()
+        .slowDown(1e7, trial.sim().nanos() / 1_000_000 + 8000);
+    assertThat(run.finish().manifests().get(0).blocks()).hasSize(WORKERS);
+  }
+
+  @Test
   void aLightJobStartsAtOnce() {
+    trial.cluster().workers().get(1).machine().runCold(1.1);
     Run run = submit(Traffic.steady(6, 12, 5)).finish();
     assertThat(warmedAtMs).isEmpty();
     assertThat(run.ledger().record().originMs() - run.ledger().record().traits().submittedAtMs())

@@ -65,6 +65,7 @@ final class WarmUp {
   private final long manyRecordsABatch;
   private final long originMs;
   private final boolean isNew;
+  private final long begunAtMs;
   private List<Parameter> parameters = List.of();
   private boolean needed;
   private boolean awaitsRehearsal;
@@ -96,6 +97,7 @@ final class WarmUp {
     this.lanes = lanes;
     allocator = scope.world().allocator();
     isNew = isNew(load);
+    begunAtMs = scope.millis();
     originMs = isNew ? node.clock().millis() : load.originMs();
     context = new ReaderContext(originMs, node.clock()::millis, () -> {});
     int allLanes = members().mapToInt(Roster.Member::lanes).sum();
@@ -152,8 +154,33 @@ final class WarmUp {
   private void finish() {
     if (awaitsRehearsal && scope.world().isRehearsing()) {
       scope.after(Intervals.QUICK_LOOK_MS, this::finish);
-      return;
+    } else if (needed && isNew && cores == 1) {
+      scope.after(
+          Math.max(0, begunAtMs + WarmUpTuning.COMPILING_LIMIT_MS - scope.millis()), this::end);
+      onceCompilersRest();
+    } else {
+      end();
     }
+  }
+
+  /** What they have queued gets the whole core now, and later only what the job leaves. */
+  private void onceCompilersRest() {
+    lanes.run(
+        0,
+        scope,
+        List.of(),
+        unused -> scope.world().isCompiling(),
+        isBusy -> {
+          if (isBusy) {
+            scope.after(Intervals.QUICK_LOOK_MS, this::onceCompilersRest);
+          } else {
+            end();
+          }
+        },
+        isBusy -> {});
+  }
+
+  private void end() {
     close();
     done.run();
   }
@@ -186,8 +213,7 @@ final class WarmUp {
 
   private void sampleAhead() {
     if (!code.source().bounded() && code.source().expectedRate().isEmpty()) {
-      scope.close();
-      done.run();
+      finish();
       return;
     }
     Scope sampling = limited(WarmUpTuning.FIRST_LIMIT_MS);
