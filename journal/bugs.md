@@ -694,3 +694,4 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | a shard waited for shard 0 without end; a refusal called a running job ended | [two words on sinks](bugs/R6-two-words-on-sinks.md) | fixed |
 |  | a backlog with wrong guesses of cuts never committed | [a backlog of wrong guesses](bugs/R6-a-backlog-of-wrong-guesses.md) | fixed |
 |  | a leader that sat out told a consumer an end without rows of earlier batches | [a former leader names an old end](bugs/R6-former-leader-names-an-old-end.md) | fixed |
+|  | new values kept a rebuild from ending; a deposed leader reported a defect | [two races of the leader](bugs/R6-two-races-of-the-leader.md) | fixed |

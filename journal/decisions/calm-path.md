@@ -17,7 +17,7 @@ The simulator at e53e70ba, 600 workers in 288 places, 4 million events a second.
 | rows: puts, their answers and pushes | 2.5 | 2.5 | 2.5 |
 | checkpoints' puts and answers | 1 to 4 | 1 | 1 to 4, in the lull |
 | detours | 1.3 to 5 | 0 | [next to none](pairs-under-faults.md) |
-| **packets that no message counts:** TCP's bare acknowledgements | about 27 | | about 14 |
+| **packets that no message counts:** TCP's bare acknowledgements | a guess: 20 to 27 | | 8, measured on one of 170 machines |
 | TCP's probes of idle links, and their answers | about 10 | | 1 |
 
 A worker also makes 1.5 fsyncs of rows, and hands its lane four tasks. Neither changed.
@@ -33,7 +33,7 @@ They are ms from close to commit, p50 and p99, for 256 places on quick machines 
 
 | change | the model without it | other evidence |
 | --- | --- | --- |
-| **Collections fall in the lull.** A collection begins at an allocation, and so always within a batch: among 600 workers, two in every batch. Java has no call for a young collection, so `EarlyCollector` fills the last 12 to 24 MB with garbage. | 82, 136 | On six real workers it set off all five collections of 25 s. |
+| **Collections fall in the lull.** A collection begins at an allocation, and so always within a batch: among 600 workers, two in every batch. Java has no call for a young collection, so `EarlyCollector` fills the last 12 to 24 MB with garbage. | 82, 136 | A profile of four real workers shows it filling up in each, with five collections in 25 s. |
 | **Checkpoints' slices fall in the lull.** Some 45 chunks a batch each kept three machines busy for several ms. | 79, 95 | Simulated on 250 workers: 62 and 72 against 65 and 78. |
 | **The member that has the rows first stores them.** The second waited 10 ms and two puts' time for a first that had not even computed. | 82, 111 | A tenth of the blocks are then stored twice in the model, as before. |
 | **A hop more for places of one lane:** 288 are 6 x 4 x 4 x 3 and not 8 x 6 x 6. | 75, 95, and ten more messages | With slow machines among them it gives 111 and 159 for three hops, and 106 and 140 for four. So it buys room, and no time. |
@@ -50,7 +50,7 @@ The bench's own clock was off too. It took the time from the overview, which nee
 ## What went wrong on the way
 
 - **A fixed head start of 4 ms stored every batch twice** where partners are 10 ms apart. It now grows with a put's time.
-- **The slower checkpoints' timing turned [N552](../bugs/N552-freeze-after-a-widening.md)'s test red,** as any change of timing may.
+- **The new timing turned four simulator tests red, none for a fault of these changes.** They showed [N552](../bugs/N552-freeze-after-a-widening.md) again, a write buffer that was a quarter of a small worker's peak, and [two races of the leader](../bugs/R6-two-races-of-the-leader.md).
 - **We guessed that checkpoints could be rarer.** A rebuild on 600 machines took 9.5 s with 180 batches to replay, so they cannot.
 
 ## Not built

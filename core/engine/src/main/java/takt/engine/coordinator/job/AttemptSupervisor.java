@@ -108,9 +108,9 @@ public final class AttemptSupervisor {
     this.job = job;
     this.sessions = sessions;
     sparedMs =
-        previous != null && previous.wasCutShort
-            ? 2 * previous.sparedMs
-            : RecoveryTuning.REBUILD_SPARED_MS;
+        previous == null || (previous.hasCommitted() && !previous.wasCutShort)
+            ? RecoveryTuning.REBUILD_SPARED_MS
+            : (previous.wasCutShort ? 2 : 1) * previous.sparedMs;
     crew = previous == null ? null : previous.crew;
     balancer = previous == null ? new Balancer(term, readyWorkers, job) : previous.balancer;
     balancer.reads(job.partitionSet());

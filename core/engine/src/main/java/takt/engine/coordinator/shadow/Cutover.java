@@ -14,6 +14,7 @@ import takt.base.Metastore;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.JobStates;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.NotLeaderException;
 import takt.engine.coordinator.job.JobSupervisor;
 import takt.engine.coordinator.job.Pause;
 import takt.engine.coordinator.job.RestartRequest;
@@ -176,7 +177,10 @@ final class Cutover {
 
   private void stopped(Head its) {
     Checkpoint checkpoint = its.checkpoint();
-    if (its.committed() != lastBatch() || checkpoint.batch() != lastBatch()) {
+    if (its.committed() > lastBatch()) {
+      // This leader has allowed no later batch, so another has let both jobs go on.
+      throw new NotLeaderException();
+    } else if (its.committed() != lastBatch() || checkpoint.batch() != lastBatch()) {
       throw new IllegalStateException(
           "a shadow has stopped after batch %d, with a checkpoint of %d, and its live job after %d"
               .formatted(its.committed(), checkpoint.batch(), lastBatch()));
