@@ -13,10 +13,11 @@ import takt.engine.publish.AppendProgress.Start;
  * Finds the last batch of which anybody can have written an entry to a log so far. No age shows
  * that, since a sink can remove a row and forget its writer at once.
  *
- * @param own of the attempt in which this publisher began
+ * @param own of the attempt in which this publisher began; null in a drain
  * @param aloneFrom see {@link AppendProgress#aloneFrom}
  */
-record WrittenBound(Scope scope, ProgressStore store, JobRecord job, Start own, long aloneFrom) {
+record WrittenBound(
+    Scope scope, ProgressStore store, JobRecord job, @Nullable Start own, long aloneFrom) {
   /** Only committed batches are written, and only after a {@link WriterNotice}. */
   void find(int log, LongConsumer answer) {
     store.read(
