@@ -1,6 +1,7 @@
 package takt.kafka;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -117,6 +118,17 @@ public final class GateWire {
   /** By the answer to a {@link #question} or an {@link #opening}. */
   public static boolean knowsGate(ListOffsetsResponse response) {
     return response.data().unknownTaggedFields().stream().anyMatch(field -> field.tag() == TAG);
+  }
+
+  /**
+   * How long that broker has served since it last looked over its files; zero if it is not said.
+   */
+  public static Duration uptime(ListOffsetsResponse response) {
+    return response.data().unknownTaggedFields().stream()
+        .filter(field -> field.tag() == TAG && field.size() >= 1 + Long.BYTES)
+        .map(field -> Duration.ofMillis(ByteBuffer.wrap(field.data()).getLong(1)))
+        .findAny()
+        .orElse(Duration.ZERO);
   }
 
   /** Has a fetch of version 11 or later get held rows too. */

@@ -1,8 +1,11 @@
 package takt.broker;
 
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import kafka.cluster.Partition;
 import kafka.server.KafkaApis;
 import org.apache.kafka.common.TopicIdPartition;
@@ -31,6 +34,10 @@ public final class Openings {
   private static final int TAG = 7400;
   private static final byte VERSION = 1;
 
+  /** When each Kafka of this process began to serve. */
+  private static final Map<KafkaApis, Long> STARTED_NANOS =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   private record Opener(Uuid topicId, long producerId) {
     static Opener of(byte[] field) {
       if (field.length < 3 * Long.BYTES) {
@@ -43,6 +50,10 @@ public final class Openings {
 
   private Openings() {}
 
+  static void started(KafkaApis broker) {
+    STARTED_NANOS.put(broker, System.nanoTime());
+  }
+
   /** False if it is an ordinary request, which Kafka then answers. */
   public static boolean answer(KafkaApis broker, Request request) {
     var asked = request.body(ListOffsetsRequest.class).data();
@@ -52,7 +63,7 @@ public final class Openings {
       return false;
     }
     var answer = new ListOffsetsResponseData();
-    answer.unknownTaggedFields().add(new RawTaggedField(TAG, new byte[] {VERSION}));
+    answer.unknownTaggedFields().add(new RawTaggedField(TAG, about(broker)));
     for (ListOffsetsTopic topic : asked.topics()) {
       Opener opener = Opener.of(field.get().data());
       boolean mayWrite =
@@ -73,6 +84,12 @@ public final class Openings {
     }
     broker.requestHelper().sendMaybeThrottle(request, new ListOffsetsResponse(answer));
     return true;
+  }
+
+  private static byte[] about(KafkaApis broker) {
+    long nowNanos = System.nanoTime();
+    long runNanos = nowNanos - STARTED_NANOS.getOrDefault(broker, nowNanos);
+    return ByteBuffer.allocate(1 + Long.BYTES).put(VERSION).putLong(runNanos / 1_000_000).array();
   }
 
   /** A follower notes it too, since it may be about to lead. */

@@ -107,6 +107,7 @@ final class RunningKafka implements AutoCloseable {
                 Optional.of(metadata.currentImage())
                     .filter(any -> quorum.leaderAndEpoch().isLeader(options.index())));
     slowCopies = new SlowCopies(options.index(), settings.getProperty("log.dirs"), broker);
+    Openings.started(broker.dataPlaneRequestProcessor());
     ends = new CurrentEnds(broker);
     ends.start();
     slowCopies.start();

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -57,6 +58,8 @@ final class GapWatch implements AutoCloseable {
 
   private record Task(int partition, Part part) {}
 
+  private record LetIn(Term term, long atNanos) {}
+
   private final PinnedSink pinned;
   private final SinkHome home;
   private final SinkPlan.Topic topic;
@@ -70,6 +73,9 @@ final class GapWatch implements AutoCloseable {
 
   /** By partition, the last in which some publisher has read all of it. */
   private final Map<Integer, Term> sound = new HashMap<>();
+
+  /** By partition, when a look last ended with the word that rows may be written. */
+  private final Map<Integer, LetIn> letIn = new ConcurrentHashMap<>();
 
   private final ReadingPace pace = new ReadingPace();
 
@@ -112,13 +118,36 @@ final class GapWatch implements AutoCloseable {
    * @param lastRowMs the timestamp of the job's last row there, or else the present time
    * @return ends once rows may be written, or a gap is reported
    */
-  synchronized CompletableFuture<Void> check(
-      int partition, Extent extent, Tip tip, long lastRowMs) {
-    Term term = termOf(extent);
+  CompletableFuture<Void> check(SinkPartition partition, Extent extent, Tip tip, long lastRowMs) {
+    return leaderHasRunOn(partition, extent)
+        .thenCompose(hasRunOn -> check(partition.index(), extent, tip, lastRowMs, !hasRunOn))
+        .thenRun(() -> letIn.put(partition.index(), new LetIn(termOf(extent), System.nanoTime())));
+  }
 
+  /**
+   * Whether a new leader has served without a break since rows were last let in. Takt's brokers can
+   * get a gap only as they start, so rows need not wait for the reading where the lead has just
+   * moved between running ones.
+   */
+  private CompletableFuture<Boolean> leaderHasRunOn(SinkPartition partition, Extent extent) {
+    LetIn last = letIn.get(partition.index());
+    if (last == null
+        || !extent.keepsGaps()
+        || last.term().identity() != extent.identity()
+        || last.term().equals(termOf(extent))) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return partition
+        .leadersUptime()
+        .thenApply(uptime -> uptime.toNanos() > System.nanoTime() - last.atNanos());
+  }
+
+  private synchronized CompletableFuture<Void> check(
+      int partition, Extent extent, Tip tip, long lastRowMs, boolean rowsWait) {
+    Term term = termOf(extent);
     if (!closed && !areAcceptedAt(lastRowMs) && !term.equals(terms.put(partition, term))) {
       begin(partition, extent, tip);
-      if (isUnread(partition)) {
+      if (rowsWait && isUnread(partition)) {
         pace.hold(partition);
       }
       noteIfRead(partition);

@@ -3,6 +3,7 @@ package takt.kafka.sink;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.CONSUMER_REPLICA_ID;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.DEBUGGING_REPLICA_ID;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -136,6 +137,11 @@ record SinkPartition(TopicLink link, String topic, int index) {
               link.confirm(call, end);
               return new Told(end, call.broker);
             });
+  }
+
+  /** See {@link GateWire#uptime}. */
+  CompletableFuture<Duration> leadersUptime() {
+    return ask(GateWire.question(), ListOffsetsResponse.class).thenApply(GateWire::uptime);
   }
 
   /** Who has the partition, as a broker with a copy sees it. */

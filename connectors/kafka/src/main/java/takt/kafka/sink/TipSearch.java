@@ -83,7 +83,7 @@ final class TipSearch {
             tip ->
                 // A tip that a quota has kept from being read does not say how far to read.
                 tip.lastEnd() > 0 || tip.entries() == tip.expired()
-                    ? gaps.check(partition.index(), extent, tip, foundMs).thenApply(done -> tip)
+                    ? gaps.check(partition, extent, tip, foundMs).thenApply(done -> tip)
                     : completedFuture(tip));
   }
 

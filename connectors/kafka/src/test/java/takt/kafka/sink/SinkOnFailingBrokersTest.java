@@ -10,17 +10,23 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -136,6 +142,48 @@ class SinkOnFailingBrokersTest {
     }
   }
 
+  @Test
+  void rowsDoNotWaitForAReadingWhenTheLeadPassesBetweenRunningBrokers() throws Exception {
+    try (OwnBrokers brokers = new OwnBrokers(dir, 2, -1)) {
+      brokers.start();
+      try (OpenSink sink = OpenSink.begin(brokers.inside() + "/moved");
+          Topics topics = new Topics(brokers.inside());
+          KafkaLogs logs =
+              new KafkaLogs(
+                  PinnedSink.read(sink.pinned()),
+                  OpenSink.JOB,
+                  SinkPlan.read(sink.opening().plan()))) {
+        Tip tip = sink.start(0);
+        // Seconds of reading at the pace at which nobody waits.
+        byte[] noise = new byte[500_000];
+        for (int batch = 0; batch < 100; batch++) {
+          new Random(batch).nextBytes(noise);
+          tip = sink.append(tip, Base64.getEncoder().encodeToString(noise));
+        }
+        var other = new OpenSink(sink.address(), "", sink.opening(), logs);
+        other.findAfterReading(tip).join();
+        var before = logs.soundTerm(0);
+        var partition = new TopicPartition("moved", 0);
+        var copies = topics.describe("moved").orElseThrow().partitions().get(0).replicas();
+        var turned = new NewPartitionReassignment(List.of(copies.get(1).id(), copies.get(0).id()));
+        topics
+            .admin()
+            .alterPartitionReassignments(Map.of(partition, Optional.of(turned)))
+            .all()
+            .get();
+        topics.admin().electLeaders(ElectionType.PREFERRED, Set.of(partition)).all().get();
+
+        while (Objects.equals(before, logs.soundTerm(0))) {
+          other.find(0, tip);
+        }
+
+        assertThat(logs.soundTerm(0)).as("the reading, once a look has ended").isNull();
+        other.awaitGapsRead();
+        assertThat(logs.soundTerm(0)).isNotNull();
+      }
+    }
+  }
+
   /** If the 142 record batches before it were large, a reading would take a fetch for each. */
   @Test
   void aWideGapIsFoundInFewerFetchesThanRowsWaitFor() throws Exception {
@@ -194,7 +242,7 @@ class SinkOnFailingBrokersTest {
                 new Writers(List.of(plan.producerId()), null, 0),
                 new WatchedJobs(pinned),
                 gap -> {})) {
-          watch.check(0, extent, tip, System.currentTimeMillis()).get();
+          watch.check(partition, extent, tip, System.currentTimeMillis()).get();
 
           assertThat(watch.soundTerm(0)).isNull();
           assertThatThrownBy(() -> watch.requireRead(partition))
