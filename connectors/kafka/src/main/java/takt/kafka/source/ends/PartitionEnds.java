@@ -130,6 +130,7 @@ public final class PartitionEnds implements AutoCloseable {
   private final Bystanders bystanders;
   private final PartitionCount.Watch count;
   private final boolean ownBrokers;
+  private final StampLag lag = new StampLag();
 
   /** The brokers that have answered since the last {@link #ask}. */
   private final Set<Node> justAnswered = new HashSet<>();
@@ -326,6 +327,7 @@ public final class PartitionEnds implements AutoCloseable {
         long atMs = watch.slowest == null ? end.atMs() : watch.slowest.untilMs();
         boolean ticked =
             timestamps.areBrokers() && watch.slowest != null && watch.proof.hasAllTicks();
+        lag.ticked(ticked ? requireNonNull(watch.slowest).behindMs() : 0);
         forgetEnd(watch);
         watch.owesFetch = true;
         watch.dueSinceMs = NEVER;
@@ -344,6 +346,11 @@ public final class PartitionEnds implements AutoCloseable {
       }
     }
     return vouched;
+  }
+
+  /** The latest that the brokers' time is thought to be; see {@link StampLag}. */
+  public long brokersMs(long nowMs) {
+    return nowMs - lag.ms();
   }
 
   /** See {@link EndQuestions#takeListedBytes}. */
@@ -468,6 +475,7 @@ public final class PartitionEnds implements AutoCloseable {
     if (!fetched.messages().isEmpty()) {
       watch.dueSinceMs = NEVER;
       hear(watch, fetched.messages(), nowMs);
+      lag.fetched(fetched.messages().get(fetched.messages().size() - 1).timeMs(), nowMs);
     }
     if (watch.unsupported && fetched.atEnd() && !needsProof(watch)) {
       watch.end = new End(fetched.endOffset(), fetched.askedAtMs());

@@ -120,14 +120,15 @@ public final class Fetcher implements FetchThread.Work {
     }
     askedForSetting = askedForSetting || topic.timestamps.ask(wire, open, pauses, clockMs);
     long nowMs = clockMs.getAsLong();
-    Set<Cursor> quiet = partitions.quietBy(open, nowMs);
+    long brokersMs = ends.brokersMs(nowMs);
+    Set<Cursor> quiet = partitions.quietBy(open, brokersMs);
     for (Cursor cursor : idle.isResting() ? cursors : List.<Cursor>of()) {
       if (idle.rests(cursor.partition, partitions.nextOpenMs(cursor.partition), nowMs)) {
         quiet.remove(cursor);
       }
     }
     ends.ask(quiet::contains);
-    List<Fetches.Fetched> answers = fetches.poll(open, together -> hold(together, nowMs));
+    List<Fetches.Fetched> answers = fetches.poll(open, together -> hold(together, brokersMs));
     askedForSetting &= answers.isEmpty();
     for (Fetches.Fetched each : answers) {
       // Aborted records and those before the job's start are a backlog too, though none is kept.
