@@ -39,6 +39,10 @@ public final class RowTable {
   private int size;
   private long weight;
 
+  /** Written only so that the compiler keeps the reads that fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
   /**
    * @param view is moved to the row that is {@linkplain #show shown}
    */
@@ -120,8 +124,28 @@ public final class RowTable {
     return shapes.stream().allMatch(Shape::hasPlaces);
   }
 
+  /**
+   * Brings rows into the cache that are about to be shown. Here their misses overlap, where a
+   * sink's branches would have them wait for each other.
+   *
+   * @param first is taken from each number, and those that are then no rows are passed over
+   */
+  public void fetchAhead(int[] numbers, int from, int to, int first) {
+    for (int column = 0; column < columns.length && size > 0; column++) {
+      touched += tightTouch(view.column(column).values, numbers, from, to, first);
+    }
+  }
+
+  private long tightTouch(long[] values, int[] numbers, int from, int to, int first) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += values[Math.max(0, Math.min(size - 1, numbers[i] - first))];
+    }
+    return sum;
+  }
+
   public void show(int row) {
-    Shape shape = shapes.get(shapeOfRow[row]);
+    Shape shape = shapes.get(shapes.size() == 1 ? 0 : shapeOfRow[row]);
     places.setPart(shape.part());
     view.show(row, shape.columns(), shape.hasPlaces());
   }
@@ -155,7 +179,7 @@ public final class RowTable {
     int start = RowFormat.beginBlock(shape.hasPlaces(), view.outputName(), count, out);
     if (shape.hasPlaces()) {
       chosen.clear(shape.part());
-      for (int i = 0; i < count; i++) {
+      for (int i = 0; i < count && !places.areAllShown(); i++) {
         chosen.add(places, rows[from + i]);
       }
       chosen.writeLike(places, packer, out);

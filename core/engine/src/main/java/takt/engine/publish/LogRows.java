@@ -28,6 +28,8 @@ final class LogRows {
 
   private static final int MOST_LEVELS = 32;
 
+  private static final int ROWS_AHEAD = 64;
+
   private final Logs logs;
   private final List<SinkContext.Output> shapes;
   private final RowCursor[] cursors;
@@ -136,6 +138,9 @@ final class LogRows {
   List<SizedChunk> pack(int from, int to) {
     Logs.Packing packing = logs.packing(log, batch);
     for (int index = from; index < to; index++) {
+      if ((index - from) % ROWS_AHEAD == 0) {
+        fetchAhead(index, Math.min(to, index + ROWS_AHEAD));
+      }
       int output = show(order.items[index]);
       packing.add(output, cursors[output]);
     }
@@ -161,6 +166,12 @@ final class LogRows {
       tables[output].write(rows, 0, count, out);
     }
     return out.toArray();
+  }
+
+  private void fetchAhead(int from, int to) {
+    for (int output = 0; output < tables.length; output++) {
+      tables[output].fetchAhead(order.items, from, to, firsts[output]);
+    }
   }
 
   private void sort(int from, int to, int level) {

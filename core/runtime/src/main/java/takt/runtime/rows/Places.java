@@ -241,6 +241,11 @@ public final class Places {
     }
   }
 
+  /** Whether the blocks that were added had no hidden column, so that none is written either. */
+  public boolean areAllShown() {
+    return flags == 0;
+  }
+
   public boolean lacksOrigins() {
     return (~flags & (PARTITIONS | OFFSETS)) != 0;
   }
