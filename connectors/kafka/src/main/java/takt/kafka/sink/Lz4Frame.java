@@ -7,7 +7,7 @@ import net.jpountz.lz4.LZ4Factory;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /**
- * Writes the same frame as Kafka's own lz4 stream, but with buffers that its thread keeps. Kafka's
+ * Writes a frame as Kafka's own lz4 stream does, but with buffers that its thread keeps. Kafka's
  * takes 128 KiB of new ones for each record batch, however small (journal/decisions/json-path.md).
  * A thread has one open at a time.
  */
@@ -19,18 +19,44 @@ final class Lz4Frame extends OutputStream {
 
   private static final int UNCOMPRESSED = 1 << 31;
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
-  private static final ThreadLocal<byte[]> BLOCK =
-      ThreadLocal.withInitial(() -> new byte[BLOCK_BYTES]);
-  private static final ThreadLocal<byte[]> COMPRESSED =
-      ThreadLocal.withInitial(() -> new byte[COMPRESSOR.maxCompressedLength(BLOCK_BYTES)]);
+  private static final ThreadLocal<Kept> KEPT = ThreadLocal.withInitial(Kept::new);
+
+  /** No record is shorter. */
+  private static final int LEAST_RECORD_BYTES = 7;
+
+  /** {@link AlikeRecords} may make a block so much larger than lz4 does. */
+  private static final double MOST_GROWTH = 1.2;
+
+  private static final class Kept {
+    final byte[] block = new byte[BLOCK_BYTES + AlikeRecords.SLACK_BYTES];
+    final byte[] compressed =
+        new byte[COMPRESSOR.maxCompressedLength(BLOCK_BYTES) + AlikeRecords.SLACK_BYTES];
+    final int[] starts = new int[2 * BLOCK_BYTES / LEAST_RECORD_BYTES];
+    final AlikeRecords alike = new AlikeRecords();
+  }
 
   private final ByteBufferOutputStream out;
-  private final byte[] block = BLOCK.get();
+  private final Kept kept = KEPT.get();
   private int used;
+
+  /** How many records are known to begin in the block, or after it. */
+  private int records;
+
+  /** What a block of {@link AlikeRecords} may take. Negative until lz4 has made one to compare. */
+  private int mostAlikeBytes = -1;
 
   Lz4Frame(ByteBufferOutputStream out) {
     this.out = out;
     out.write(HEADER, 0, HEADER.length);
+  }
+
+  /**
+   * Hears where a record begins, for {@link AlikeRecords}.
+   *
+   * @param aheadBytes how far that lies beyond all that has been written, and 64 KiB at most
+   */
+  void expectRecord(int aheadBytes) {
+    kept.starts[records++] = used + aheadBytes;
   }
 
   @Override
@@ -42,7 +68,7 @@ final class Lz4Frame extends OutputStream {
   public void write(byte[] bytes, int start, int length) {
     for (int done = 0; done < length; ) {
       int part = Math.min(length - done, BLOCK_BYTES - used);
-      System.arraycopy(bytes, start + done, block, used, part);
+      System.arraycopy(bytes, start + done, kept.block, used, part);
       used += part;
       done += part;
       if (used == BLOCK_BYTES) {
@@ -60,12 +86,33 @@ final class Lz4Frame extends OutputStream {
   }
 
   private void writeBlock() {
-    byte[] compressed = COMPRESSED.get();
-    int length = COMPRESSOR.compress(block, 0, used, compressed, 0);
+    int inBlock = records;
+    while (inBlock > 0 && kept.starts[inBlock - 1] >= used) {
+      inBlock--;
+    }
+    int length = compress(inBlock);
     boolean gains = length < used;
     writeLength(gains ? length : used | UNCOMPRESSED);
-    out.write(gains ? compressed : block, 0, gains ? length : used);
+    out.write(gains ? kept.compressed : kept.block, 0, gains ? length : used);
+    records -= inBlock;
+    for (int record = 0; record < records; record++) {
+      kept.starts[record] = kept.starts[inBlock + record] - used;
+    }
     used = 0;
+  }
+
+  /** Once the records have proved unlike, lz4 makes the rest of the frame. */
+  private int compress(int count) {
+    if (mostAlikeBytes > 0 && used == BLOCK_BYTES) {
+      int length = kept.alike.compress(kept.block, used, kept.starts, count, kept.compressed);
+      if (length <= mostAlikeBytes) {
+        return length;
+      }
+      mostAlikeBytes = 0;
+    }
+    int length = COMPRESSOR.compress(kept.block, 0, used, kept.compressed, 0);
+    mostAlikeBytes = mostAlikeBytes < 0 ? (int) (length * MOST_GROWTH) : mostAlikeBytes;
+    return length;
   }
 
   private void writeLength(int length) {

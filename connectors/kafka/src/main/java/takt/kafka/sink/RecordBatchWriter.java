@@ -31,8 +31,10 @@ final class RecordBatchWriter {
   /** The most that a record takes beside its key, value and headers. */
   static final int FRAME_BYTES = 32;
 
+  private static final int RAW_BYTES = 16 << 10;
+
   /** Records are put together here on their way to the codec, unless one is larger. */
-  private static final ThreadLocal<byte[]> RAW = ThreadLocal.withInitial(() -> new byte[16 << 10]);
+  private static final ThreadLocal<byte[]> RAW = ThreadLocal.withInitial(() -> new byte[RAW_BYTES]);
 
   private final CompressionType compression;
   private final byte[] plainHeaders;
@@ -101,6 +103,9 @@ final class RecordBatchWriter {
     int at = putVarint(to, used, bodyBytes);
     to[at++] = 0; // Its attributes.
     to[at++] = 0; // Its time less the batch's.
+    if (stream instanceof Lz4Frame frame) {
+      frame.expectRecord(at);
+    }
     at = putVarint(to, at, count++);
     at = put(to, at, key);
     at = put(to, at, value);
@@ -108,6 +113,9 @@ final class RecordBatchWriter {
       to[at++] = next;
     }
     used = at;
+    if (used > RAW_BYTES) {
+      flush();
+    }
   }
 
   int count() {
