@@ -90,6 +90,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [State layout](decisions/state-layout.md)
 - [State on disk](decisions/state-on-disk.md)
 - [The cost of a record, a third time](decisions/record-cost.md)
+- [What 4 million a second through Kafka changed](decisions/kafka-at-4-million.md)
 - [The formats and the protocol after 2b5a7ad3](decisions/protocol-6.md)
 - [The formats and the protocol after c9991584](decisions/protocol-5.md)
 - [The gate in the brokers](decisions/gate-in-the-brokers.md)

@@ -695,3 +695,5 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | a backlog with wrong guesses of cuts never committed | [a backlog of wrong guesses](bugs/R6-a-backlog-of-wrong-guesses.md) | fixed |
 |  | a leader that sat out told a consumer an end without rows of earlier batches | [a former leader names an old end](bugs/R6-former-leader-names-an-old-end.md) | fixed |
 |  | new values kept a rebuild from ending; a deposed leader reported a defect | [two races of the leader](bugs/R6-two-races-of-the-leader.md) | fixed |
+|  | with pairs, an idle topic failed attempts | [idle partitions part a pair](bugs/R6-idle-partitions-part-a-pair.md) | fixed |
+|  | brokers' stamps were 60 ms apart | [brokers' clocks apart](bugs/R6-brokers-clocks-apart.md) | fixed |

@@ -1,0 +1,22 @@
+# What 4 million a second through Kafka changed
+
+[The runs on 57 machines](../measurements/kafka-on-57-machines.md) and profiles on one led to these changes. Each gain is the change's own.
+
+| change | why | gain |
+| --- | --- | --- |
+| A source's threads sleep while the broker holds their fetch. | They woke to ask whether it had come. | about 0.15 of 5.6 cores at 2 million a second, which is within the runs' spread |
+| `AlikeRecords` makes lz4 blocks by comparing a record with the last of its length. | Lz4's search was 130 to 220 of a row's 450 ns. A job's rows mostly differ in a few digits, in the same places. | A row takes 474 ns to publish for 608, and 599 for 805 with a key. It takes 10% and 8% more bytes. |
+| A publisher touches packed rows some rows ahead, and asks once for a block whether all are shown. | Sorting by partition reads them out of order. | 725 to 631 ns, and 881 to 845 with a key |
+| `StampLag`: a reader allows for brokers whose stamps lag behind the cluster's clock. | With the clock 55 ms ahead, each batch polled and asked for proofs while the records that would close it were still to come. | not measured by itself |
+| Rows do not wait for the reading for gaps if the new leader has run since rows were last let in. | Takt's brokers get gaps only as they start. The reading still follows. | It was 1 to 2 s of each move of a lead. |
+| A broker keeps one connection for its questions about room. | It made four TLS handshakes a second with each peer. | not measured by itself |
+
+The times for a row are medians of two builds that took turns in one JVM, on a busy machine.
+
+**Lz4's own search stays the yardstick.** It makes each frame's first block. As soon as a block of `AlikeRecords` is a fifth larger than that, lz4 makes the rest.
+So records that repeat out of step lose one block's time, and record batches under 128 KiB are as they were. With a limit of a tenth, the fraud job's rows fell back every time.
+
+## What did not help
+
+- **Writing eight digits at a time,** tried twice: no gain.
+- **Encoding straight from columns** was not built. Unpacking a row is 25 of its 474 ns, which is all that it could save.
