@@ -303,7 +303,7 @@ public final class Publisher {
           if (!isCutShort) {
             next.end();
           } else if (place.rank() == 0) {
-            var written = new WrittenBound(draining, progress, job, null, 0);
+            var written = WrittenBound.ofDrain(draining, progress, job);
             next.lead(host.messenger(), now.plan, open, written);
           }
         });

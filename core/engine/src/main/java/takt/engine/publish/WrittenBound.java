@@ -18,6 +18,10 @@ import takt.engine.publish.AppendProgress.Start;
  */
 record WrittenBound(
     Scope scope, ProgressStore store, JobRecord job, @Nullable Start own, long aloneFrom) {
+  static WrittenBound ofDrain(Scope scope, ProgressStore store, JobRecord job) {
+    return new WrittenBound(scope, store, job, null, 0);
+  }
+
   /** Only committed batches are written, and only after a {@link WriterNotice}. */
   void find(int log, LongConsumer answer) {
     store.read(
