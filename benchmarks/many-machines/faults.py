@@ -84,7 +84,7 @@ class Striker:
     def is_drawn(self, number: int, kind: str, at: float) -> bool:
         setting = self.setting
         if kind == "zone":
-            return setting.index % max(1, setting.zones) == 0
+            return setting.index % setting.zones == 0
         lot = random.Random(f"{setting.seed} {at}")
         count = 1 if kind == "single" else 2 if kind == "pair" else setting.struck
         standing = traces.standing(setting.work / f"w{number}" / "trace")

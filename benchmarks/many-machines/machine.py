@@ -29,8 +29,10 @@ LOG_BYTES = {"w": 30_000, "": 2_000_000}
 class Machine:
     def __init__(self, setting: Setting) -> None:
         self.setting = setting
-        self.nodes = Nodes(setting)
         self.schedule = faults.parse(setting.faults)
+        if setting.zones < 2 and any(fault.kind == "zone" for fault in self.schedule):
+            raise SystemExit("the loss of a zone needs --zones")
+        self.nodes = Nodes(setting)
         self.began = time.monotonic()
         self.first_close = self.began + setting.lead
         self.ended = threading.Event()
