@@ -90,6 +90,7 @@ class Striker:
         standing = traces.standing(setting.work / f"w{number}" / "trace")
         if standing is None or standing.at < time.monotonic() - FRESH_S:
             return False
+        self.first_close = standing.first_close  # A spare had only its machine's clock.
         if standing.side < 0:
             return number in lot.sample(range(setting.workers), count)
         if kind == "pair":
