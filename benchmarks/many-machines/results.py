@@ -73,6 +73,7 @@ class Results:
         if not self.has_rows:
             delays = [(each["records"], each["committed_at_ms"] - each["closed_at_ms"]) for each in self.manifests]
             self.batches = [Batch(records, ms, ms, ms) for records, ms in delays]
+        del self.batches[round(self.setting.seconds / BATCH_S):]  # The preload can make the log a little longer.
 
     def load(self, file: Path) -> None:
         lists = {"machine.json": self.machines, "recording.json": self.recordings, "manifests.json": self.manifests,
