@@ -12,10 +12,10 @@ import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
-import takt.api.connector.Semantics;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
+import takt.api.migrations.Rule;
 import takt.connectors.PathAddress;
 import takt.connectors.Pins;
 import takt.connectors.files.CsvRules.EmptyRows;
@@ -103,7 +103,7 @@ public final class FilesProvider implements SourceProvider {
         pin.files().stream()
             .map(file -> new InputFile(folder, file, pin.rules(), context))
             .toList();
-    if (Pins.version(pinned) == 1 && context.semantics() != Semantics.V1) {
+    if (Pins.version(pinned) == 1 && Rule.HEADERS_ARE_CHECKED.holdsIn(context.semantics())) {
       requireHeaders(files, context);
     }
     return new FilesSource(files, pin.records(), pin.identity());
@@ -199,7 +199,7 @@ public final class FilesProvider implements SourceProvider {
           "rows_in_cells is '" + rows + "', but must be true or false");
     }
     EmptyRows emptyRows = emptyRows(options.get("empty_rows"), job);
-    return job.semantics().atLeastV6()
+    return Rule.CSV_RULES_ARE_PINNED.holdsIn(job.semantics())
         ? new CsvRules(Integer.parseInt(spare), Boolean.parseBoolean(rows), emptyRows)
         : null;
   }

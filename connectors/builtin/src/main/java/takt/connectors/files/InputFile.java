@@ -13,8 +13,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Decoder;
 import takt.api.connector.RecordSink;
-import takt.api.connector.Semantics;
 import takt.api.connector.SourceContext;
+import takt.api.migrations.Rule;
 import takt.connectors.format.CsvDecoder;
 import takt.connectors.format.DecimalMarks;
 import takt.connectors.format.DecodeException;
@@ -73,10 +73,11 @@ final class InputFile {
             : csvDecoder(type, header);
     // In a file of one column, a value may well be the same word as the header.
     boolean refusesHeader =
-        job.semantics() != Semantics.V1
+        Rule.REPEATED_HEADER_IS_REJECTED.holdsIn(job.semantics())
             && new String(header, ISO_8859_1).indexOf(layout().delimiter()) >= 0;
     int headerLength = refusesHeader ? header.length : -1;
-    boolean refusesMarkedHeader = job.semantics().atLeastV3() && header.length > 0;
+    boolean refusesMarkedHeader =
+        Rule.MARKED_HEADER_IS_REJECTED.holdsIn(job.semantics()) && header.length > 0;
     return (bytes, start, length) -> {
       if (length > RecordScanner.MAX_RECORD_BYTES) {
         throw new DecodeException("longer than 1 MiB; only its start is shown");

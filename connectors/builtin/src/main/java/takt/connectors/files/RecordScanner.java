@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
 import takt.api.connector.RecordSink;
 import takt.api.connector.Semantics;
+import takt.api.migrations.EarlierSemantics;
+import takt.api.migrations.Rule;
 import takt.connectors.files.CsvRules.EmptyRows;
 import takt.connectors.format.ByteOrderMark;
 import takt.connectors.format.CsvSplitter;
@@ -90,11 +92,12 @@ final class RecordScanner implements Closeable {
     this.name = name;
     this.text = text;
     this.file = text.from(position);
-    this.measuresLongRecords = layout.isCsv() && semantics.atLeastV5();
+    this.measuresLongRecords =
+        layout.isCsv() && Rule.LONG_CSV_RECORDS_ARE_MEASURED.holdsIn(semantics);
     this.base = position;
     this.csv = layout.isCsv();
     this.delimiter = layout.delimiter();
-    this.knowsEmptyRows = csv && semantics != Semantics.V1;
+    this.knowsEmptyRows = csv && Rule.EMPTY_CSV_ROWS_ARE_KNOWN.holdsIn(semantics);
     this.buffer = buffer;
   }
 
@@ -245,8 +248,9 @@ final class RecordScanner implements Closeable {
   /** None if the header is not CSV. */
   private List<String> readColumnNames() throws IOException {
     FileLayout layout = FileLayout.separatedBy(delimiter);
-    // V4 measures no long record, so an overlong header does not lead back here.
-    try (var head = new RecordScanner(name, text, 0, layout, Semantics.V4, null, Buffer.small())) {
+    // Under these no long record is measured, so an overlong header does not lead back here.
+    Semantics plain = EarlierSemantics.lastWithout(Rule.LONG_CSV_RECORDS_ARE_MEASURED);
+    try (var head = new RecordScanner(name, text, 0, layout, plain, null, Buffer.small())) {
       head.skipByteOrderMark();
       return new CsvSplitter(delimiter)
           .cellsOf(head.nextCopy()).stream().map(CsvSplitter.Cell::trimmed).toList();

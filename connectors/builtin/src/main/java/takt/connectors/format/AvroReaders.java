@@ -17,6 +17,7 @@ import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.connectors.format.Scalar.Kind;
 
 /**
@@ -53,7 +54,7 @@ final class AvroReaders {
 
   private AvroReaders(Semantics semantics, Function<String, @Nullable String> unitAt, String path) {
     this.semantics = semantics;
-    strict = semantics.atLeastV3();
+    strict = Rule.AVRO_VALUES_ARE_CHECKED.holdsIn(semantics);
     this.unitAt = unitAt;
     this.path = path;
   }

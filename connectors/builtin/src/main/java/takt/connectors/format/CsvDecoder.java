@@ -8,8 +8,8 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Decoder;
-import takt.api.connector.Semantics;
 import takt.api.connector.SourceContext;
+import takt.api.migrations.Rule;
 
 /** Decodes one CSV record. A cell for an array, a list or a nested record holds JSON. */
 public final class CsvDecoder<T> implements Decoder<T> {
@@ -99,7 +99,7 @@ public final class CsvDecoder<T> implements Decoder<T> {
     CsvSplitter splitter = new CsvSplitter(delimiter);
     splitter.cellsOf(header).forEach(cell -> names.add(cell.trimmed()));
     int columns = names.size();
-    if (job.semantics() == Semantics.V1) {
+    if (!Rule.SIMILAR_NAMES_MATCH.holdsIn(job.semantics())) {
       names.replaceAll(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_'));
       int[] columnOf = new int[shape.size()];
       Arrays.setAll(columnOf, field -> names.indexOf(shape.field(field).name()));
@@ -145,7 +145,10 @@ public final class CsvDecoder<T> implements Decoder<T> {
 
   @Override
   public T decode(byte[] bytes, int start, int length) throws IOException {
-    int mark = shape.semantics().atLeastV5() ? ByteOrderMark.lengthAt(bytes, start, length) : 0;
+    int mark =
+        Rule.CSV_VALUES_MAY_HAVE_A_MARK.holdsIn(shape.semantics())
+            ? ByteOrderMark.lengthAt(bytes, start, length)
+            : 0;
     plain.open(bytes, start + mark, length - mark);
     @Nullable Object[] values = new Object[columnOf.length];
     return readPlain(values)

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 
 /**
  * Finds the field that a column's name or a JSON key stands for. Letter case and the marks between
@@ -55,7 +56,9 @@ public final class FieldNames {
       byName.put(fields.get(i).name(), i);
       hashes.add(hashOfLetters(fold(fields.get(i).name())));
       byFoldedName.putIfAbsent(fold(fields.get(i).name()), i);
-      if (semantics.atLeastV3() && fields.get(i).mayBeAbsent() && !fields.get(i).exact()) {
+      if (Rule.MISSPELT_OPTIONALS_ARE_FOUND.holdsIn(semantics)
+          && fields.get(i).mayBeAbsent()
+          && !fields.get(i).exact()) {
         String bare = bare(fold(fields.get(i).name()));
         optionalByBareName.putIfAbsent(bare, i);
         // An underscore may be there only to avoid a keyword of Java, as in _default.

@@ -22,6 +22,7 @@ import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Decoder;
 import takt.api.connector.SourceContext;
+import takt.api.migrations.Rule;
 import takt.connectors.registry.ProtoFiles;
 import takt.connectors.registry.Registry;
 import takt.connectors.registry.SchemaRulings;
@@ -203,7 +204,7 @@ public final class FramedDecoders {
 
   private boolean bringsAUnit(Registry.Schema schema) {
     return shape.semantics().isStrict()
-        && !shape.semantics().atLeastV6()
+        && !Rule.UNITS_ARE_PINNED.holdsIn(shape.semantics())
         && !pinnedUnits.keySet().containsAll(unitsOf(schema).keySet());
   }
 
@@ -211,7 +212,7 @@ public final class FramedDecoders {
    * The pinned unit, or null for the usual one. Before V6, the first schema that has one decides.
    */
   private @Nullable String unitAt(String path, SchemaRulings rulings) {
-    if (shape.semantics().atLeastV6()) {
+    if (Rule.UNITS_ARE_PINNED.holdsIn(shape.semantics())) {
       String unit = pinnedUnits.getOrDefault(path, USUAL_UNIT);
       return unit.equals(USUAL_UNIT) ? null : unit;
     }
@@ -249,7 +250,9 @@ public final class FramedDecoders {
 
   /** A file has many types of message, and each record says which is its own. */
   private Body protobuf(ProtoFiles.Parsed schema) throws DecodeException {
-    MessageIndexes indexes = new MessageIndexes(schema, shape.semantics().atLeastV3());
+    MessageIndexes indexes =
+        new MessageIndexes(
+            schema, Rule.PROTOBUF_INDEXES_COUNT_BOTH_WAYS.holdsIn(shape.semantics()));
     ProtobufReaders messages = new ProtobufReaders(shape.semantics(), schema.extensions());
     Map<Descriptor, UnaryOperator<Object>> readers = new ConcurrentHashMap<>();
     List<Descriptor> all = schema.file().getMessageTypes();

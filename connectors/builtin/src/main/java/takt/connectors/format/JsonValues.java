@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import takt.api.migrations.Rule;
 
 /** Reads JSON text as a value of a given type. No kind of token is converted to another. */
 final class JsonValues {
@@ -165,7 +166,9 @@ final class JsonValues {
     List<InputField> fields = shape.names().fields();
     boolean isEnvelope = keys.contains("schema") && keys.contains("payload");
     boolean failsAnyway = fields.stream().anyMatch(InputField::mustBePresent);
-    if (!shape.semantics().atLeastV4() || fields.isEmpty() || (failsAnyway && !isEnvelope)) {
+    if (!Rule.JSON_OF_STRANGERS_IS_REJECTED.holdsIn(shape.semantics())
+        || fields.isEmpty()
+        || (failsAnyway && !isEnvelope)) {
       return;
     }
     throw new DecodeException(

@@ -20,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.connectors.format.Scalar.Kind;
 
 /**
@@ -36,8 +37,10 @@ final class ProtobufReaders {
 
   ProtobufReaders(Semantics semantics, List<FieldDescriptor> extensions) {
     this.semantics = semantics;
-    known = new ProtobufFields(semantics.atLeastV5() ? extensions : List.of());
-    strict = semantics.atLeastV3();
+    known =
+        new ProtobufFields(
+            Rule.PROTOBUF_EXTENSIONS_ARE_FIELDS.holdsIn(semantics) ? extensions : List.of());
+    strict = Rule.PROTOBUF_VALUES_ARE_CHECKED.holdsIn(semantics);
   }
 
   /** Parses the message that fills these bytes. */

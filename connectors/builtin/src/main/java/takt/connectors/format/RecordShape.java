@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.Lenient;
 import takt.api.Named;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 
 /** A record class as a list of named fields, and the way to make one. Thread-safe. */
 final class RecordShape implements ValueType {
@@ -77,7 +78,11 @@ final class RecordShape implements ValueType {
                 .mapToObj(i -> outline(components[i], fields[i]))
                 .toList(),
             semantics);
-    for (int i = 0; i < fields.length && semantics.atLeastV5() && !semantics.isStrict(); i++) {
+    for (int i = 0;
+        i < fields.length
+            && Rule.UNDERSCORED_KEYS_MATCH.holdsIn(semantics)
+            && !semantics.isStrict();
+        i++) {
       if (components[i].getName().startsWith("_")) {
         names.preferUnderscored(i);
       }
@@ -102,7 +107,7 @@ final class RecordShape implements ValueType {
     boolean optional = optionals.contains(own) || optionals.contains(component.getName());
     boolean lenient = component.isAnnotationPresent(Lenient.class);
     boolean nullable = NullableMarks.isOnType(component);
-    if (semantics == Semantics.V1) {
+    if (!Rule.OPTIONAL_IS_NOT_LENIENT.holdsIn(semantics)) {
       lenient |= optional;
     } else {
       optional |= optionals.contains(name);
@@ -116,7 +121,9 @@ final class RecordShape implements ValueType {
             semantics,
             exact && !lenient,
             path,
-            semantics.atLeastV6() ? NullableMarks.partsOf(component) : part -> false);
+            Rule.ELEMENTS_MAY_BE_MARKED_NULLABLE.holdsIn(semantics)
+                ? NullableMarks.partsOf(component)
+                : part -> false);
     return new Field(
         name,
         read,
@@ -192,7 +199,7 @@ final class RecordShape implements ValueType {
   int resembledBy(String key) {
     int field = names.resembledBy(key);
     return field != FieldNames.NONE
-            && semantics == Semantics.V1
+            && !Rule.SIMILAR_NAMES_MATCH.holdsIn(semantics)
             && !fields[field].name().equals(key)
         ? FieldNames.NONE
         : field;

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 
 /**
  * The units of an Avro schema's times and dates. Avro counts a change of unit as compatible, so a
@@ -83,7 +84,9 @@ final class TimeUnits {
       return number.getLogicalType().getName();
     }
     String name = number.getProp("connect.name");
-    return name != null && semantics.atLeastV5() ? OF_CONNECT.get(name) : null;
+    return name != null && Rule.DEBEZIUM_TIMES_HAVE_UNITS.holdsIn(semantics)
+        ? OF_CONNECT.get(name)
+        : null;
   }
 
   /** The unit of the same kind that counts in milliseconds, if there is one. */

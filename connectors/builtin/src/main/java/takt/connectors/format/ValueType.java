@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 
 /** The Java types that input can be decoded to. */
 sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, ValueType.Mapping {
@@ -54,7 +55,7 @@ sealed interface ValueType permits Scalar, RecordShape, ValueType.Sequence, Valu
       if (plain.isRecord()) {
         return new RecordShape(plain, Set.of(), semantics, exact, enclosing);
       }
-      Scalar scalar = Scalar.of(plain, exact, semantics.atLeastV6());
+      Scalar scalar = Scalar.of(plain, exact, Rule.OUTPUT_VALUES_ARE_READ.holdsIn(semantics));
       if (scalar != null) {
         return scalar;
       }

@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 
 /** Turns the text of a {@code .proto} file, with those that it imports, into descriptors. */
 public final class ProtoFiles implements Loader {
@@ -66,7 +67,7 @@ public final class ProtoFiles implements Loader {
   public static Parsed parse(Registry.Schema schema, Semantics semantics) {
     Map<String, String> texts = new HashMap<>(schema.references());
     texts.put(MAIN, schema.text());
-    if (semantics.atLeastV5()) {
+    if (Rule.PROTOBUF_NUMBERS_HAVE_ANY_BASE.holdsIn(semantics)) {
       texts.replaceAll((name, text) -> inDecimal(text));
     }
     ProtoFiles files = new ProtoFiles(texts, semantics);
@@ -126,7 +127,7 @@ public final class ProtoFiles implements Loader {
       List<String> imports = new ArrayList<>(parsed.getImports());
       imports.addAll(parsed.getPublicImports());
       var proto = encoded(linked, parsed).toBuilder().clearDependency().clearPublicDependency();
-      if (semantics.atLeastV5()) {
+      if (Rule.PROTOBUF_EXTENSIONS_ARE_FIELDS.holdsIn(semantics)) {
         addExtensions(linked, parsed, parsed.getTypes(), proto.getMessageTypeBuilderList());
       }
       List<FileDescriptor> needed = new ArrayList<>();

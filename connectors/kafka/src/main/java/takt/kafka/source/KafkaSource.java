@@ -18,6 +18,7 @@ import takt.api.connector.ReaderContext;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
 import takt.api.connector.SourceReader;
+import takt.api.migrations.Rule;
 import takt.connectors.Pins;
 import takt.kafka.KafkaFailure;
 import takt.kafka.source.cuts.CutNotes;
@@ -65,7 +66,7 @@ final class KafkaSource implements Source {
             pinned.format(),
             pinned.decoder(),
             job,
-            job.semantics().atLeastV6() && pinned.units() != null
+            Rule.UNITS_ARE_PINNED.holdsIn(job.semantics()) && pinned.units() != null
                 ? pinned.units()
                 : pinned.timeUnits());
     topic = new InputTopic(pinned);

@@ -17,6 +17,7 @@ import takt.api.connector.Position;
 import takt.api.connector.RestorableCuts;
 import takt.api.connector.Source;
 import takt.api.connector.SourceContext;
+import takt.api.migrations.Rule;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaFailure;
 import takt.kafka.ReservedTopics;
@@ -149,14 +150,14 @@ public final class KafkaSourceProvider implements MirroredLogs, RestorableCuts.P
       OriginChoice origins = new OriginChoice(topics, topic, gaps, clockMs.getAsLong());
       TopicRange range = endMs.isPresent() ? beginning.rangeUntil(endMs.get()) : null;
       // Under older semantics, some nodes may not read the latest version.
-      boolean isLatest = job.semantics().atLeastV5();
+      boolean isLatest = Rule.RANGES_HAVE_CLOSINGS.holdsIn(job.semantics());
       if (range != null && isLatest) {
         range = beginning.withClosings(range, offsets);
       }
       CutTopic.Pin cuts = null;
       if (range == null) {
         cuts = CutTopicSetup.pin(address, topics, topic, origins, job.rereadMs()).orElse(null);
-        if (cuts != null && !job.semantics().atLeastV6()) {
+        if (cuts != null && !Rule.CUTS_ARE_PINNED_BY_ID.holdsIn(job.semantics())) {
           cuts = cuts.withId(null);
         }
         if (exported == null && start == Beginning.Place.LATEST) {
@@ -233,7 +234,7 @@ public final class KafkaSourceProvider implements MirroredLogs, RestorableCuts.P
         || !LostKeys.matter(untilMs, address.accepted(), System.currentTimeMillis())) {
       return 0;
     }
-    if (!job.semantics().atLeastV6()) {
+    if (!Rule.LOST_KEYS_ARE_KNOWN.holdsIn(job.semantics())) {
       throw new IllegalArgumentException(
           ("topic '%s' lacks any idempotency keys of the exported job's first input, and some of this cluster's nodes would store a repeat twice."
                   + " Finish the upgrade of Takt; or once no client sends an earlier request again, add accept=%s to the address")

@@ -10,6 +10,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.InputLostException;
 import takt.api.connector.SourceContext;
+import takt.api.migrations.Rule;
 import takt.connectors.Pins;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
@@ -106,7 +107,7 @@ final class Relogin {
       if (old.range() == null) {
         String id = topicOfCuts(topics, cuts, PinnedTopic.read(next), acceptsLoss);
         // Under older semantics, some nodes may not read the id.
-        if (cuts.topicId() != null || job.semantics().atLeastV6()) {
+        if (cuts.topicId() != null || Rule.CUTS_ARE_PINNED_BY_ID.holdsIn(job.semantics())) {
           next = CutTopicPins.withId(next, id);
         }
       } else if (!old.isRangeWithoutCuts() && topics.describe(cuts.topic()).isEmpty()) {

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.api.migrations.EarlierSemantics;
 import takt.base.Roster;
 import takt.base.Since;
 import takt.runtime.Drops;
@@ -80,9 +81,8 @@ public record Code(
 
   /** With the latest semantics that every node of the cluster has. */
   public Code forLevelOf(Roster roster) {
-    boolean signed = semantics.hasSignedZeroKeys();
-    return semantics.atLeastV6() && !roster.hasLevel(6)
-        ? with(signed ? Semantics.V5_SIGNED_ZERO : Semantics.V5)
+    return EarlierSemantics.levelOf(semantics) >= 6 && !roster.hasLevel(6)
+        ? with(EarlierSemantics.ofLevel5(semantics))
         : this;
   }
 

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import takt.api.connector.Logins;
+import takt.api.migrations.Rule;
 import takt.base.Wire;
 import takt.runtime.Drops;
 
@@ -73,7 +74,8 @@ public final class Fingerprint {
    * @param earlier the names of options that the job already has, or has had
    */
   public static void requireMarks(JobSpec job, Set<String> earlier) {
-    if (job.archiving() == null || !job.code().semantics().atLeastV6()) {
+    if (job.archiving() == null
+        || !Rule.SECRET_OPTIONS_ARE_MARKED.holdsIn(job.code().semantics())) {
       return;
     }
     for (Map.Entry<String, String> option : new TreeMap<>(job.code().options()).entrySet()) {

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.ReaderContext;
-import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.base.Added;
 import takt.base.Fence;
 import takt.base.Since;
@@ -164,14 +164,14 @@ public record JobRecord(
    * replaces its code at once, and code of V3 has run only if {@link #endedIn} is known.
    */
   public boolean ranLastAsV1() {
-    if (endedIn != null || !spec.code().semantics().atLeastV3()) {
-      return spec.code().semantics() == Semantics.V1;
+    if (endedIn != null || !Rule.ENDS_ARE_RECORDED.holdsIn(spec.code().semantics())) {
+      return !Rule.STOPPED_OUTPUT_EXPIRES.holdsIn(spec.code().semantics());
     }
     return earlierCode.stream()
         .map(Code::semantics)
-        .filter(semantics -> !semantics.atLeastV3())
+        .filter(semantics -> !Rule.ENDS_ARE_RECORDED.holdsIn(semantics))
         .reduce((earlier, later) -> later)
-        .map(semantics -> semantics == Semantics.V1)
+        .map(semantics -> !Rule.STOPPED_OUTPUT_EXPIRES.holdsIn(semantics))
         .orElse(archive != null);
   }
 

@@ -1,6 +1,7 @@
 package takt.engine.job;
 
 import java.io.IOException;
+import takt.api.migrations.Rule;
 
 /** A job has been making wrong records of its input. The message says what to do. */
 public final class MisreadInputException extends IOException {
@@ -13,6 +14,7 @@ public final class MisreadInputException extends IOException {
 
   /** Whether a job has failed with one, and no upgrade has since found its sources sound. */
   public static boolean holdsUp(JobRecord job) {
-    return job.failure().startsWith(PREFIX) && !job.latestCode().semantics().atLeastV6();
+    return job.failure().startsWith(PREFIX)
+        && !Rule.SCHEMAS_ARE_VERIFIED.holdsIn(job.latestCode().semantics());
   }
 }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import takt.api.connector.LogException;
 import takt.api.connector.Logs;
+import takt.api.migrations.Rule;
 import takt.engine.job.Code;
 import takt.engine.job.JobRecord;
 import takt.engine.log.Head;
@@ -132,7 +133,7 @@ final class ListingCheck {
    */
   private boolean isPlacedAsBeforeAnyRestore() {
     Code oldest = job.earlierCode().isEmpty() ? job.spec().code() : job.earlierCode().get(0);
-    return oldest.semantics().atLeastV4();
+    return Rule.ROWS_HAVE_PLACES.holdsIn(oldest.semantics());
   }
 
   private void refuse() {

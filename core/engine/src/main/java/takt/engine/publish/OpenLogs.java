@@ -21,6 +21,7 @@ import takt.api.connector.GatedLogs;
 import takt.api.connector.LogSink;
 import takt.api.connector.Logs;
 import takt.api.connector.RestorableLogs;
+import takt.api.migrations.Rule;
 import takt.base.Strand;
 import takt.base.World;
 import takt.engine.job.Archiving;
@@ -105,7 +106,7 @@ final class OpenLogs {
    */
   @Nullable GatedLogs gated() {
     return ordersAcrossLogs
-            && job.spec().code().semantics().atLeastV6()
+            && Rule.SINKS_MAY_BE_GATED.holdsIn(job.spec().code().semantics())
             && logs instanceof GatedLogs gated
             && gated.gate() != GatedLogs.Gate.ABSENT
         ? gated

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import takt.api.connector.LogSink;
 import takt.api.connector.RestorableLogs;
+import takt.api.migrations.Rule;
 import takt.base.Strand;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
@@ -60,9 +61,13 @@ record SinkOpening(
     if (opening.tips().isEmpty()) {
       throw new IOException("the sink's opening has no logs");
     }
-    if (job.spec().code().semantics().atLeastV5() && sink instanceof RestorableLogs.Origin own) {
+    if (Rule.SINKS_KNOW_THEIR_SYSTEM.holdsIn(job.spec().code().semantics())
+        && sink instanceof RestorableLogs.Origin own) {
       opening = own.tiedToItsSystem(opening);
-      opening = job.spec().code().semantics().atLeastV6() ? own.withItsGate(opening) : opening;
+      opening =
+          Rule.SINKS_MAY_BE_GATED.holdsIn(job.spec().code().semantics())
+              ? own.withItsGate(opening)
+              : opening;
     }
     long first = Math.max(opening.firstBatch(), job.spec().firstBatch());
     return new Begun(

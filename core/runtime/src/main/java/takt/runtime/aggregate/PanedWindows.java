@@ -10,6 +10,7 @@ import takt.api.Timer;
 import takt.api.Window;
 import takt.api.Windows;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.aggregate.PaneSums.Place;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Hashes;
@@ -56,7 +57,7 @@ public final class PanedWindows extends SlidingWindows {
       shapes.add(shape(windows, "/panes", values.type));
       shapes.add(shape(windows, "/queues", queue.type));
       shapes.add(shape(windows, "/queued", queued.type));
-      if (semantics.atLeastV3() && values.type.equals(PaneSums.COUNT)) {
+      if (Rule.PANES_KEEP_SUMS.holdsIn(semantics) && values.type.equals(PaneSums.COUNT)) {
         // Any aggregator of longs has it, so that an upgrade may change to or from a sum.
         shapes.add(PaneSums.shape(windows));
       }

@@ -3,6 +3,7 @@ package takt.runtime.aggregate;
 import takt.api.Timer;
 import takt.api.Window;
 import takt.api.WindowedStream.Result;
+import takt.api.migrations.Rule;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
@@ -41,7 +42,7 @@ public final class ResultStep implements Results {
     this.next = next;
     codec = aggregation.codec();
     copies =
-        stage.semantics().atLeastV3()
+        Rule.RESULTS_ARE_COPIED.holdsIn(stage.semantics())
             && codec.type.words() == Type.VARIABLE
             && !(codec.type instanceof Type.Text);
   }

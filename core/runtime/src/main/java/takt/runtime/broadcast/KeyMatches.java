@@ -2,6 +2,7 @@ package takt.runtime.broadcast;
 
 import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
+import takt.api.migrations.Rule;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Type;
 import takt.runtime.codec.Words;
@@ -31,7 +32,9 @@ public final class KeyMatches {
   public record Layout(StoreShape matches, StoreShape flag, Edge toFlag, boolean takesTombstones) {
     /** The source's way to the flag. Null from V5 on. */
     @Nullable Sender fromSource(Stage stage) {
-      return stage.semantics().atLeastV5() ? null : new Sender(stage, toFlag);
+      return Rule.OWNERS_JUDGE_TOMBSTONES.holdsIn(stage.semantics())
+          ? null
+          : new Sender(stage, toFlag);
     }
   }
 
@@ -49,7 +52,7 @@ public final class KeyMatches {
     this.stage = stage;
     this.table = table;
     this.layout = layout;
-    ownerJudges = stage.semantics().atLeastV5();
+    ownerJudges = Rule.OWNERS_JUDGE_TOMBSTONES.holdsIn(stage.semantics());
     matches = StoreCursor.byKey(stage.state(), layout.matches, table.key().type, WORD);
     flag = StoreCursor.byKey(stage.state(), layout.flag, WORD, WORD);
   }

@@ -3,6 +3,7 @@ package takt.runtime.broadcast;
 import org.jspecify.annotations.Nullable;
 import takt.api.MessageKey;
 import takt.api.RejectedException;
+import takt.api.migrations.Rule;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Receiver;
 import takt.runtime.exec.Sender;
@@ -19,7 +20,7 @@ public final class RemovalStep implements Receiver {
 
   public RemovalStep(Stage stage, TableShape table, Edge edge, KeyMatches.Layout layout) {
     this.table = table;
-    ownerJudges = stage.semantics().atLeastV5();
+    ownerJudges = Rule.OWNERS_JUDGE_TOMBSTONES.holdsIn(stage.semantics());
     keys = new TopicKeys(table.key().type, stage.semantics());
     toRow = new Sender(stage, edge);
     toFlag = layout.fromSource(stage);

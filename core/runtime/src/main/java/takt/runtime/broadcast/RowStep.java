@@ -3,6 +3,7 @@ package takt.runtime.broadcast;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import takt.api.MessageKey;
+import takt.api.migrations.Rule;
 import takt.runtime.aggregate.KeyWriter;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Words;
@@ -39,7 +40,8 @@ public final class RowStep implements Receiver {
     Words out = KeyMatches.beginWith(toOwner, rowKey);
     codec.write(row, out);
     MessageKey topicKey = stage.topicKey();
-    boolean notesColumn = match == KeyMatch.SAME && stage.semantics().atLeastV5();
+    boolean notesColumn =
+        match == KeyMatch.SAME && Rule.OWNERS_JUDGE_TOMBSTONES.holdsIn(stage.semantics());
     out.add(match.word(notesColumn && topicKey != null ? keys.column(topicKey) : null));
     toOwner.end(out);
     if (match == KeyMatch.OTHER && toFlag != null) {

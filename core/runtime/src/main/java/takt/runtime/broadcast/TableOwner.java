@@ -3,6 +3,7 @@ package takt.runtime.broadcast;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import takt.api.migrations.Rule;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
@@ -44,7 +45,7 @@ public final class TableOwner implements Operator.Task {
     this.removes = removes;
     this.matches = matches == null ? null : new KeyMatches(stage, table, matches);
     toFlag =
-        matches != null && stage.semantics().atLeastV5()
+        matches != null && Rule.OWNERS_JUDGE_TOMBSTONES.holdsIn(stage.semantics())
             ? new Sender(stage, matches.toFlag())
             : null;
     rows = StoreCursor.byKey(stage.state(), table.store(), table.key().type, table.row().type);

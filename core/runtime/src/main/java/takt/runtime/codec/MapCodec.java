@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import takt.api.RejectedException;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 
 /** Encodes a map in the order of its keys, so that neither hashes nor history decide its words. */
 final class MapCodec extends Codec {
@@ -30,7 +31,7 @@ final class MapCodec extends Codec {
     keys = new SequenceCodec(key, null);
     values = new SequenceCodec(value, null);
     // A stored map has the order that its constants had when it was written.
-    sortsOnRead = key.type instanceof Type.Choice && semantics.atLeastV3();
+    sortsOnRead = key.type instanceof Type.Choice && Rule.MAPS_ARE_SORTED.holdsIn(semantics);
   }
 
   @Override

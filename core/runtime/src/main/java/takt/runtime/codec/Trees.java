@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.codec.Type.Primitive;
 
 /**
@@ -94,7 +95,7 @@ public final class Trees {
 
   /** The JSON of an output's row, on which its digest depends. */
   public static String toJson(@Nullable Object tree, Semantics semantics) {
-    if (semantics != Semantics.V1) {
+    if (Rule.FLOATS_KEEP_THEIR_DIGITS.holdsIn(semantics)) {
       return toJson(tree);
     }
     StringWriter text = new StringWriter();
@@ -119,7 +120,8 @@ public final class Trees {
         reader = reader.with(feature);
       }
       try (JsonParser parser = reader.createParser(json)) {
-        return reader.readValue(semantics.atLeastV5() ? new RoundingOnce(parser) : parser);
+        return reader.readValue(
+            Rule.JSON_NUMBERS_ROUND_ONCE.holdsIn(semantics) ? new RoundingOnce(parser) : parser);
       }
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("not JSON: " + e.getOriginalMessage(), e);
@@ -139,7 +141,8 @@ public final class Trees {
    */
   public static void fromJson(
       String place, Type type, String json, Semantics semantics, Words out) {
-    new Trees(out, false, semantics.atLeastV3()).write(place, type, parse(json, semantics));
+    new Trees(out, false, Rule.MAPS_ARE_SORTED.holdsIn(semantics))
+        .write(place, type, parse(json, semantics));
   }
 
   /** Encodes JSON of an older type, in one that passed {@link Shapes#checkGrowth}. */

@@ -11,6 +11,7 @@ import takt.api.ListSpec;
 import takt.api.MapSpec;
 import takt.api.StateSpec;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Codecs;
 import takt.runtime.codec.KeyCodec;
@@ -61,7 +62,7 @@ public final class CollectionLayout {
   public CollectionLayout(CollectionSpec spec, Type key, Codecs codecs, Semantics semantics) {
     this.spec = spec;
     this.key = key;
-    packs = semantics.atLeastV4();
+    packs = Rule.SMALL_COLLECTIONS_ARE_PACKED.holdsIn(semantics);
     String name = spec.name();
     String keys = Shapes.describe(key);
     String kind;

@@ -7,6 +7,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.api.ListState;
+import takt.api.migrations.Rule;
 import takt.runtime.Step;
 import takt.runtime.codec.Words;
 import takt.runtime.exec.Stage;
@@ -218,7 +219,7 @@ abstract class StoredList extends Elements implements ListState<Object> {
       page.dropBefore(first);
       writePage(pageOf(slot), page, page.size());
     }
-    if (--size == 0 && stage.semantics().atLeastV3()) {
+    if (--size == 0 && Rule.ITERATORS_SURVIVE_EMPTYING.holdsIn(stage.semantics())) {
       emptied++;
     }
   }

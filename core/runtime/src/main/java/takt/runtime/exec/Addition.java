@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.BinaryOperator;
 import takt.api.Aggregator;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.JobFailedException;
 
 /**
@@ -23,7 +24,7 @@ public final class Addition {
 
   /** An aggregator's merge, as it was under these semantics. */
   public static BinaryOperator<Object> merge(BinaryOperator<Object> merge, Semantics semantics) {
-    return semantics == Semantics.V1 && isSum(merge)
+    return !Rule.SUMS_REFUSE_OVERFLOW.holdsIn(semantics) && isSum(merge)
         ? (left, right) -> (Long) left + (Long) right
         : merge;
   }
@@ -57,7 +58,7 @@ public final class Addition {
 
   /** An iteration's totals, once all is added. */
   public static long[] whole(long[] totals, int size, Semantics semantics) {
-    for (int i = size; i < totals.length && semantics != Semantics.V1; i++) {
+    for (int i = size; i < totals.length && Rule.SUMS_REFUSE_OVERFLOW.holdsIn(semantics); i++) {
       if (totals[i] != 0) {
         throw new JobFailedException(
             "Total %d of the iteration's sum overflows 64 bits; add smaller amounts"

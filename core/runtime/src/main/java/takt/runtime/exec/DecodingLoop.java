@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import takt.api.RejectedException;
 import takt.api.connector.Decoder;
 import takt.api.connector.Metadata;
+import takt.api.migrations.Rule;
 
 /** Digests and decodes input records, and passes them on. A {@link Template}. */
 public final class DecodingLoop implements SourceLoop {
@@ -38,7 +39,7 @@ public final class DecodingLoop implements SourceLoop {
     this.stage = stage;
     this.frame = stage.frame;
     this.next = next;
-    putsBack = stage.semantics().atLeastV3();
+    putsBack = Rule.DECODERS_MAY_WRITE_TO_INPUT.holdsIn(stage.semantics());
   }
 
   @Override
@@ -57,7 +58,8 @@ public final class DecodingLoop implements SourceLoop {
   /** No decoder sees a tombstone, since many make a record of zero bytes. */
   @Override
   public void accept(long offset, Metadata metadata, byte[] bytes, int start, int length) {
-    isTombstone = metadata.isTombstone() && stage.semantics().atLeastV5();
+    isTombstone =
+        metadata.isTombstone() && Rule.TOMBSTONES_ARE_NOT_DECODED.holdsIn(stage.semantics());
     try {
       accept(offset, bytes, start, length);
     } finally {

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Supplier;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.BatchHeldException;
 import takt.runtime.Errors;
 import takt.runtime.Skip;
@@ -116,7 +117,7 @@ final class FailedRecords {
     RecordGate gate = inner != null ? inner : entrance;
     String reason = UserCode.reason(failure, undecodable);
     stage.takeBack();
-    if (semantics.atLeastV3()) {
+    if (Rule.RESOURCE_FAULTS_FAIL_THE_BATCH.holdsIn(semantics)) {
       ResourceFaults.throwFirst();
       if (UserCode.isFatal(failure)) {
         throw UserCode.failed(describe(record), failure);

@@ -7,6 +7,7 @@ import takt.api.Context;
 import takt.api.Parameter;
 import takt.api.RejectedException;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.Errors;
 import takt.runtime.Lane;
 import takt.runtime.Step;
@@ -40,7 +41,7 @@ public final class Frame implements Context {
   long arrivedHeader;
 
   Frame(List<Setting<?>> settings, Semantics semantics) {
-    mayHaveTimeInPath = semantics.atLeastV4();
+    mayHaveTimeInPath = Rule.FIRINGS_HAVE_TIME_IN_PATH.holdsIn(semantics);
     this.settings = settings;
     sources = new Object[settings.size()];
     values = new Object[settings.size()];

@@ -9,6 +9,7 @@ import takt.api.MessageKey;
 import takt.api.RejectedException;
 import takt.api.connector.Decoder;
 import takt.api.connector.Metadata;
+import takt.api.migrations.Rule;
 import takt.runtime.codec.Hashes;
 
 /**
@@ -47,7 +48,7 @@ public final class MetadataLoop implements SourceLoop {
     try {
       tables.forEach(table -> table.accept(key));
     } catch (RejectedException misfit) {
-      if (!stage.semantics().atLeastV5()) {
+      if (!Rule.TOMBSTONES_ARE_NOT_DECODED.holdsIn(stage.semantics())) {
         throw misfit;
       }
       // This takes back the removals so far.

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import takt.api.migrations.Rule;
 import takt.runtime.Skip;
 import takt.runtime.codec.Hashes;
 
@@ -189,7 +190,7 @@ public final class Pairs {
 
   /** Under earlier semantics, some nodes may not know such a skip. */
   private String advice(Match match, Object first, Object second) {
-    return stage.semantics().atLeastV5()
+    return Rule.SKIPS_NAME_THEIR_EDGE.holdsIn(stage.semantics())
         ? "(to reject all pairs of its first record, skip %s; of its second, %s) "
             .formatted(skipOf(match, true, first).text(), skipOf(match, false, second).text())
         : "";

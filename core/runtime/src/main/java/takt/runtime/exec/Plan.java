@@ -3,6 +3,7 @@ package takt.runtime.exec;
 import java.util.List;
 import java.util.function.Function;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.input.InputSchema;
 import takt.runtime.rows.Output;
 import takt.runtime.scan.Splittable;
@@ -51,6 +52,7 @@ public record Plan(
 
   /** Whether the next carry follows from stage 0's partials alone. */
   boolean hasOnlyFirstPartials() {
-    return feedback.equals(Feedback.NONE) || (!feedback.iterates() && semantics.atLeastV4());
+    return feedback.equals(Feedback.NONE)
+        || (!feedback.iterates() && Rule.STAGE_ZERO_NEEDS_NO_WATERMARK.holdsIn(semantics));
   }
 }

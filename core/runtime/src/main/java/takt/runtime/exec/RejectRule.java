@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import takt.api.RejectedException;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.Step;
 
 /**
@@ -37,7 +38,7 @@ public record RejectRule(Semantics semantics, List<Class<? extends Throwable>> d
     if (failure instanceof RejectedException || (inDecoder && endsEarly(failure))) {
       return Verdict.MEANT;
     }
-    if (purpose == Step.Purpose.REPLAY && !semantics.atLeastV4()) {
+    if (purpose == Step.Purpose.REPLAY && !Rule.FAILURES_ARE_JUDGED_BY_CAUSE.holdsIn(semantics)) {
       return asBeforeV4(failure);
     }
     List<Throwable> causes = Throwables.causes(failure).toList();
@@ -58,8 +59,10 @@ public record RejectRule(Semantics semantics, List<Class<? extends Throwable>> d
 
   /** Whether to try a record again at once, before the verdict counts. */
   boolean triesAgain(Verdict verdict) {
-    return semantics.atLeastV3()
-        && (verdict == Verdict.UNKNOWN || (verdict == Verdict.POISON && !semantics.atLeastV4()));
+    return Rule.FAILED_RECORDS_ARE_RETRIED.holdsIn(semantics)
+        && (verdict == Verdict.UNKNOWN
+            || (verdict == Verdict.POISON
+                && !Rule.FAILURES_ARE_JUDGED_BY_CAUSE.holdsIn(semantics)));
   }
 
   private static boolean endsEarly(Throwable failure) {
@@ -71,7 +74,7 @@ public record RejectRule(Semantics semantics, List<Class<? extends Throwable>> d
    * instead, the digests differ.
    */
   private Verdict asBeforeV4(Throwable failure) {
-    if (semantics == Semantics.V1) {
+    if (!Rule.OUTAGES_ARE_NOT_REJECTS.holdsIn(semantics)) {
       return Verdict.MEANT;
     }
     return Throwables.alwaysWaited(failure) ? Verdict.OUTAGE : Verdict.POISON;

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import takt.api.RejectedException;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.DamagedDataException;
 import takt.runtime.Skip;
 import takt.runtime.codec.Hashes;
@@ -163,7 +164,9 @@ public final class SkipCheck {
    */
   private Skip ofShuffled(long header, Words value) {
     int edge = Envelope.edge(header);
-    long seed = Hashes.step(originSeed(), semantics.atLeastV5() ? named(edge, 0) : edge);
+    long seed =
+        Hashes.step(
+            originSeed(), Rule.SKIPS_NAME_THEIR_EDGE.holdsIn(semantics) ? named(edge, 0) : edge);
     long place = Hashes.of(seed, frame.path.array, 0, Envelope.pathWords(header));
     return new Skip.Firing(
         frame.batch(), Hashes.of(place, value.array, value.at, value.size - value.at));
@@ -172,7 +175,7 @@ public final class SkipCheck {
   private long originSeed() {
     int partition = frame.originPartition();
     return seedWith(
-        frame.partition() < 0 && semantics.atLeastV5()
+        frame.partition() < 0 && Rule.SKIPS_NAME_THEIR_EDGE.holdsIn(semantics)
             ? named(FiringOrigins.edgeOf(partition), partition & 1)
             : partition);
   }
@@ -218,7 +221,7 @@ public final class SkipCheck {
 
   private Words keyView() {
     boolean hasTime =
-        semantics.atLeastV4()
+        Rule.FIRINGS_HAVE_TIME_IN_PATH.holdsIn(semantics)
             && FiringOrigins.hasTimeInPath(frame.originPartition(), frame.originOffset());
     int at = hasTime ? FiringOrigins.TIME_WORD + 1 : 0;
     return new Words(

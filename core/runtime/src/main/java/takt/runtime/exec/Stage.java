@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import takt.api.MessageKey;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.Activity;
 import takt.runtime.ContextLoader;
 import takt.runtime.DamagedDataException;
@@ -433,7 +434,7 @@ public final class Stage {
     if (splitter != null) {
       lane.split(step.batch(), depth + 1, splitter);
     }
-    if (semantics.atLeastV3()) {
+    if (Rule.RESOURCE_FAULTS_FAIL_THE_BATCH.holdsIn(semantics)) {
       ResourceFaults.throwFirst();
     }
     byte[] part = partial(step);

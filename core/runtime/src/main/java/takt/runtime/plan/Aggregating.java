@@ -6,6 +6,7 @@ import java.util.function.Function;
 import takt.api.Aggregator;
 import takt.api.StateSpec;
 import takt.api.WindowedStream.Result;
+import takt.api.migrations.Rule;
 import takt.runtime.aggregate.Aggregation;
 import takt.runtime.aggregate.Combiner;
 import takt.runtime.aggregate.PartMerger;
@@ -83,7 +84,7 @@ final class Aggregating<K, T, A> {
    */
   Function<Stage, PartSink> parts(long paneMs, Panes panes, boolean digested) {
     var writers = new Template<>(PartSink.class, PartWriter.class);
-    boolean keepsOrder = !anyOrder && input.job.semantics.atLeastV3();
+    boolean keepsOrder = !anyOrder && Rule.AGGREGATORS_KEEP_ORDER.holdsIn(input.job.semantics);
     // Each way into a union has its own combiner, which would merge past the other's records.
     if ((!anyOrder && !input.isUnshuffled())
         || (keepsOrder && (input.trail.rejoined() || panes == Panes.BRIDGED))) {

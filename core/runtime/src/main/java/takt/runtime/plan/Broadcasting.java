@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import takt.api.BroadcastTable;
 import takt.api.StateSpec;
+import takt.api.migrations.Rule;
 import takt.runtime.broadcast.KeyMatches;
 import takt.runtime.broadcast.LookUpLoop;
 import takt.runtime.broadcast.RemovalStep;
@@ -48,20 +49,25 @@ final class Broadcasting<K, V> implements BroadcastTable<K, V> {
     StoreShape store =
         StoreShape.keyed(StateSpec.of(name, input.type), changes.keyCodec().type, row.type);
     shape = new TableShape(job.addStore(store), changes.keyCodec(), row);
-    boolean takesTombstones = job.semantics.atLeastV4() && input.isUnshuffled();
+    boolean takesTombstones =
+        Rule.TABLES_TAKE_TOMBSTONES.holdsIn(job.semantics) && input.isUnshuffled();
     Definition.Site owner = job.nextSite(input.phase, ownerStage);
     Edge edge =
         takesTombstones ? job.addEdge(owner, shape.key().type.words()) : changes.connect(owner);
     Definition.Site flag =
-        job.semantics.atLeastV5() ? job.nextSite(input.phase, ownerStage + 1) : owner;
+        Rule.OWNERS_JUDGE_TOMBSTONES.holdsIn(job.semantics)
+            ? job.nextSite(input.phase, ownerStage + 1)
+            : owner;
     KeyMatches.Layout matches =
-        job.semantics.atLeastV4() ? addMatches(flag, takesTombstones) : null;
+        Rule.TABLES_TAKE_TOMBSTONES.holdsIn(job.semantics)
+            ? addMatches(flag, takesTombstones)
+            : null;
     job.addOperator(
         input.phase,
         ownerStage,
         name,
         lane -> new TableOwner(lane, shape, edge, (Predicate<Object>) removes, toCopies, matches));
-    if (matches != null && job.semantics.atLeastV5()) {
+    if (matches != null && Rule.OWNERS_JUDGE_TOMBSTONES.holdsIn(job.semantics)) {
       job.addOperator(
           input.phase, flag.stage(), name, lane -> KeyMatches.flagOwner(lane, shape, matches));
     }

@@ -25,6 +25,7 @@ import takt.api.Pipeline;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.Drops;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;
@@ -392,7 +393,9 @@ public final class Definition implements Pipeline {
     lastSteps.forEach(Runnable::run);
     List<Splittable> splittable =
         scans.stream().map(Scanning::finish).map(Splittable::new).toList();
-    if (semantics.atLeastV3() && timedSources == 0 && feedback.equals(TimeFeedback.INSTANCE)) {
+    if (Rule.CARRIES_HOLD_NO_NEEDLESS_WATERMARK.holdsIn(semantics)
+        && timedSources == 0
+        && feedback.equals(TimeFeedback.INSTANCE)) {
       feedback = TimeFeedback.CLOCK_ONLY;
     }
     finished = true;
@@ -432,7 +435,10 @@ public final class Definition implements Pipeline {
         .boxed()
         .sorted(
             Comparator.comparingInt(
-                index -> semantics.atLeastV5() ? rank.applyAsInt(stores.get(index)) : 0))
+                index ->
+                    Rule.CACHE_FOLLOWS_THE_LOAD.holdsIn(semantics)
+                        ? rank.applyAsInt(stores.get(index))
+                        : 0))
         .toList();
   }
 

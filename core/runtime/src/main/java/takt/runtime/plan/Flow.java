@@ -19,6 +19,7 @@ import takt.api.KeyedStream;
 import takt.api.Reduced;
 import takt.api.Stream;
 import takt.api.Sums;
+import takt.api.migrations.Rule;
 import takt.runtime.Program;
 import takt.runtime.aggregate.KeyWriter;
 import takt.runtime.aggregate.LongKeyWriter;
@@ -194,7 +195,7 @@ final class Flow<T> implements Stream<T> {
     var step = copy(BranchStep.class);
     Meeting meeting = Meeting.ofUnion(job.semantics, job.meetings++);
     StreamUse later =
-        job.semantics.atLeastV3()
+        Rule.UNIONS_KEEP_ORDER.holdsIn(job.semantics)
             ? lane -> lane.frame.unions.open(both, () -> both.open(lane))
             : both::open;
     use(lane -> step.make(lane.frame, meeting.firstMark(), later.open(lane)));

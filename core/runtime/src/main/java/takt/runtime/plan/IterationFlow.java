@@ -12,6 +12,7 @@ import takt.api.Iteration;
 import takt.api.Parameter;
 import takt.api.Reduced;
 import takt.api.Stream;
+import takt.api.migrations.Rule;
 import takt.runtime.Advance;
 import takt.runtime.JobFailedException;
 import takt.runtime.Program;
@@ -93,7 +94,7 @@ final class IterationFlow<T, M> implements Iteration<T, M>, Feedback {
                 lane.state().store(name),
                 codec,
                 input.repeats,
-                job.semantics.atLeastV3(),
+                Rule.SIBLINGS_ARE_NUMBERED.holdsIn(job.semantics),
                 records.open(lane)));
   }
 
@@ -112,7 +113,7 @@ final class IterationFlow<T, M> implements Iteration<T, M>, Feedback {
     require(closing == null, "Iteration.repeat is called twice");
     // The load's rows are shown as part of iteration 0. Earlier releases took a job without one.
     require(
-        iterations >= (job.semantics.atLeastV3() ? 1 : 0),
+        iterations >= (Rule.ITERATIONS_ARE_AT_LEAST_ONE.holdsIn(job.semantics) ? 1 : 0),
         "A job cannot run %d iterations; give at least 1",
         iterations);
     Reduction<R> reduction = (Reduction<R>) result;

@@ -18,6 +18,7 @@ import takt.api.State;
 import takt.api.StateSpec;
 import takt.api.Timer;
 import takt.api.Windows;
+import takt.api.migrations.Rule;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Tuple;
 import takt.runtime.codec.Type;
@@ -82,8 +83,8 @@ final class Joining {
       this.timeMs = timeMs;
       this.reachMs = reachMs;
       codec = stream.input().codec();
-      boundsPages = stream.input().job.semantics.atLeastV3();
-      rejectsPairs = stream.input().job.semantics.atLeastV4();
+      boundsPages = Rule.JOIN_PAGES_ARE_BOUNDED.holdsIn(stream.input().job.semantics);
+      rejectsPairs = Rule.JOINS_REJECT_PAIRS.holdsIn(stream.input().job.semantics);
       pages =
           MapSpec.of(
               name,

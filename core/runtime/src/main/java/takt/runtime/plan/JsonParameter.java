@@ -2,6 +2,7 @@ package takt.runtime.plan;
 
 import java.util.function.Consumer;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.Step;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.ExactJson;
@@ -19,7 +20,7 @@ record JsonParameter(
 
   /** Its maps are read back in the order of their keys, whatever order the job gave them. */
   private Object initialValue() {
-    if (!semantics.atLeastV3()) {
+    if (!Rule.MAPS_ARE_SORTED.holdsIn(semantics)) {
       return initial;
     }
     Words words = new Words();
@@ -32,7 +33,7 @@ record JsonParameter(
    * IllegalArgumentException} for one that the job does not take.
    */
   Object parse(String json) {
-    return parse(json, semantics.atLeastV5());
+    return parse(json, Rule.PARAMETERS_MAY_BE_OLDER.holdsIn(semantics));
   }
 
   private Object parse(String json, boolean mayBeOlder) {

@@ -1,6 +1,7 @@
 package takt.runtime.plan;
 
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 
 /**
  * A place where two streams become one. Both may hold records of the same input, so each adds a
@@ -15,14 +16,14 @@ record Meeting(long firstMark, long secondMark) {
 
   /** Where one record's path is the start of another's, the first stream's comes first. */
   static Meeting ofUnion(Semantics semantics, int number) {
-    return semantics.atLeastV3()
+    return Rule.UNIONS_KEEP_ORDER.holdsIn(semantics)
         ? new Meeting(below(number), ABOVE_EVERY_INDEX + number)
         : new Meeting(0, 1);
   }
 
   /** Keeps the order in which the step gets them: the shorter path first, then the first edge. */
   static Meeting ofEdges(Semantics semantics, int number, int firstEdge, int secondEdge) {
-    return semantics.atLeastV3()
+    return Rule.UNIONS_KEEP_ORDER.holdsIn(semantics)
         ? new Meeting(below(number), below(number) + 1)
         : new Meeting(firstEdge, secondEdge);
   }

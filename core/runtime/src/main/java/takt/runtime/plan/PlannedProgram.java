@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import takt.api.connector.Logins;
 import takt.api.connector.Source;
+import takt.api.migrations.Rule;
 import takt.runtime.Advance;
 import takt.runtime.ContextLoader;
 import takt.runtime.Counts;
@@ -97,7 +98,7 @@ final class PlannedProgram implements Program {
 
   @Override
   public byte[] carryWithoutFeedback(byte[] carry) {
-    return plan.semantics().atLeastV3() ? firstCarry() : carry;
+    return Rule.CARRIES_HOLD_NO_NEEDLESS_WATERMARK.holdsIn(plan.semantics()) ? firstCarry() : carry;
   }
 
   @Override

@@ -9,9 +9,11 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import takt.api.StateSpec;
 import takt.api.Windows;
+import takt.api.migrations.Rule;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Shapes;
 import takt.runtime.input.PartitionSet;
+import takt.runtime.migrations.Followers;
 import takt.runtime.shuffle.Edge;
 import takt.runtime.state.StoreShape;
 import takt.runtime.time.BehindCount;
@@ -68,7 +70,7 @@ final class Watermarks {
         Windows.MAX_MS);
     job.timedSources |= sources;
     job.setFeedback(TimeFeedback.INSTANCE);
-    Codec codec = job.codecs.of(Fronts.storedType(job.semantics));
+    Codec codec = job.codecs.of(Followers.storedType(job.semantics));
     int first = Long.numberOfTrailingZeros(sources);
     String name = first == 0 ? "source/watermarks" : "source/watermarks-" + first;
     StoreShape shape =
@@ -99,7 +101,8 @@ final class Watermarks {
     List<Edge> counts = new ArrayList<>();
     job.atEnd(
         () -> {
-          if (job.semantics.atLeastV6() && (job.sourcesOfTimers & sources) != 0) {
+          if (Rule.RECORDS_BEHIND_TIMERS_ARE_COUNTED.holdsIn(job.semantics)
+              && (job.sourcesOfTimers & sources) != 0) {
             counts.add(addBehindCount(job, input.phase));
           }
         });

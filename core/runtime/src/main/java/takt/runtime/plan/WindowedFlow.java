@@ -17,6 +17,7 @@ import takt.api.Timer;
 import takt.api.WindowedStream;
 import takt.api.Windows;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.aggregate.Aggregation;
 import takt.runtime.aggregate.BehindWatermark;
 import takt.runtime.aggregate.EarlyWindowStep;
@@ -86,8 +87,13 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     this.timeMs = timeMs;
     kind = timeMs == null ? Timer.Kind.CLOCK : Timer.Kind.EVENT_TIME;
     takesStragglers =
-        windows instanceof Windows.Sessions && timeMs != null && job.semantics != Semantics.V1;
-    takesSuspects = timeMs != null && input.isUnshuffled() && job.semantics.atLeastV4();
+        windows instanceof Windows.Sessions
+            && timeMs != null
+            && Rule.SESSIONS_TAKE_STRAGGLERS.holdsIn(job.semantics);
+    takesSuspects =
+        timeMs != null
+            && input.isUnshuffled()
+            && Rule.STAGE_ZERO_NEEDS_NO_WATERMARK.holdsIn(job.semantics);
     job.needsCarryInStageZero |= timeMs != null && !takesSuspects && input.hasUnshuffled();
     late =
         takesStragglers || takesSuspects
@@ -190,7 +196,7 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     String cut = "windows of " + sliding.sizeMs() + " ms every " + sliding.slideMs() + " ms";
     job.overlap = Math.max(job.overlap, (int) ((sliding.sizeMs() - 1) / sliding.slideMs() + 1));
     StoreShape shape = addStore(cut, aggregation.codec().type);
-    if (job.semantics != Semantics.V1 && PanedWindows.suits(sliding)) {
+    if (Rule.SLIDING_WINDOWS_HAVE_PANES.holdsIn(job.semantics) && PanedWindows.suits(sliding)) {
       var layout = PanedWindows.Layout.of(shape, aggregation, job.semantics);
       layout.shapes().forEach(job::addOwnStore);
       return (lane, out) -> new PanedWindows(lane, aggregation, shape, out, kind, sliding, layout);
@@ -212,7 +218,7 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     if (!takesStragglers) {
       return ends.addOperator(type, result, sessions::apply);
     }
-    boolean oneOperator = job.semantics.atLeastV3();
+    boolean oneOperator = Rule.STRAGGLERS_SHARE_THE_OPERATOR.holdsIn(job.semantics);
     int index = ends.aggregation.edge().operator();
     var site = new Definition.Site(late.phase, late.stage, oneOperator ? index : index + 1);
     Edge edge = job.addEdge(site, keyed.keyCodec().type.words());
@@ -241,7 +247,9 @@ final class WindowedFlow<K, T> implements WindowedStream<K, T> {
     var layout = new SessionWindows.Layout(job.codecs.of(long[].class), job.codecs.of(values));
     StoreShape shape = addStore("sessions with a gap of " + paneMs() + " ms", layout.type());
     var later =
-        job.semantics.atLeastV3() ? LaterSessions.Layout.of(shape, aggregation.codec()) : null;
+        Rule.LATER_SESSIONS_ARE_APART.holdsIn(job.semantics)
+            ? LaterSessions.Layout.of(shape, aggregation.codec())
+            : null;
     if (later != null) {
       job.addOwnStore(later.shape());
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.OutputSchema;
 import takt.runtime.codec.ByteWriter;
 import takt.runtime.codec.ColumnPacker;
@@ -130,7 +131,7 @@ public final class RowEncoder {
    * @param headers has every bit that some record's header has
    */
   private long writeBlock(long batch, long headers, Words records, @Nullable ByteWriter out) {
-    boolean hasPlaces = semantics.atLeastV4();
+    boolean hasPlaces = Rule.ROWS_HAVE_PLACES.holdsIn(semantics);
     boolean hasPaths = hasPlaces && pathWords(headers) > 0;
     boolean hasFirings = partition(headers) > Envelope.MAX_PARTITION;
     if (hasPaths || (hasPlaces && out != null && (hasFirings || !output.withOrigin()))) {
@@ -229,7 +230,7 @@ public final class RowEncoder {
    * finds the same digits on every JDK.
    */
   private long widen(Type.Primitive type, long raw) {
-    if (type != Type.Primitive.FLOAT || semantics == Semantics.V1) {
+    if (type != Type.Primitive.FLOAT || !Rule.FLOATS_KEEP_THEIR_DIGITS.holdsIn(semantics)) {
       return type.widen(raw);
     }
     float value = Float.intBitsToFloat((int) raw);

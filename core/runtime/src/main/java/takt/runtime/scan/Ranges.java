@@ -1,6 +1,7 @@
 package takt.runtime.scan;
 
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.Splitting;
 import takt.runtime.shuffle.Envelope;
 
@@ -36,7 +37,7 @@ public record Ranges(int leastShift) {
       }
     }
     int partitions = splitting.partitions().count(0);
-    return semantics.atLeastV6() && partitions > FEW_PARTITIONS
+    return Rule.RANGES_FOLLOW_PARTITIONS.holdsIn(semantics) && partitions > FEW_PARTITIONS
         ? new Ranges(finestShift(partitions - 1))
         : FINEST;
   }

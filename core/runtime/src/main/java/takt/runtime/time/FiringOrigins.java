@@ -1,6 +1,7 @@
 package takt.runtime.time;
 
 import takt.api.Timer;
+import takt.api.migrations.Rule;
 import takt.runtime.Errors;
 import takt.runtime.codec.Hashes;
 import takt.runtime.codec.Words;
@@ -74,7 +75,8 @@ public final class FiringOrigins {
     stage.countFiring(gate);
     Frame frame = stage.frame;
     int words = key.size - key.at;
-    if ((round > 0 || timeMs == LAST_OFFSET) && stage.semantics().atLeastV4()) {
+    if ((round > 0 || timeMs == LAST_OFFSET)
+        && Rule.FIRINGS_HAVE_TIME_IN_PATH.holdsIn(stage.semantics())) {
       frame.enter(firstPartition + (round > 0 ? Timer.Kind.CLOCK : kind).ordinal(), LAST_OFFSET);
       frame.path.add(round);
       frame.path.add(kind.ordinal());

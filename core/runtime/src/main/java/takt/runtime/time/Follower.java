@@ -21,7 +21,7 @@ import takt.runtime.Step;
  * <p>It does not know the watermark. What a leap owes to that is said in the partial's {@link
  * Gaps}.
  */
-class Follower {
+public class Follower {
   /** At this bound, the smallest leap becomes part of the one before it. */
   private static final int MAX_LEAPS = 16;
 
@@ -54,13 +54,13 @@ class Follower {
   private final List<Resumption> resumptions;
   private long earliestMs;
   private long historyEndBatch;
-  long plausibleMs;
-  long frontMs;
-  long lastMs;
-  long secondMs;
-  long thirdMs;
+  protected long plausibleMs;
+  protected long frontMs;
+  protected long lastMs;
+  protected long secondMs;
+  protected long thirdMs;
 
-  Follower(Front before, Step step, long lagMs, boolean hasArrivalTimes) {
+  public Follower(Front before, Step step, long lagMs, boolean hasArrivalTimes) {
     this.hasArrivalTimes = hasArrivalTimes;
     this.step = step;
     this.lagMs = lagMs;
@@ -89,7 +89,7 @@ class Follower {
   }
 
   /** The state to store for a front. */
-  Record stored(Front front) {
+  protected Record stored(Front front) {
     return front;
   }
 
@@ -165,12 +165,12 @@ class Follower {
     }
   }
 
-  final boolean isBehind(Leap leap) {
+  protected final boolean isBehind(Leap leap) {
     return lastMs + lagMs < leap.startMs();
   }
 
   /** Takes the last record, which lies too far ahead to move the front. */
-  void leap() {
+  protected void leap() {
     int top = leaps.size() - 1;
     long fromMs = top < 0 ? Math.max(frontMs, plausibleMs - lagMs) : leaps.get(top).reachMs();
     if (top >= 0 && lastMs <= expectedMs(leaps.get(top)) + lagMs) {
@@ -187,7 +187,7 @@ class Follower {
   /**
    * How far the highest leap would be by now if it went on with the batch clock, as a front may.
    */
-  long expectedMs(Leap top) {
+  protected long expectedMs(Leap top) {
     if (top.batch() == step.batch() || top.isWayBack()) {
       return top.reachMs();
     }
@@ -249,12 +249,12 @@ class Follower {
   }
 
   /** Whether a front that comes back may return at once, since the three may have been strays. */
-  boolean leavesWayBack() {
+  protected boolean leavesWayBack() {
     return isProven();
   }
 
   /** Whether a way back ends with this batch. */
-  boolean givesUp(Leap wayBack, boolean isNew) {
+  protected boolean givesUp(Leap wayBack, boolean isNew) {
     return !isNew && newestMs() + lagMs < wayBack.startMs();
   }
 
@@ -288,7 +288,7 @@ class Follower {
   }
 
   /** How long a leap waits for fear that it is wrong. It is called during construction, too. */
-  long waitMs(Leap leap, int records, long usualStepMs, long widestStepMs) {
+  protected long waitMs(Leap leap, int records, long usualStepMs, long widestStepMs) {
     return leap.isOutnumbered(records, usualStepMs, widestStepMs)
         ? leap.stepMs()
         : leap.byHarmMs(usualStepMs, leap.isStrange(records, widestStepMs));
@@ -302,7 +302,7 @@ class Follower {
   }
 
   /** Whether the front has to wait for the present. */
-  boolean isEarly() {
+  protected boolean isEarly() {
     return frontMs > presentMs();
   }
 
@@ -333,7 +333,7 @@ class Follower {
   }
 
   /** Whether the front has kept moving for as long as confirms a leap. */
-  boolean isProven() {
+  protected boolean isProven() {
     return moves >= Leap.RECORDS_OF_A_HABIT
         && movedBatch - before.firstBatch() >= step.batchesIn(Leap.WAIT_WITH_ALL_VOTES_MS);
   }

@@ -12,6 +12,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.runtime.Remainder;
 import takt.runtime.Step;
 import takt.runtime.codec.Codec;
@@ -20,6 +21,7 @@ import takt.runtime.exec.Operator;
 import takt.runtime.exec.Stage;
 import takt.runtime.exec.Tape;
 import takt.runtime.input.PartitionSet;
+import takt.runtime.migrations.Followers;
 import takt.runtime.shuffle.Arrivals;
 import takt.runtime.state.StoreCursor;
 import takt.runtime.state.StoreShape;
@@ -67,8 +69,7 @@ public final class Fronts implements Operator.Task {
   private final StoreCursor fronts;
   private final Codec codec;
   private final WatermarkRules rules;
-  private final boolean isV3;
-  private final boolean isV4;
+  private final Semantics semantics;
   private final long lagMs;
   private final long idleMs;
   private final IntPredicate covers;
@@ -87,7 +88,7 @@ public final class Fronts implements Operator.Task {
   private final Pace[] paces;
 
   /**
-   * @param codec of {@link #storedType}
+   * @param codec of {@link Followers#storedType}
    * @param covers the partitions of the sources whose records it is shown
    */
   public Fronts(
@@ -96,11 +97,14 @@ public final class Fronts implements Operator.Task {
     this.stage = stage;
     this.codec = codec;
     this.rules = rules;
-    isV3 = stage.semantics().atLeastV3();
-    isV4 = stage.semantics().atLeastV4();
+    semantics = stage.semantics();
     settledAtFirstMs = new long[rules.all().size()];
     settledMs = new long[rules.all().size()];
-    paces = new Pace[stage.semantics().atLeastV6() && rules.sources() > 1 ? rules.sources() : 0];
+    paces =
+        new Pace
+            [Rule.HISTORY_IS_WAITED_FOR.holdsIn(semantics) && rules.sources() > 1
+                ? rules.sources()
+                : 0];
     lagMs = rules.own().lagMs();
     idleMs = rules.own().idleMs();
     fronts = StoreCursor.byPartition(stage.state(), shape, codec.type);
@@ -112,16 +116,6 @@ public final class Fronts implements Operator.Task {
           fronts.begin(stage.frame.step());
         });
     stage.addPartial(() -> reach.toBytes());
-  }
-
-  public static Class<? extends Record> storedType(Semantics semantics) {
-    if (semantics == Semantics.V1) {
-      return FollowerV1.Stored.class;
-    }
-    if (semantics.atLeastV4()) {
-      return semantics.atLeastV6() ? Front.class : FollowerV5.Stored.class;
-    }
-    return semantics.atLeastV3() ? FollowerV3.Stored.class : FollowerV2.Stored.class;
   }
 
   private void observe(Words times) {
@@ -147,26 +141,14 @@ public final class Fronts implements Operator.Task {
     closePartition();
     partition = next;
     follower = follow((int) next, seek(next));
-    if (isV4) {
+    if (Rule.RESUMED_PARTITIONS_SETTLE.holdsIn(semantics)) {
       follower.resume(firstMs, rules);
     }
     return follower;
   }
 
   private Follower follow(int number, Front front) {
-    Step step = stage.frame.step();
-    if (stage.semantics() == Semantics.V1) {
-      return new FollowerV1(front, step, lagMs);
-    }
-    boolean hasArrivalTimes = stage.hasArrivalTimes(number);
-    if (isV4) {
-      return stage.semantics().atLeastV6()
-          ? new Follower(front, step, lagMs, hasArrivalTimes)
-          : new FollowerV5(front, step, lagMs, hasArrivalTimes);
-    }
-    return isV3
-        ? new FollowerV3(front, step, lagMs, hasArrivalTimes)
-        : new FollowerV2(front, step, lagMs, hasArrivalTimes);
+    return Followers.of(stage, number, front, lagMs);
   }
 
   private Front seek(long number) {
@@ -186,24 +168,14 @@ public final class Fronts implements Operator.Task {
   }
 
   private Front read(Words stored) {
-    Object state = codec.read(stored);
-    if (state instanceof FollowerV1.Stored old) {
-      return old.front();
-    }
-    if (state instanceof FollowerV2.Stored old) {
-      return old.front();
-    }
-    if (state instanceof FollowerV5.Stored old) {
-      return old.front();
-    }
-    return state instanceof FollowerV3.Stored old ? old.front() : (Front) state;
+    return Followers.frontOf(codec.read(stored));
   }
 
   @Override
   public void run(Arrivals none) {
     tape.drain();
     closePartition();
-    if (stage.semantics() != Semantics.V1) {
+    if (Rule.DROPPED_RECORDS_ARE_HEARD.holdsIn(semantics)) {
       stage.partitionsWithInput.stream().filter(covers).forEach(this::hearDroppedRecords);
     }
     reach = TimePartial.NOTHING;
@@ -215,7 +187,8 @@ public final class Fronts implements Operator.Task {
     Arrays.fill(paces, Pace.NOTHING);
     Map<Integer, Remainder> unheard = new HashMap<>(stage.remainders());
     unheard.keySet().removeIf(number -> !covers.test(number));
-    if (isV3 && unheard.values().stream().anyMatch(remainder -> remainder != Remainder.NONE)) {
+    if (Rule.WATERMARK_LAGS_THE_PRESENT.holdsIn(semantics)
+        && unheard.values().stream().anyMatch(remainder -> remainder != Remainder.NONE)) {
       // Even an idle partition's records are never late within their own lag.
       reach = reach.and(TimePartial.behindThePresent(lagMs));
     }
@@ -230,7 +203,7 @@ public final class Fronts implements Operator.Task {
     }
     unheard.forEach(this::includeUnheard);
     reach = reach.and(TimePartial.of(new SourcePaces(List.of(paces))));
-    if (isV4) {
+    if (Rule.RESUMED_PARTITIONS_SETTLE.holdsIn(semantics)) {
       reach =
           reach.and(new TimePartial(silences(settledAtFirstMs), silences(settledMs), Gaps.NONE));
     }
@@ -256,7 +229,7 @@ public final class Fronts implements Operator.Task {
    * records late, and wrong first times can still be taken back.
    */
   private boolean beginsWhenDue() {
-    return isV3 && !rules.shown();
+    return Rule.WATERMARK_BEGINS_WHEN_DUE.holdsIn(semantics) && !rules.shown();
   }
 
   private long presentMs() {
@@ -270,7 +243,11 @@ public final class Fronts implements Operator.Task {
       allow(AllowedWatermarks.atMost(EventTime.NONE));
     }
     if (remainder == Remainder.BACKLOG || remainder == Remainder.LIVE) {
-      allow(AllowedWatermarks.ofUnheard(isV3 ? stage.frame.step().batchesIn(idleMs) : 0));
+      allow(
+          AllowedWatermarks.ofUnheard(
+              Rule.UNHEARD_PARTITIONS_HAVE_THEIR_OWN_WAIT.holdsIn(semantics)
+                  ? stage.frame.step().batchesIn(idleMs)
+                  : 0));
     }
   }
 
@@ -297,7 +274,11 @@ public final class Fronts implements Operator.Task {
     // One partition with a wrong clock must not hold the others until its time has come.
     long heardBatch = now.beganInTheFuture() ? front.firstBatch() : front.heardBatch();
     // Before V3, unheard partitions are waited for as long as the heard ones would be.
-    long firstBatch = front.firstBatch() + (isV3 ? 0 : step.batchesIn(idleMs));
+    long firstBatch =
+        front.firstBatch()
+            + (Rule.UNHEARD_PARTITIONS_HAVE_THEIR_OWN_WAIT.holdsIn(semantics)
+                ? 0
+                : step.batchesIn(idleMs));
     for (Resumption resumption : front.recentResumptions()) {
       long round = resumption.roundBatches(step, idleMs, now.frontMs, front.heardBatch());
       if (round > 0) {
@@ -310,7 +291,10 @@ public final class Fronts implements Operator.Task {
     boolean holds =
         remainder == Remainder.BACKLOG || (remainder != Remainder.NONE && step.batch() < idleBatch);
     anySilent |= !holds && remainder != Remainder.NONE;
-    boolean doubtful = isV3 && !holds && front.records() < Leap.RECORDS_OF_A_HABIT;
+    boolean doubtful =
+        Rule.YOUNG_FRONTS_ARE_DOUBTED.holdsIn(semantics)
+            && !holds
+            && front.records() < Leap.RECORDS_OF_A_HABIT;
     includeHeard(now, holds, doubtful, firstBatch);
     if (paces.length > 0 && front.lastMs() != Front.UNKNOWN) {
       boolean isOld = now.bringsHistory(idleMs, stage.backlogEndMs(number));
@@ -324,7 +308,11 @@ public final class Fronts implements Operator.Task {
     wakeIn(idleBatch);
     wakeIn(now.nextLeapBatch());
     for (WatermarkRules.Declared source : rules.all()) {
-      wakeIn((isV3 ? firstBatch : front.firstBatch()) + step.batchesIn(source.idleMs()));
+      wakeIn(
+          (Rule.UNHEARD_PARTITIONS_HAVE_THEIR_OWN_WAIT.holdsIn(semantics)
+                  ? firstBatch
+                  : front.firstBatch())
+              + step.batchesIn(source.idleMs()));
       front.recentResumptions().forEach(each -> wakeIn(each.settledBatch(step, source.idleMs())));
     }
   }
@@ -345,7 +333,7 @@ public final class Fronts implements Operator.Task {
 
   private void includeHeard(Follower now, boolean holds, boolean doubtful, long firstBatch) {
     // Only a partition that holds the watermark back can keep it out of its gap.
-    boolean hasGap = isV4 && holds;
+    boolean hasGap = Rule.STAGE_ZERO_NEEDS_NO_WATERMARK.holdsIn(semantics) && holds;
     long atFirstMs = allowedAtFirstMs(now);
     long laterMs = hasGap ? now.allowedBeyondMs() : now.allowedMs();
     LongFunction<AllowedWatermarks> allowing =
@@ -355,7 +343,7 @@ public final class Fronts implements Operator.Task {
                 : AllowedWatermarks.ofHeard(holds, allowedMs, firstBatch);
     Gaps gaps = hasGap ? now.gap() : Gaps.NONE;
     reach = reach.and(new TimePartial(allowing.apply(atFirstMs), allowing.apply(laterMs), gaps));
-    if (isV4) {
+    if (Rule.STAGE_ZERO_NEEDS_NO_WATERMARK.holdsIn(semantics)) {
       allow(AllowedWatermarks.startingAt(now.firstDueMs(rules)));
     }
     for (int source = 0; source < settledMs.length; source++) {
@@ -371,14 +359,15 @@ public final class Fronts implements Operator.Task {
 
   /** A watermark that moves has the next batch run anyway. This is for one that is about to. */
   private boolean mayMoveByTheClock(Follower now, boolean holds) {
-    if (isV4) {
+    if (Rule.STAGE_ZERO_NEEDS_NO_WATERMARK.holdsIn(semantics)) {
       long mostMs = holds ? now.allowedBeyondMs() : now.allowedMs();
       return mostMs >= presentMs() - rules.greatestLagMs();
     }
     EventTime time = EventTime.of(stage.frame.step());
     long allowedMs = time.hasBegun() ? now.allowedMs() : allowedAtFirstMs(now);
     return (now.isEarly() && allowedMs <= time.watermarkMs())
-        || (isV3 && waitsForTheClock(allowedMs, time));
+        || (Rule.WATERMARK_LAGS_THE_PRESENT.holdsIn(semantics)
+            && waitsForTheClock(allowedMs, time));
   }
 
   /** Whether a source's lag behind the present may be all that keeps the watermark where it is. */

@@ -29,7 +29,7 @@ public record Leap(
   static final int MAX_VOTES = 100;
 
   /** With this many, a leap needs all its votes to outweigh the records before it. */
-  static final int RECORDS_AGAINST_ALL_VOTES = 2 * MAX_VOTES;
+  public static final int RECORDS_AGAINST_ALL_VOTES = 2 * MAX_VOTES;
 
   private static final int VOTES_AGAINST = 10;
   private static final long LEAST_WAIT_MS = 1_000;
@@ -84,7 +84,7 @@ public record Leap(
   }
 
   /** Whether the partition's earlier records outnumber its votes, and made no step like it. */
-  boolean isStrange(int records, long widestStepMs) {
+  public boolean isStrange(int records, long widestStepMs) {
     int others = Math.min(RECORDS_AGAINST_ALL_VOTES, records) - votes;
     return others >= RECORDS_OF_A_HABIT && others > votes && isWiderThan(widestStepMs);
   }
@@ -111,7 +111,7 @@ public record Leap(
   }
 
   /** The wait that the harm of a mistake calls for. */
-  long byHarmMs(long usualStepMs, boolean strange) {
+  public long byHarmMs(long usualStepMs, boolean strange) {
     long waitMs = isUsual(usualStepMs) ? 0 : strange ? stepMs : stepMs / STEP_PER_WAIT;
     return hasAllVotes() ? Math.min(waitMs, WAIT_WITH_ALL_VOTES_MS) : waitMs;
   }

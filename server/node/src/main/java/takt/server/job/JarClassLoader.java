@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.base.Strand;
 import takt.platform.JobEnds;
 import takt.runtime.ContextLoader;
@@ -81,7 +82,7 @@ final class JarClassLoader extends URLClassLoader implements JobEnds.Classes {
     this.file = file;
     this.jar = jar;
     manifest = manifestOf(jar);
-    describesPackages = semantics.atLeastV6();
+    describesPackages = Rule.JARS_DESCRIBE_PACKAGES.holdsIn(semantics);
     source = new CodeSource(file.toUri().toURL(), (CodeSigner[]) null);
     borrowsLibraries = !semantics.isStrict();
   }

@@ -19,6 +19,7 @@ import takt.api.connector.SinkContext;
 import takt.api.connector.SinkProvider;
 import takt.api.connector.TendedSinks;
 import takt.api.connector.TendedSinks.Standing;
+import takt.api.migrations.Rule;
 import takt.connectors.Providers;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
@@ -121,7 +122,7 @@ final class JobSinks {
   }
 
   private Endpoint.Member completed(Endpoint.Member sink, String address) throws IOException {
-    return code.semantics().atLeastV5()
+    return Rule.SINKS_ARE_TENDED.holdsIn(code.semantics())
             && ExportedSinks.isOutside(address)
             && provider(address) instanceof TendedSinks tended
         ? Addresses.member(sink.name(), address, tended.completed(sink.pinned(), address))

@@ -9,6 +9,8 @@ import java.util.Optional;
 import takt.api.connector.Position;
 import takt.api.connector.Semantics;
 import takt.api.connector.SourceContext;
+import takt.api.migrations.EarlierSemantics;
+import takt.api.migrations.Rule;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
 import takt.engine.job.MisreadInputException;
@@ -42,7 +44,9 @@ final class SourceSchemas {
       Endpoint.Member part = parts.get(index);
       if (part.scheme().equals(KafkaAddress.SCHEME)) {
         Optional<String> misread =
-            before.atLeastV6() ? Optional.empty() : RegistryMoves.foreignSchema(part.pinned());
+            Rule.SCHEMAS_ARE_VERIFIED.holdsIn(before)
+                ? Optional.empty()
+                : RegistryMoves.foreignSchema(part.pinned());
         if (misread.isPresent()) {
           throw new MisreadInputException(misread.get());
         }
@@ -67,7 +71,7 @@ final class SourceSchemas {
         isSameTopic ? offsets(from.cuts(), index, from.sourceCount()) : Map.of();
 
     return FieldUnits.added(
-        pinned, next, from.code().isTolerant() ? Semantics.V5_TOLERANT : Semantics.V5, reached);
+        pinned, next, EarlierSemantics.ofExport(from.code().isTolerant()), reached);
   }
 
   /** Those of one source, by its own numbers of partitions. */

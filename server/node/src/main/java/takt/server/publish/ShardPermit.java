@@ -3,6 +3,7 @@ package takt.server.publish;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import takt.api.migrations.Rule;
 import takt.base.Metastore;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.ShardBound;
@@ -40,7 +41,8 @@ final class ShardPermit {
     long floor = firstOfThisRelease(log);
     // No shard writes without the floor, so the way to divide batches can still be chosen.
     boolean isUnwritten =
-        floor == log.job().spec().firstBatch() && log.job().spec().code().semantics().atLeastV5();
+        floor == log.job().spec().firstBatch()
+            && Rule.SHARDS_NEED_PERMITS.holdsIn(log.job().spec().code().semantics());
     List<String> paths =
         isUnwritten ? List.of(path, route.turnsPath(log.job().id())) : List.of(path);
     if (!log.createOwn(paths, ShardBound.FORMAT.encode(new ShardBound(floor)))) {

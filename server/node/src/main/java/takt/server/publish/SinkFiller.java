@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import takt.api.connector.LogSink;
 import takt.api.connector.Sink;
+import takt.api.migrations.Rule;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobSpec;
 import takt.engine.job.SinkRoute;
@@ -128,7 +129,8 @@ final class SinkFiller {
     JobSpec spec = log.job().spec();
     writerId = spec.id();
     Sink asTheJob = code.openSink(spec, route, writerId);
-    if (asTheJob instanceof LogSink || !spec.code().semantics().atLeastV6()) {
+    if (asTheJob instanceof LogSink
+        || !Rule.WRITERS_HAVE_OWN_IDS.holdsIn(spec.code().semantics())) {
       return asTheJob;
     }
     asTheJob.close();

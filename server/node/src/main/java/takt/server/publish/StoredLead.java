@@ -2,6 +2,7 @@ package takt.server.publish;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import takt.api.migrations.Rule;
 import takt.base.Metastore;
 import takt.engine.job.SinkRoute;
 import takt.engine.publish.ShardBound;
@@ -53,7 +54,8 @@ final class StoredLead implements ShardLead {
   }
 
   private boolean covers(long nextBatch) {
-    return nextBatch <= known || !log.job().spec().code().semantics().atLeastV6();
+    return nextBatch <= known
+        || !Rule.FIRST_SHARD_LEADS.holdsIn(log.job().spec().code().semantics());
   }
 
   private boolean replace(long nextBatch) throws IOException {

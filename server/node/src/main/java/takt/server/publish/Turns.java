@@ -3,6 +3,7 @@ package takt.server.publish;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import takt.api.migrations.Rule;
 import takt.base.Metastore;
 import takt.engine.job.SinkRoute;
 import takt.engine.meta.MetastoreCalls;
@@ -36,7 +37,7 @@ final class Turns {
   static void begin(JobLog log, SinkRoute route, int shards, long floor) throws IOException {
     long job = log.job().id();
     // Nodes of earlier releases would take the entry to hold for all batches.
-    while (log.job().spec().code().semantics().atLeastV6()
+    while (Rule.TURNS_BEGIN_AT_A_BATCH.holdsIn(log.job().spec().code().semantics())
         && firstBatch(log, route) == NEVER
         && log.isActive()) {
       List<Metastore.Change> changes = new ArrayList<>();

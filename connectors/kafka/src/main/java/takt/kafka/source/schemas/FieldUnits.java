@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
 import takt.api.connector.SourceContext;
+import takt.api.migrations.Rule;
 import takt.connectors.Pins;
 import takt.connectors.format.Format;
 import takt.connectors.format.FramedDecoders;
@@ -60,7 +61,7 @@ public final class FieldUnits {
       throws IOException {
     PinnedTopic given = PinnedTopic.read(pinned);
     boolean isAvro = given.usesRegistry() && Format.named(given.format()) == Format.AVRO;
-    if (!isAvro || !job.semantics().atLeastV6()) {
+    if (!isAvro || !Rule.UNITS_ARE_PINNED.holdsIn(job.semantics())) {
       return pinned;
     }
     try (InputTopic topic = new InputTopic(given);
@@ -94,7 +95,7 @@ public final class FieldUnits {
     if (before != null) {
       known.addAll(registry.history(pinned.subject()));
     }
-    if (pinned.units() == null && before != null && before.atLeastV3()) {
+    if (pinned.units() == null && before != null && Rule.AVRO_VALUES_ARE_CHECKED.holdsIn(before)) {
       // Those rules have rejected the records of any other unit, perhaps the latest too.
       FramedDecoders earlier = readerBy(before);
       known.forEach(schema -> earlier.unitsOf(schema).forEach(found::putIfAbsent));

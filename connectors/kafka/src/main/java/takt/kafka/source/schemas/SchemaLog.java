@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.connectors.Pins;
 import takt.connectors.registry.Registry;
 import takt.connectors.registry.SchemaRulings;
@@ -104,7 +105,9 @@ public final class SchemaLog implements SchemaRulings, Closeable {
   public SchemaLog(InputTopic input, Semantics semantics) {
     this.input = input;
     List<String> accepted = input.pinned.accepted();
-    takesDeleted = !semantics.atLeastV6() || (accepted != null && accepted.contains(RISK));
+    takesDeleted =
+        !Rule.SCHEMAS_ARE_VERIFIED.holdsIn(semantics)
+            || (accepted != null && accepted.contains(RISK));
     address = Objects.requireNonNullElse(input.pinned.registryAddress(), "");
     TopicRange range = input.pinned.range();
     stores = input.pinned.sharedCuts() != null;

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import takt.api.migrations.EarlierSemantics;
 import takt.base.Metastore;
 import takt.engine.coordinator.archive.ArchiveOwnership;
 import takt.engine.coordinator.archive.OwnershipRecords;
@@ -154,8 +155,8 @@ final class ArchiveChoice {
   Code withSemantics(Code untried) {
     Growth growth = inherited;
     if (growth != null
-        && ((growth.semantics().atLeastV5() && !untried.semantics().atLeastV5())
-            || (growth.semantics().atLeastV6() && !untried.semantics().atLeastV6()))) {
+        && EarlierSemantics.levelOf(growth.semantics())
+            > EarlierSemantics.levelOf(untried.semantics())) {
       throw new IllegalArgumentException(
           "the archived job computes by rules that some of this cluster's nodes may lack; finish"
               + " the upgrade of Takt first");

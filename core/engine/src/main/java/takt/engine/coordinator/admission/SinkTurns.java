@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import takt.api.migrations.Rule;
 import takt.base.ClusterId;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
@@ -188,7 +189,7 @@ public final class SinkTurns {
   }
 
   private static boolean isEarlier(JobRecord job) {
-    return !job.listedCode().get(0).semantics().atLeastV6();
+    return !Rule.SINK_TOPICS_ARE_EXCLUSIVE.holdsIn(job.listedCode().get(0).semantics());
   }
 
   private Stream<JobRecord> othersThan(JobSpec spec) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import takt.api.migrations.Rule;
 import takt.engine.job.Endpoint;
 import takt.engine.job.JobLoader;
 import takt.engine.job.JobRecord;
@@ -51,7 +52,8 @@ record UpgradedOutputs(List<OutputSchema> outputs, Endpoint sink) {
     List<String> published = added.stream().filter(name -> !stored.contains(name)).toList();
     for (SinkRoute route : SinkRoute.of(old)) {
       // Under earlier semantics the publishers do not extend a sink.
-      boolean takesMore = next.code().semantics().atLeastV5() && loader.isTended(route);
+      boolean takesMore =
+          Rule.SINKS_ARE_TENDED.holdsIn(next.code().semantics()) && loader.isTended(route);
       if (route.sink().name().isEmpty() && !takesMore && !published.isEmpty()) {
         throw refusal(route, published);
       }

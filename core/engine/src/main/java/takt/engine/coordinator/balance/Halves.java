@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import takt.api.connector.Semantics;
+import takt.api.migrations.Rule;
 import takt.base.Grid;
 import takt.base.Roster;
 import takt.engine.coordinator.LeaderTerm;
@@ -82,7 +82,7 @@ public final class Halves {
   private static boolean hasRecentCode(JobSpec spec) {
     return Stream.concat(
             Stream.of(spec.code()), spec.predecessors().stream().map(JobSpec.Predecessor::code))
-        .allMatch(code -> code.semantics().compareTo(Semantics.V4) >= 0);
+        .allMatch(code -> Rule.STAGE_ZERO_NEEDS_NO_WATERMARK.holdsIn(code.semantics()));
   }
 
   /** Protection is only missing if the workers that are away would allow it. */

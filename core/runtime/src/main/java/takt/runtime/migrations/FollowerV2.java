@@ -1,10 +1,12 @@
-package takt.runtime.time;
+package takt.runtime.migrations;
 
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.Step;
+import takt.runtime.time.Front;
+import takt.runtime.time.Leap;
 
 /** Follows a leap that has all its votes after ten seconds, as batches of semantics V2 did. */
 public final class FollowerV2 extends LedFollower {
@@ -23,8 +25,10 @@ public final class FollowerV2 extends LedFollower {
       long usualStepMs,
       int records,
       long widestStepMs,
-      @Nullable List<StoredLeap> leaps) {
-    Front front() {
+      @Nullable List<StoredLeap> leaps)
+      implements Followers.StoredFront {
+    @Override
+    public Front front() {
       List<Leap> all =
           leaps == null
               ? null
@@ -55,17 +59,17 @@ public final class FollowerV2 extends LedFollower {
   }
 
   @Override
-  long waitMs(Leap leap, int records, long usualStepMs, long widestStepMs) {
+  protected long waitMs(Leap leap, int records, long usualStepMs, long widestStepMs) {
     return leap.byHarmMs(usualStepMs, leap.isStrange(records, widestStepMs));
   }
 
   @Override
-  boolean isProven() {
+  protected boolean isProven() {
     return false;
   }
 
   @Override
-  Record stored(Front front) {
+  protected Record stored(Front front) {
     List<StoredLeap> leaps =
         requireNonNull(front.leaps()).stream()
             .map(l -> new StoredLeap(l.startMs(), l.reachMs(), l.stepMs(), l.batch(), l.votes()))

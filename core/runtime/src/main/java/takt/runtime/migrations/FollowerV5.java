@@ -1,8 +1,12 @@
-package takt.runtime.time;
+package takt.runtime.migrations;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.Step;
+import takt.runtime.time.Follower;
+import takt.runtime.time.Front;
+import takt.runtime.time.Leap;
+import takt.runtime.time.Resumption;
 
 /** Takes no note of history, as batches of semantics V4 and V5 did. */
 public final class FollowerV5 extends Follower {
@@ -21,8 +25,10 @@ public final class FollowerV5 extends Follower {
       @Nullable List<Leap> leaps,
       int moves,
       @Nullable List<Resumption> resumptions,
-      long earliestMs) {
-    Front front() {
+      long earliestMs)
+      implements Followers.StoredFront {
+    @Override
+    public Front front() {
       return new Front(
           timeMs,
           movedBatch,
@@ -47,7 +53,7 @@ public final class FollowerV5 extends Follower {
   }
 
   @Override
-  Record stored(Front front) {
+  protected Record stored(Front front) {
     return new Stored(
         front.timeMs(),
         front.movedBatch(),

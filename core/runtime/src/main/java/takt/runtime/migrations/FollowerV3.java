@@ -1,8 +1,10 @@
-package takt.runtime.time;
+package takt.runtime.migrations;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import takt.runtime.Step;
+import takt.runtime.time.Front;
+import takt.runtime.time.Leap;
 
 /** Takes no note of pauses, as batches of semantics V3 did. */
 public final class FollowerV3 extends LedFollower {
@@ -19,8 +21,10 @@ public final class FollowerV3 extends LedFollower {
       int records,
       long widestStepMs,
       @Nullable List<Leap> leaps,
-      int moves) {
-    Front front() {
+      int moves)
+      implements Followers.StoredFront {
+    @Override
+    public Front front() {
       return new Front(
           timeMs,
           movedBatch,
@@ -45,7 +49,7 @@ public final class FollowerV3 extends LedFollower {
   }
 
   @Override
-  Record stored(Front front) {
+  protected Record stored(Front front) {
     return new Stored(
         front.timeMs(),
         front.movedBatch(),

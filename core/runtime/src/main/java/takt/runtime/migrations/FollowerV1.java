@@ -1,13 +1,16 @@
-package takt.runtime.time;
+package takt.runtime.migrations;
 
 import takt.runtime.Step;
+import takt.runtime.time.Front;
 
 /** Follows a leap as far as three records in a row agree, as batches of semantics V1 did. */
 public final class FollowerV1 extends LedFollower {
   /** The fields of a {@link Front} that V1 stores and digests. */
   public record Stored(
-      long timeMs, long movedBatch, long heardBatch, long lastMs, long secondMs, long thirdMs) {
-    Front front() {
+      long timeMs, long movedBatch, long heardBatch, long lastMs, long secondMs, long thirdMs)
+      implements Followers.StoredFront {
+    @Override
+    public Front front() {
       return new Front(
           timeMs,
           movedBatch,
@@ -37,17 +40,17 @@ public final class FollowerV1 extends LedFollower {
   }
 
   @Override
-  void leap() {
+  protected void leap() {
     frontMs = Math.max(frontMs, Math.min(lastMs, Math.min(secondMs, thirdMs)));
   }
 
   @Override
-  boolean isEarly() {
+  protected boolean isEarly() {
     return false;
   }
 
   @Override
-  Record stored(Front front) {
+  protected Record stored(Front front) {
     long movedBatch = frontMs == beforeMs ? front.movedBatch() : batch;
     return new Stored(frontMs, movedBatch, batch, lastMs, secondMs, thirdMs);
   }

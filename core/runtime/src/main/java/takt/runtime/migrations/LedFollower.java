@@ -1,7 +1,11 @@
-package takt.runtime.time;
+package takt.runtime.migrations;
 
 import takt.api.Windows;
 import takt.runtime.Step;
+import takt.runtime.time.EventTime;
+import takt.runtime.time.Follower;
+import takt.runtime.time.Front;
+import takt.runtime.time.Leap;
 
 /** Reads the watermark, and lets it lead the front, as batches before semantics V4 did. */
 abstract class LedFollower extends Follower {
@@ -15,18 +19,18 @@ abstract class LedFollower extends Follower {
   }
 
   @Override
-  final long expectedMs(Leap top) {
+  protected final long expectedMs(Leap top) {
     return top.reachMs();
   }
 
   /** Later on the watermark leads the front forward again. */
   @Override
-  final boolean leavesWayBack() {
+  protected final boolean leavesWayBack() {
     return isProven() && !hasBegun;
   }
 
   @Override
-  final boolean givesUp(Leap wayBack, boolean isNew) {
+  protected final boolean givesUp(Leap wayBack, boolean isNew) {
     return hasBegun && isBehind(wayBack);
   }
 }
