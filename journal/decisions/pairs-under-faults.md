@@ -67,6 +67,24 @@ Ranking sees nothing where hosts hide what they keep back, or where machines dif
 | Giving pairs up rebuilt 1,775 key groups. | The recovery waited only 100 ms for a taker. The next attempt let it in before the moves were committed. | It waits for all who get their first key groups. |
 | A job stayed at one place for 50 s. | After a whole pair's loss two workers were up. Widening is a planned move, with the price of any other. | Unchanged. |
 
+## On 170 machines
+
+One run at 6a6f9700, with 75 places at a worker's load on 600, and the top merchant at its full size. These hosts kept back far less than those of the earlier runs, so the gain is not all ours.
+
+| | late batches | the worst row |
+| --- | --- | --- |
+| one dies, freezes or stutters | 0 of 320 | 294 ms |
+| ten stall every 2 s | 2 of 230 | 517 ms |
+| ten freeze | 0 of 250 | 350 ms |
+| ten are killed | 0 of 350 | 367 ms |
+| a whole pair | caught up in 7.2 s | 5.7 s |
+
+**The two late batches** had one cause. A member's partner promised a relay and then stalled, so nobody asked the sender's partner. The ask is now repeated every 40 ms.
+
+**The whole pair** took 0.3 s to plan, 4.0 s to rebuild 174 batches, and 1.4 s to the first commit. It rebuilt 384 key groups, of which the pair had held 55.
+The others were those of the six owners of split keys, which keep no shuffle buffers, since the helpers' digests belong to no key group. So they load their whole places on one lane each, in 1.0 to 1.7 s, and all records that were set aside are replayed.
+**That is the next thing to lower.** With the helpers' share of the digests in the manifest, a last stage's second round would need no replay.
+
 ## What gained nothing, or was not built
 
 - **A hedge after 20 ms at most, in place of 40.** Two seeds: the same p50, 2% more messages in calm, and 2 late batches of 400 against 1.

@@ -2,6 +2,7 @@ package takt.engine.shuffle;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -19,8 +20,8 @@ final class AwaitedFrames {
   /** The seats that have been asked in their partners' stead. */
   final Set<Integer> hedged = new HashSet<>();
 
-  /** The ranks whose frames this worker's partner has been asked to pass on. */
-  final Set<Integer> relayed = new HashSet<>();
+  /** By the rank of a frame that this worker's partner is to pass on, when to ask that again. */
+  final Map<Integer, Long> relayed = new HashMap<>();
 
   boolean isOfRange;
 

@@ -65,7 +65,7 @@ final class ExtraCopies {
   private boolean isAwaited(int rank) {
     return waits.stream()
         .anyMatch(
-            wait -> wait.lacks(rank) && (wait.relayed.contains(rank) || !wait.hedged.isEmpty()));
+            wait -> wait.lacks(rank) && (wait.relayed.containsKey(rank) || !wait.hedged.isEmpty()));
   }
 
   private boolean wasUsualInTime(RangeFrames.Arrival first, ShuffleFrame second, long nowMs) {

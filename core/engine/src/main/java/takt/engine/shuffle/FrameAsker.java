@@ -85,7 +85,9 @@ final class FrameAsker {
         return false;
       }
       int rank = peers.members.rankOf(peer.seat);
-      if (wait.relayed.add(rank)) {
+      if (nowMs >= wait.relayed.getOrDefault(rank, Long.MIN_VALUE)) {
+        // Again and again, since a partner may stand still just after it has answered.
+        wait.relayed.put(rank, nowMs + ShuffleTuning.LATEST_HEDGE_MS);
         relay.ask(rank, wait.key);
         extras.asked(rank, peers.members.partner());
       }

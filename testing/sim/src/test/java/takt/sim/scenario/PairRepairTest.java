@@ -63,6 +63,22 @@ class PairRepairTest {
   }
 
   @Test
+  void aPartnerThatStandsStillAfterItsPromiseToRelayIsPassedOver() {
+    start(8, new Hoarding(1), 100);
+    SimMachine sender = member(2, 0);
+    SimMachine sendersPartner = member(2, 1);
+    SimMachine ownPartner = member(1, 1);
+    sim.runFor(run.ledger().record().closesAtMs(committed() + 2) - 5 - sim.unixMs());
+    int before = run.commits().size();
+    sender.freeze();
+    sendersPartner.freeze();
+    sim.after(35, ownPartner::freeze);
+    sim.after(40, sendersPartner::thaw);
+    sim.runFor(1000);
+    assertThat(run.commits().subList(before, before + 5)).allMatch(its -> Run.latencyMs(its) < 240);
+  }
+
+  @Test
   void framesComeOnceAgainAsSoonAsTheirSenderIsBackInTime() {
     start(8, new Fraud(500), 100);
     List<Long> frames = sent((from, message) -> isFrameOfRecords(message));
