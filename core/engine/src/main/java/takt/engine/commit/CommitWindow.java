@@ -117,7 +117,9 @@ final class CommitWindow {
           ModeTuning.of(job.mode()).writesAhead() * (clock.millis() - job.closesAtMs(done));
       long aheadMs =
           Math.min(CommitTuning.WINDOW_AHEAD_MS, Math.max(lateMs, CheckpointPolicy.leadMs(job)));
-      batches = Math.min(batches, job.batchesClosedBy(clock.millis() + aheadMs) - 1 - done);
+      // An attempt may begin seconds before the job's clock, and the next news is of a commit.
+      long fromMs = Math.max(clock.millis(), job.originMs());
+      batches = Math.min(batches, job.batchesClosedBy(fromMs + aheadMs) - 1 - done);
     }
     limit = done + (done + 1 < singlyBefore ? 1 : Math.max(1, batches));
   }

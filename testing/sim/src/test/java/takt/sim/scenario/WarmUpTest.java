@@ -7,10 +7,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
+import takt.runtime.Step;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
+import takt.simworld.SimMachine;
 
 /** A job's code on throwaway lanes, before any batch waits for it. */
 class WarmUpTest {
@@ -46,6 +48,32 @@ class WarmUpTest {
         .machine()
         .slowDown(1e7, trial.sim().nanos() / 1_000_000 + 8000);
     assertThat(run.finish().manifests().get(0).blocks()).hasSize(WORKERS);
+  }
+
+  @Test
+  void theFirstBatchesDoNotWaitForTheFirstCommit() {
+    List<Long> begunAtMs = new ArrayList<>();
+    Spy.onLanes(
+        trial,
+        (call, args) ->
+            !call.equals("runFirst")
+                || ((Step) args[0]).batch() != 2
+                || begunAtMs.add(trial.sim().unixMs()));
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(6, 12, 500), 100, 7);
+    log.setAlwaysReady();
+    Run run = Runs.submit(trial, new Fraud(500), log, Runs.ONE_ATTEMPT);
+    run.sim().runFor(100);
+    trial.await(
+        () -> run.ledger().record().originMs() != JobRecord.NO_ORIGIN, 30_000, () -> "no clock");
+    JobRecord job = run.ledger().record();
+    run.sim().runFor(job.originMs() - run.sim().unixMs());
+    SimMachine slow = trial.cluster().workers().get(2).machine();
+    slow.freeze();
+    run.sim().runFor(350);
+    slow.thaw();
+
+    assertThat(begunAtMs).anyMatch(ms -> ms >= job.closesAtMs(2));
+    run.finish();
   }
 
   @Test
