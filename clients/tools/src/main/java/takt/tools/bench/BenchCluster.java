@@ -26,6 +26,7 @@ import takt.platform.Access;
 import takt.platform.metastore.MemberProbe;
 import takt.platform.metastore.MemberStatus;
 import takt.server.node.Role;
+import takt.server.rehearsal.Rehearsals;
 
 /**
  * A cluster to try things on. One that it started is stopped and deleted when the rig is closed or
@@ -33,6 +34,8 @@ import takt.server.node.Role;
  * the rig's jobs on it are cancelled.
  */
 public final class BenchCluster implements AutoCloseable {
+  private static final long REHEARSAL_MS = 12_000;
+
   private static final long PATIENCE_MS = 120_000;
   private static final long POLL_MS = 100;
 
@@ -78,6 +81,17 @@ public final class BenchCluster implements AutoCloseable {
     Access access = Access.resolve(cluster);
     local = LocalCluster.of(access).orElse(null);
     client = new TaktClient(access);
+  }
+
+  /**
+   * Gets this process's reader compiled on a practice job. One of several takes so many rows that
+   * its own cold code would make the first batches late.
+   */
+  void rehearseReading() throws IOException {
+    tell("this reader warms itself up, for " + REHEARSAL_MS / 1000 + " s at most");
+    new Rehearsals(client().access(), scratch().resolve("rehearsal"))
+        .ofReader(RowDigest::new, ms -> ms > REHEARSAL_MS)
+        .join();
   }
 
   public void tell(String line) {

@@ -189,6 +189,9 @@ public final class BenchCommand extends TrialCommand {
         jobName != null
             ? jobName
             : "bench-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    if (readsRows() && workload.paced() && Shard.parse(shard).count() > 1) {
+      benchCluster.rehearseReading();
+    }
     benchCluster.tell("job " + name + " reads synthetic:" + workload.profile());
     try (BenchRun run =
         new BenchRun(

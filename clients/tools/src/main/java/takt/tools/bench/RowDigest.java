@@ -7,9 +7,10 @@ import takt.client.JobReader;
 import takt.reference.Digest;
 import takt.runtime.OutputSchema;
 import takt.runtime.RowReader;
+import takt.server.rehearsal.RowUse;
 
 /** Works out a batch's digest from the rows that a reader gets, with none of the engine's code. */
-final class RowDigest implements AutoCloseable {
+final class RowDigest implements RowUse {
   private static final int REJECT_COLUMNS = 3;
 
   private record Output(OutputSchema schema, RowReader cursor, long nameHash, int columns) {
@@ -41,6 +42,11 @@ final class RowDigest implements AutoCloseable {
       sum += made != null ? made : inTurn.apply(piece);
     }
     return sum;
+  }
+
+  @Override
+  public void takeBatch() {
+    var unused = ofCurrentBatch();
   }
 
   @Override

@@ -139,14 +139,16 @@ public final class JvmFlags {
             // shuffle buffers fill thousands at its usual 4 MiB. These have 16.
             "-Dio.netty.allocator.maxOrder=11",
             "-Dio.netty.allocator.numDirectArenas=" + (cores + 1));
-    if (cores == 1) {
+    if (cores == 1 && !OneCoreCompiling.lowersOptimizer()) {
       // Batches must not wait for the optimizing compiler.
       // The JVM warns that raising priorities needs root, though this only lowers one.
       flags.addAll(
           List.of(
-              "-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=7", "-XX:-PrintWarnings"));
+              "-XX:ThreadPriorityPolicy=1",
+              "-XX:CompilerThreadPriority=" + OneCoreCompiling.NICE,
+              "-XX:-PrintWarnings"));
     }
-    if (Runtime.getRuntime().availableProcessors() == 1) {
+    if (OneCoreCompiling.applies()) {
       flags.addAll(OneCoreCompiling.FLAGS);
     }
     if (hasHugePages()) {

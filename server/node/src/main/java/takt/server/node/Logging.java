@@ -63,7 +63,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
     context.reset();
     levels(context, Level.INFO);
-    context.addTurboFilter(new WithoutRehearsal());
     if (role == Role.KAFKA) {
       context.getLogger("org.apache.kafka").setLevel(Level.WARN);
       // It reports as an error each index that the broker has left for it to make anew.
@@ -84,6 +83,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
   /** The client libraries report each retry. Takt says itself what came of them. */
   private static void levels(LoggerContext context, Level own) {
+    context.addTurboFilter(new WithoutRehearsal());
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     // -Dtakt.log=debug gains the detail to trace a fault. Off because those lines would crowd out
     // the ones that an operator needs; their cost was not measured. Turn it on to reproduce a

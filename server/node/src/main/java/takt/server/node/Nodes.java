@@ -116,6 +116,7 @@ public final class Nodes {
 
   public static HealthPort.Check startWorker(Place place, String host, int lanes)
       throws IOException {
+    OneCoreCompiling.lowerOptimizer();
     boolean traces = traces();
     RealWorld world = place.open();
     if (traces) {

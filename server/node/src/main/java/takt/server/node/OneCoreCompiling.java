@@ -9,6 +9,7 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import takt.platform.Compilers;
 
 /**
  * When a worker compiles its code if its process has only one core. The JVM's habits assume a spare
@@ -29,11 +30,29 @@ final class OneCoreCompiling {
           "-XX:Tier3BackEdgeThreshold=10000",
           "-XX:InlineSmallCode=600");
 
+  /** At this priority the optimizing compiler still gets a tenth of a full core. */
+  static final int NICE = 7;
+
   private static final Logger LOG = LoggerFactory.getLogger(OneCoreCompiling.class);
   private static final String WAIT_FOR_THE_QUICK_COMPILER =
       "[{match: \"*.*\", c1: {BackgroundCompilation: false}}]";
 
   private OneCoreCompiling() {}
+
+  static boolean applies() {
+    return Runtime.getRuntime().availableProcessors() == 1;
+  }
+
+  /** Whether {@link #lowerOptimizer} works here, so that no flag has to lower both compilers. */
+  static boolean lowersOptimizer() {
+    return applies() && Compilers.canLowerOptimizer();
+  }
+
+  static void lowerOptimizer() {
+    if (lowersOptimizer()) {
+      Compilers.lowerOptimizer(NICE);
+    }
+  }
 
   /**
    * Has a thread wait for the quick compiler from now on. One that went on in the interpreter would
@@ -43,7 +62,7 @@ final class OneCoreCompiling {
    * @param dir where a file may lie for a moment
    */
   static void begin(Path dir) {
-    if (Runtime.getRuntime().availableProcessors() == 1) {
+    if (applies()) {
       direct(dir.resolve("compiler-directive.json"));
     }
   }

@@ -1,10 +1,13 @@
 package takt.server.rehearsal;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import takt.client.Batch;
 import takt.client.JobReader;
 import takt.client.Reading;
@@ -64,10 +67,22 @@ final class EnginePlay implements Play {
       List.of(Round.CALM, Round.CALM, Round.HEAVY, Round.CALM, Round.CALM, Round.JOIN);
 
   private final LentProgram program = new LentProgram(PracticeJob.compile());
-  private final int rounds;
+  private final List<Round> rounds;
+  private final Function<JobReader, RowUse> uses;
 
-  EnginePlay(int rounds) {
+  private EnginePlay(List<Round> rounds, Function<JobReader, RowUse> uses) {
     this.rounds = rounds;
+    this.uses = uses;
+  }
+
+  static EnginePlay ofNode(int rounds) {
+    Stream<Round> cycles = Collections.nCopies(rounds, CYCLE).stream().flatMap(List::stream);
+    return new EnginePlay(
+        Stream.concat(OPENING.stream(), cycles).limit(rounds).toList(), reader -> RowUse.NONE);
+  }
+
+  static EnginePlay ofReader(Function<JobReader, RowUse> uses) {
+    return new EnginePlay(List.of(Round.HEAVY, Round.HEAVY, Round.CALM), uses);
   }
 
   @Override
@@ -83,11 +98,8 @@ final class EnginePlay implements Play {
   @Override
   public void perform(Rehearsal rehearsal) {
     long lightMs = FIRST_INTERVAL_MS;
-    for (int number = 0; number < rounds; number++) {
-      Round round =
-          number < OPENING.size()
-              ? OPENING.get(number)
-              : CYCLE.get((number - OPENING.size()) % CYCLE.size());
+    for (int number = 0; number < rounds.size(); number++) {
+      Round round = rounds.get(number);
       if (round == Round.HEAVY) {
         playRound(rehearsal, round, number, FIRST_INTERVAL_MS);
       } else if (playRound(rehearsal, round, number, lightMs)) {
@@ -101,7 +113,7 @@ final class EnginePlay implements Play {
   }
 
   /** Returns whether this machine had time to spare. */
-  private static boolean playRound(Rehearsal rehearsal, Round round, int number, long intervalMs) {
+  private boolean playRound(Rehearsal rehearsal, Round round, int number, long intervalMs) {
     String name = "round-" + number;
     rehearsal.submit(submission(name, round, number, intervalMs));
     AtomicLong batches = rehearsal.batches;
@@ -130,9 +142,10 @@ final class EnginePlay implements Play {
     rehearsal.await(() -> rehearsal.elapsedMs() >= endMs && rehearsal.batches.get() >= enough);
   }
 
-  private static void follow(JobReader reader, AtomicLong batches, AtomicLong delayMs) {
-    try {
+  private void follow(JobReader reader, AtomicLong batches, AtomicLong delayMs) {
+    try (RowUse use = uses.apply(reader)) {
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
+        use.takeBatch();
         delayMs.set(batch.delayMs());
         batches.incrementAndGet();
       }

@@ -6,8 +6,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
+import takt.client.JobReader;
 import takt.engine.job.JobSpec;
 import takt.platform.Access;
 import takt.platform.Daemons;
@@ -48,7 +50,7 @@ public final class Rehearsals {
    */
   public CompletableFuture<Long> ofEngine(int rounds, LongPredicate isOverAfterMs) {
     return begin(
-        rehearsal -> rehearsal.run(() -> new EnginePlay(rounds)),
+        rehearsal -> rehearsal.run(() -> EnginePlay.ofNode(rounds)),
         isOverAfterMs.or(ms -> hasHadJob));
   }
 
@@ -61,6 +63,12 @@ public final class Rehearsals {
     return begin(
         rehearsal -> rehearsal.run(() -> new KafkaPlay(JobLikeness.of(spec).orElseThrow())),
         isOverAfterMs);
+  }
+
+  /** Likewise for a program that follows a job, and is to be on time from its first batch. */
+  public CompletableFuture<Long> ofReader(
+      Function<JobReader, RowUse> uses, LongPredicate isOverAfterMs) {
+    return begin(rehearsal -> rehearsal.run(() -> EnginePlay.ofReader(uses)), isOverAfterMs);
   }
 
   private CompletableFuture<Long> begin(

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -51,6 +52,21 @@ class RehearsalTest {
     assertThat(Rehearsal.isPlaying()).isFalse();
 
     assertThat(rehearsals.ofEngine(1, ms -> true).join()).isZero();
+    assertThat(own()).doesNotExist();
+  }
+
+  @Test
+  void aReadersRehearsalHandsItsBatchesOver() {
+    AtomicInteger taken = new AtomicInteger();
+    RowUse counting = taken::incrementAndGet;
+
+    long batches =
+        new Rehearsals(access(), own())
+            .ofReader(reader -> counting, HANGS.or(ms -> taken.get() > 2))
+            .join();
+
+    assertThat(batches).isGreaterThanOrEqualTo(2);
+    assertThat(taken).hasValueGreaterThan(2);
     assertThat(own()).doesNotExist();
   }
 
