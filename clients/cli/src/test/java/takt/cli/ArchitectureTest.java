@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,11 +15,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.xpath.XPathConstants;
 import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.w3c.dom.NodeList;
+import takt.api.migrations.Rule;
 
 class ArchitectureTest {
   private static final Path ROOT = Path.of("../..");
@@ -27,6 +33,72 @@ class ArchitectureTest {
 
   /** A row of the table: the module, what it is, and what it depends on. */
   private static final Pattern ROW = Pattern.compile("\\| `([a-z0-9/-]+)` \\|.*\\|([^|]*)\\|");
+
+  /** Names one release's semantics, compares two, or chooses between them. */
+  private static final Pattern CHECK_OF_A_RELEASE =
+      Pattern.compile(
+          "atLeastV\\d|Semantics\\.(V\\d|\\*)|isVersion\\d"
+              + "|(?i:semantics)(\\(\\))?\\s*\\.(compareTo|ordinal)\\(|case V\\d");
+
+  @Test
+  void onlyMigrationsCheckForReleases() throws Exception {
+    List<Path> live = liveSources();
+    assertThat(live).hasSizeGreaterThan(1000);
+    List<String> checks = new ArrayList<>();
+    for (Path file : live) {
+      CHECK_OF_A_RELEASE
+          .matcher(Files.readString(file))
+          .results()
+          .forEach(check -> checks.add(ROOT.relativize(file) + ": " + check.group()));
+    }
+    assertThat(checks).as("ask for a takt.api.migrations.Rule instead").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "job.semantics.atLeastV4()",
+        "filter(Semantics::atLeastV6)",
+        "semantics != Semantics.V1",
+        "import static takt.api.connector.Semantics.V5;",
+        "code.semantics().compareTo(oldest) >= 0",
+        "semantics.ordinal() > 4",
+        "case V2_SIGNED_ZERO -> true;",
+        "pinned.isVersion1()"
+      })
+  void aCheckForAReleaseIsFound(String code) {
+    assertThat(code).containsPattern(CHECK_OF_A_RELEASE);
+  }
+
+  @Test
+  void everyRuleIsAskedFor() throws Exception {
+    Set<String> asked = new TreeSet<>();
+    Pattern use = Pattern.compile("Rule\\.([A-Z_]+)");
+    for (Path file : mainSources()) {
+      use.matcher(Files.readString(file)).results().forEach(rule -> asked.add(rule.group(1)));
+    }
+    assertThat(asked).containsAll(Stream.of(Rule.values()).map(Rule::name).toList());
+  }
+
+  private static List<Path> liveSources() throws Exception {
+    return mainSources().stream()
+        .filter(file -> !file.getParent().endsWith("migrations"))
+        .filter(file -> !file.endsWith("takt/api/connector/Semantics.java"))
+        .toList();
+  }
+
+  private static List<Path> mainSources() throws Exception {
+    List<Path> sources = new ArrayList<>();
+    for (String module : select(ROOT, "/project/modules/module")) {
+      Path folder = ROOT.resolve(module).resolve("src/main/java");
+      if (Files.isDirectory(folder)) {
+        try (Stream<Path> files = Files.walk(folder)) {
+          files.filter(file -> file.toString().endsWith(".java")).forEach(sources::add);
+        }
+      }
+    }
+    return sources;
+  }
 
   @Test
   void modulesDependOnExactlyWhatTheArchitectureSays() throws Exception {

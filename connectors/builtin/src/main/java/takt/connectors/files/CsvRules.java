@@ -9,7 +9,7 @@ package takt.connectors.files;
  * @param spareCells how many empty cells its rows have beyond the header's
  * @param rowsInCells whether a quoted cell may hold lines that look like the file's rows
  */
-record CsvRules(int spareCells, boolean rowsInCells, EmptyRows emptyRows) {
+public record CsvRules(int spareCells, boolean rowsInCells, EmptyRows emptyRows) {
   static final CsvRules DEFAULT = new CsvRules(0, false, EmptyRows.SKIP);
 
   /** What a row without any value is, such as {@code ,,}. The constants' names are stored. */

@@ -5,7 +5,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** How a file's text is split into records and values. The constants' names are stored. */
-enum FileLayout {
+public enum FileLayout {
   JSON_LINES('\n'),
   COMMAS(','),
   SEMICOLONS(';'),
@@ -28,7 +28,7 @@ enum FileLayout {
     return this != JSON_LINES;
   }
 
-  static FileLayout separatedBy(char delimiter) {
+  public static FileLayout separatedBy(char delimiter) {
     return Arrays.stream(values())
         .filter(each -> each.delimiter == delimiter)
         .findFirst()
@@ -44,7 +44,7 @@ enum FileLayout {
   }
 
   /** The layout that is usual for a file of this name, or null if the name does not say. */
-  static @Nullable FileLayout usualFor(String name) {
+  public static @Nullable FileLayout usualFor(String name) {
     String plain = withoutGzip(name).toLowerCase(Locale.ROOT);
     return switch (plain.substring(Math.max(0, plain.lastIndexOf('.')))) {
       case ".csv" -> COMMAS;

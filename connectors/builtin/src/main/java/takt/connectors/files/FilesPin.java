@@ -18,6 +18,7 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import takt.connectors.Pins;
+import takt.connectors.migrations.Version1Files;
 
 /**
  * All that is fixed about a folder at submit, and its stored form.
@@ -25,7 +26,7 @@ import takt.connectors.Pins;
  * @param delimiter the address's option, or a comma
  * @param rules null before version 3
  */
-record FilesPin(
+public record FilesPin(
     String folder, int records, char delimiter, List<PinnedFile> files, @Nullable CsvRules rules) {
   private static final int VERSION = 3;
   private static final int WITHOUT_RULES = 2;
@@ -55,16 +56,6 @@ record FilesPin(
     }
   }
 
-  private record Version1(String folder, int records, char delimiter, List<File> files) {
-    record File(String name, long sizeBytes, long modifiedMs, long checksum) {}
-
-    PinnedFile pinned(File file) {
-      boolean csv = FileLayout.usualFor(file.name) == FileLayout.COMMAS;
-      FileLayout layout = csv ? FileLayout.separatedBy(delimiter) : FileLayout.JSON_LINES;
-      return new PinnedFile(file.name, file.sizeBytes, file.modifiedMs, file.checksum, layout);
-    }
-  }
-
   String write() throws IOException {
     Columns columns =
         new Columns(
@@ -83,14 +74,8 @@ record FilesPin(
   }
 
   static FilesPin read(String pinned) throws IOException {
-    if (Pins.version(pinned) == 1) {
-      Version1 old = Pins.read(pinned, 1, Version1.class);
-      return new FilesPin(
-          old.folder,
-          old.records,
-          old.delimiter,
-          old.files.stream().map(old::pinned).toList(),
-          null);
+    if (Version1Files.is(pinned)) {
+      return Version1Files.convert(pinned);
     }
     Stored stored = Pins.read(pinned, VERSION, Stored.class);
     if (stored.listing == null) {

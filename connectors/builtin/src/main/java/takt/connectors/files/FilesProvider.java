@@ -17,11 +17,11 @@ import takt.api.connector.SourceContext;
 import takt.api.connector.SourceProvider;
 import takt.api.migrations.Rule;
 import takt.connectors.PathAddress;
-import takt.connectors.Pins;
 import takt.connectors.files.CsvRules.EmptyRows;
 import takt.connectors.format.DecimalMarks;
 import takt.connectors.format.DecodeException;
 import takt.connectors.format.InputField;
+import takt.connectors.migrations.Version1Files;
 
 /** Serves {@code files:DIR?OPTIONS}. The list of files is fixed at submit. */
 public final class FilesProvider implements SourceProvider {
@@ -103,7 +103,7 @@ public final class FilesProvider implements SourceProvider {
         pin.files().stream()
             .map(file -> new InputFile(folder, file, pin.rules(), context))
             .toList();
-    if (Pins.version(pinned) == 1 && Rule.HEADERS_ARE_CHECKED.holdsIn(context.semantics())) {
+    if (Version1Files.is(pinned) && Rule.HEADERS_ARE_CHECKED.holdsIn(context.semantics())) {
       requireHeaders(files, context);
     }
     return new FilesSource(files, pin.records(), pin.identity());

@@ -12,7 +12,8 @@ import java.util.zip.CRC32C;
  * @param name its path within the folder
  * @param checksum the content's CRC-32C, or {@link #NO_CHECKSUM} if an earlier release took none
  */
-record PinnedFile(String name, long sizeBytes, long modifiedMs, long checksum, FileLayout layout) {
+public record PinnedFile(
+    String name, long sizeBytes, long modifiedMs, long checksum, FileLayout layout) {
   static final long NO_CHECKSUM = -1;
 
   private static final int READ_BYTES = 128 << 10;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the id of the Kafka cluster that has become the {@link SinkHome}, if any
  * @param stays by the id of that cluster, and of each that the job has been in before
  */
-record Accepted(
+public record Accepted(
     long lossBefore,
     List<Long> producerIds,
     long repeatsBefore,
@@ -32,7 +32,7 @@ record Accepted(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Stay> stays) {
   static final Accepted NOTHING = new Accepted(0, List.of(), 0, 0, null, null);
   static final String LOSS = "accept_loss";
-  static final String REPEATS = "accept_repeats";
+  public static final String REPEATS = "accept_repeats";
   static final String GAPS = "accept_gaps";
   static final String CLUSTER = "accept_cluster";
 
@@ -45,7 +45,7 @@ record Accepted(
   record Stay(List<Long> producerIds, long copiedBefore) {}
 
   /** The sentence that tells how to give an option. */
-  static String how(String purpose, String option, Object value) {
+  public static String how(String purpose, String option, Object value) {
     return "To %s, run 'takt reconnect' with %s=%s in the sink's address."
         .formatted(purpose, option, value);
   }

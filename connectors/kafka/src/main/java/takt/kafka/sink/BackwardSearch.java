@@ -10,18 +10,18 @@ import org.apache.kafka.common.TopicPartition;
 import takt.kafka.KafkaConnection;
 
 /** Looks for the last records of some kind in a topic's partition 0. Blocks. */
-final class BackwardSearch {
+public final class BackwardSearch {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  interface Reader {
+  public interface Reader {
     void read(ConsumerRecord<byte[], byte[]> record) throws IOException;
   }
 
   private BackwardSearch() {}
 
   /** Reads the committed records up to an offset, from ever further back, until that is enough. */
-  static void read(
+  public static void read(
       KafkaConnection connection, String topic, long end, Reader reader, BooleanSupplier enough)
       throws IOException {
     TopicPartition partition = new TopicPartition(topic, 0);

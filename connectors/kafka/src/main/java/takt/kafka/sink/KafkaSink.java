@@ -29,6 +29,8 @@ import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
 import takt.kafka.TopicEnds;
 import takt.kafka.Topics;
+import takt.kafka.migrations.OldProgress;
+import takt.kafka.migrations.UnclaimedRows;
 
 /** A job's topics as a sink of logs. */
 record KafkaSink(PinnedSink pinned, SinkContext job, EarlierMarkers earlier)

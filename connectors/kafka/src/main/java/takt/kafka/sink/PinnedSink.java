@@ -13,7 +13,8 @@ import takt.kafka.KafkaConnection;
 
 /**
  * All that is fixed about a job's sink when it is submitted. The progress, its id and the shards
- * are only in version 1, which published in transactions; see {@link OldProgress}.
+ * are only in version 1, which published in transactions; see {@link
+ * takt.kafka.migrations.OldProgress}.
  *
  * @param topics one for each of the job's outputs, in their order
  * @param markers the topic that lists whole batches
@@ -35,7 +36,7 @@ import takt.kafka.KafkaConnection;
  * @param added the topics that upgrades have added, oldest first; null if there is none
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record PinnedSink(
+public record PinnedSink(
     KafkaConnection connection,
     List<String> topics,
     String markers,
@@ -271,12 +272,12 @@ record PinnedSink(
     return risks != null && risks.contains(SHARED);
   }
 
-  Accepted acceptedOrNothing() {
+  public Accepted acceptedOrNothing() {
     return accepted == null ? Accepted.NOTHING : accepted;
   }
 
   /** Whether every opening of the job has made a claim. 0.3.0 did so for a job from an export. */
-  boolean claimsBeforeRows() {
+  public boolean claimsBeforeRows() {
     return claimed != null || inherits != null;
   }
 

@@ -44,7 +44,7 @@ import takt.kafka.Topics;
 /**
  * The questions that the sink puts to a partition's leader. Errors become {@link LogException}s.
  */
-record SinkPartition(TopicLink link, String topic, int index) {
+public record SinkPartition(TopicLink link, String topic, int index) {
   /** The last version that names a topic, which brokers without topic ids need. */
   private static final short FETCH_VERSION = 12;
 
@@ -58,7 +58,7 @@ record SinkPartition(TopicLink link, String topic, int index) {
    * @param keepsGaps whether Takt runs the brokers, which keep lost offsets as a gap. From others,
    *     an answer without records may just be late, as from tiered storage.
    */
-  record Extent(long start, long end, long identity, int leaderEpoch, boolean keepsGaps) {}
+  public record Extent(long start, long end, long identity, int leaderEpoch, boolean keepsGaps) {}
 
   /** A partition's end, and the id of the broker that has told it. */
   record Told(long end, int broker) {}
@@ -86,7 +86,7 @@ record SinkPartition(TopicLink link, String topic, int index) {
   }
 
   /** The topic is described last, so that no offset is taken for that of an earlier topic. */
-  CompletableFuture<Extent> extent() {
+  public CompletableFuture<Extent> extent() {
     return end()
         .thenCombine(start(), (end, start) -> new long[] {Math.min(start, end), end})
         .thenCompose(
@@ -181,7 +181,8 @@ record SinkPartition(TopicLink link, String topic, int index) {
   }
 
   /** Shows the record batches that have offsets from one up to another, and perhaps later ones. */
-  CompletableFuture<Void> scan(Extent extent, long from, long to, Consumer<RecordBatch> reader) {
+  public CompletableFuture<Void> scan(
+      Extent extent, long from, long to, Consumer<RecordBatch> reader) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     scanOn(extent, from, to, reader, done);
     return done;

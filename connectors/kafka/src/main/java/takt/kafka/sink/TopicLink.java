@@ -34,7 +34,7 @@ import takt.kafka.TopicEnds;
  * is because a broker that has lost or forgotten a producer's records accepts any sequence. By then
  * the connection has ended, since the broker was restarted or has closed it for being idle.
  */
-final class TopicLink implements AutoCloseable {
+public final class TopicLink implements AutoCloseable {
   static final String MEND_BROKERS = TopicEnds.MEND_BROKERS;
 
   /** Each turn goes over so many calls. Those of a wide sink wait behind them, in order. */
@@ -145,11 +145,11 @@ final class TopicLink implements AutoCloseable {
   /** A wire keeps to the brokers that it has heard of, so only a new one asks the address again. */
   private boolean isElsewhere;
 
-  TopicLink(KafkaConnection connection, String topic, int partitions) {
+  public TopicLink(KafkaConnection connection, String topic, int partitions) {
     this(connection, SinkHome.ANY, topic, partitions);
   }
 
-  TopicLink(KafkaConnection connection, SinkHome home, String topic, int partitions) {
+  public TopicLink(KafkaConnection connection, SinkHome home, String topic, int partitions) {
     this.home = home;
     this.connection = connection;
     missing = new MissingPartitions(connection, topic, partitions);

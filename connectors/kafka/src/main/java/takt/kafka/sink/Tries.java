@@ -9,13 +9,13 @@ import java.util.function.Supplier;
  * without a connection, and the first must make one. A caller that gave up then would close the
  * link, and never get further where connections are slower than that.
  */
-final class Tries {
+public final class Tries {
   private static final int MOST = 10;
   private static final long PAUSE_MS = 50;
 
   private Tries() {}
 
-  static <T> CompletableFuture<T> of(Supplier<CompletableFuture<T>> question) {
+  public static <T> CompletableFuture<T> of(Supplier<CompletableFuture<T>> question) {
     var later = CompletableFuture.delayedExecutor(PAUSE_MS, TimeUnit.MILLISECONDS);
     CompletableFuture<T> answer = question.get();
     for (int tries = 1; tries < MOST; tries++) {

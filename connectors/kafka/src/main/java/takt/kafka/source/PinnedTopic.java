@@ -12,8 +12,8 @@ import takt.connectors.format.Format;
 import takt.connectors.format.InputField;
 import takt.kafka.KafkaConnection;
 import takt.kafka.RegistrySettings;
+import takt.kafka.migrations.Version1Source;
 import takt.kafka.source.cuts.CutTopic;
-import takt.kafka.source.cuts.CutTopicSetup;
 import takt.kafka.source.cuts.TopicOrigin;
 import takt.kafka.source.cuts.TopicRange;
 import takt.kafka.source.fetch.Marks;
@@ -120,10 +120,6 @@ public record PinnedTopic(
     return topic + "-value";
   }
 
-  public boolean isVersion1() {
-    return gaps == null;
-  }
-
   public boolean isRangeWithoutCuts() {
     return range != null && range.cuts() == null;
   }
@@ -137,7 +133,7 @@ public record PinnedTopic(
     if (range != null) {
       return null;
     }
-    return cuts == null && isVersion1() ? CutTopicSetup.ofVersion1(this) : cuts;
+    return cuts == null ? Version1Source.impliedCuts(this) : cuts;
   }
 
   public Position start(int partition) {

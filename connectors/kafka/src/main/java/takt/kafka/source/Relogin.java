@@ -15,6 +15,7 @@ import takt.connectors.Pins;
 import takt.kafka.KafkaAddress;
 import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
+import takt.kafka.migrations.Version1Source;
 import takt.kafka.source.cuts.CutLogStarts;
 import takt.kafka.source.cuts.CutTopic;
 import takt.kafka.source.cuts.CutTopicPins;
@@ -64,19 +65,15 @@ final class Relogin {
     if (takesKeyless != old.takesKeyless()) {
       next = Pins.with(next, "", "takes_keyless", takesKeyless);
     }
-    if (address.accepted().contains(OffsetGaps.RISK) && old.isVersion1()) {
-      throw new IllegalArgumentException(
-          "a job that 0.1.0 submitted cannot take accept=%s; export it, and give that to 'submit --from'"
-              .formatted(OffsetGaps.RISK));
-    }
-    if (OffsetGaps.areAcceptedBy(address) && !old.isVersion1()) {
+    Version1Source.refuseGaps(old, address);
+    if (OffsetGaps.areAcceptedBy(address) && Version1Source.hasRisks(old)) {
       next = Pins.with(next, "", "gaps", true);
     }
     try (InputTopic topic = new InputTopic(PinnedTopic.read(next))) {
       var unused = topic.risks(job.rereadMs()); // The login must be able to check them.
       Set<String> accepted = new TreeSet<>(address.accepted());
       accepted.addAll(Objects.requireNonNullElse(old.accepted(), List.of()));
-      if (!old.isVersion1() || !accepted.isEmpty()) {
+      if (Version1Source.hasRisks(old) || !accepted.isEmpty()) {
         next = Pins.with(next, "", "accepted", accepted);
       }
     } catch (InputLostException e) {

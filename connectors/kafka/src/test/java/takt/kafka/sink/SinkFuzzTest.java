@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import takt.api.connector.ShardProgress;
 import takt.connectors.Pins;
+import takt.kafka.migrations.OldProgress;
 import takt.testsupport.Fuzzer;
 
 /** Mangles what a sink reads back. Anyone may have written to its topics. */

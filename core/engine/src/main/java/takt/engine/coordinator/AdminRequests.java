@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import takt.base.EventLoop;
-import takt.engine.coordinator.admission.CommittedIteration;
 import takt.engine.coordinator.admission.FactsRequest;
 import takt.engine.coordinator.admission.JobAdmission;
 import takt.engine.coordinator.admission.JobUpgrade;
@@ -32,6 +31,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.job.MisreadInputException;
 import takt.engine.job.Submission;
+import takt.engine.migrations.CommittedIteration;
 import takt.runtime.Skip;
 
 /** Checks operators' requests on the loop, and hands them to the current term. */

@@ -22,6 +22,7 @@ import takt.engine.log.Head;
 import takt.engine.log.LogReader;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Scope;
+import takt.engine.migrations.EarlierOwners;
 import takt.engine.policy.RecomputeTuning;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptStart;

@@ -50,7 +50,7 @@ import takt.store.BlockRef;
  * batches. Used on the recomputation's thread. It takes and gives bundles whose lanes are those of
  * the layout.
  */
-final class RecomputeLanes {
+public final class RecomputeLanes {
   /**
    * What a stage made. The caller owns the bundles.
    *
@@ -71,14 +71,14 @@ final class RecomputeLanes {
   }
 
   /** This worker's digests of a round, and the substitutes that it is to store. */
-  record Finished(List<Sum> sums, Map<BlockId, byte[]> blocks, List<Undivided> undivided) {}
+  public record Finished(List<Sum> sums, Map<BlockId, byte[]> blocks, List<Undivided> undivided) {}
 
   /**
    * All rows of a batch whose owners were not recorded.
    *
    * @param place in its round
    */
-  record Undivided(int place, List<BlockRef> blocks, byte[] rows) {}
+  public record Undivided(int place, List<BlockRef> blocks, byte[] rows) {}
 
   /** Who ran what, with the lowest key group of each seat, whose worker now stores its block. */
   private record Placed(

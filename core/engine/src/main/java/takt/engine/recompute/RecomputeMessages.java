@@ -120,12 +120,12 @@ public final class RecomputeMessages {
    * A share of one batch's digests.
    *
    * @param fitsBlocks whether rows came for just those workers that had a block; without owners,
-   *     whether the {@linkplain LoneLosses lost ones could be told}
+   *     whether the {@linkplain takt.engine.migrations.LoneLosses lost ones could be told}
    */
   public record Sum(Digests replay, long output, boolean fitsBlocks) {
     static final Sum ZERO = new Sum(Digests.NONE, 0, true);
 
-    Sum plus(Sum other) {
+    public Sum plus(Sum other) {
       return new Sum(
           replay.plus(other.replay), output + other.output, fitsBlocks && other.fitsBlocks);
     }

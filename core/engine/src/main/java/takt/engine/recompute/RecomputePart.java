@@ -26,6 +26,7 @@ import takt.engine.log.CheckpointShards;
 import takt.engine.log.Manifest;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
+import takt.engine.migrations.LoneLosses;
 import takt.engine.policy.RecomputeTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.Members;

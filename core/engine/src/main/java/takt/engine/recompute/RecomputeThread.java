@@ -22,11 +22,11 @@ import takt.runtime.disk.StateLostException;
 /**
  * The thread on which one worker runs its lanes of a recomputation, and what a failure there means.
  */
-final class RecomputeThread {
+public final class RecomputeThread {
   private static final Logger LOG = LoggerFactory.getLogger(RecomputeThread.class);
 
   /** Runs on the thread. */
-  interface Task<T> {
+  public interface Task<T> {
     T run(RecomputeLanes lanes) throws IOException;
   }
 
@@ -69,7 +69,7 @@ final class RecomputeThread {
     return new Trouble(Trouble.Kind.DISKS, "its replay fails: " + JobCode.describe(defect), 0);
   }
 
-  <T> void run(List<ShuffleBuffer> lent, Task<T> task, Consumer<T> done) {
+  public <T> void run(List<ShuffleBuffer> lent, Task<T> task, Consumer<T> done) {
     run(lent, task, done, result -> {});
   }
 
@@ -80,7 +80,8 @@ final class RecomputeThread {
    * @param done gets the result on the loop, if the scope is still open
    * @param discard gets it otherwise
    */
-  <T> void run(List<ShuffleBuffer> lent, Task<T> task, Consumer<T> done, Consumer<T> discard) {
+  public <T> void run(
+      List<ShuffleBuffer> lent, Task<T> task, Consumer<T> done, Consumer<T> discard) {
     ShuffleBuffers.retain(lent);
     strand.execute(
         () -> {

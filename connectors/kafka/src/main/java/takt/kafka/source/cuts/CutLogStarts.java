@@ -7,6 +7,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import takt.kafka.BrokerRequests;
 import takt.kafka.Topics;
+import takt.kafka.migrations.Version1Source;
 import takt.kafka.source.InputTopic;
 import takt.kafka.source.PlainWrites;
 
@@ -49,8 +50,7 @@ public final class CutLogStarts {
     TopicDescription cuts =
         topics.createIfMissing(pin.topic(), CutTopic.usualLogs(topics, partitions), pin.settings());
     if (!haveBegun(topics, cuts)) {
-      // A job of release 0.1.0 may never have had the topic.
-      boolean hasHad = pin.topicId() != null || !input.pinned.isVersion1();
+      boolean hasHad = !Version1Source.mayNeverHaveHad(pin, input.pinned);
       Map<Integer, Long> lost =
           hasHad
               ? LostCuts.all(input.topics(), input.pinned.topic(), partitions)

@@ -25,6 +25,7 @@ import takt.kafka.KafkaConnection;
 import takt.kafka.KafkaFailure;
 import takt.kafka.TopicRisks;
 import takt.kafka.Topics;
+import takt.kafka.migrations.Version1Source;
 import takt.kafka.source.InputTopic;
 import takt.kafka.source.Links;
 import takt.kafka.source.fetch.Cursor;
@@ -182,7 +183,7 @@ public final class CutTopic implements Closeable {
     if (topics.clusterId().hashCode() != pin.home() && (found == null || !hasMoved(input))) {
       throw new IOException(pin.notHome());
     }
-    if (pin.topicId() == null && input.pinned.isVersion1()) {
+    if (Version1Source.mayNeverHaveHad(pin, input.pinned)) {
       found = CutLogStarts.afterLoss(topics, pin, input);
     } else if (found == null) {
       SecondOpinion.confirmMissing(topics, pin.topic());

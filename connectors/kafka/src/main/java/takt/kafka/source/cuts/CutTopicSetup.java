@@ -171,30 +171,11 @@ public final class CutTopicSetup {
     return elsewhere.isPresent() ? otherBrokers(address) : address.connection();
   }
 
-  /**
-   * The cuts of a job whose source is stored in version 1, which names none. Only on brokers that
-   * Takt runs is it certain that the job may make and write the topic.
-   */
-  public static CutTopic.@Nullable Pin ofVersion1(PinnedTopic pinned) {
-    if (!pinned.ours()) {
-      return null;
-    }
-    return new CutTopic.Pin(
-        pinned.connection(),
-        name(pinned.topic(), pinned.topicId()),
-        keptFor(-1),
-        new TopicOrigin(pinned.originMs(), TopicOrigin.UNKNOWN),
-        pinned.ownCluster().hashCode(),
-        true,
-        false,
-        null);
-  }
-
   public static String name(TopicDescription input) {
     return name(input.name(), input.topicId().toString());
   }
 
-  private static String name(String input, String id) {
+  public static String name(String input, String id) {
     return PREFIX + input.substring(0, Math.min(input.length(), MAX_INPUT_NAME)) + "-" + id;
   }
 
@@ -225,7 +206,7 @@ public final class CutTopicSetup {
     return settings;
   }
 
-  static Map<String, String> keptFor(long retentionMs) {
+  public static Map<String, String> keptFor(long retentionMs) {
     Map<String, String> settings = new TreeMap<>();
     settings.put("cleanup.policy", "delete");
     settings.put("message.timestamp.type", "CreateTime");

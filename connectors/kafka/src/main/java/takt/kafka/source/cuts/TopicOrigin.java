@@ -9,5 +9,5 @@ package takt.kafka.source.cuts;
  */
 public record TopicOrigin(long openMs, long firstSubmitMs) {
   /** Stands for the time of the first submit in a job whose source is stored in version 1. */
-  static final long UNKNOWN = 0;
+  public static final long UNKNOWN = 0;
 }

@@ -36,6 +36,7 @@ import takt.engine.job.SinkTopics;
 import takt.engine.job.Submission;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.migrations.EarlierFields;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.SpaceTuning;
 import takt.engine.policy.SpreadTuning;

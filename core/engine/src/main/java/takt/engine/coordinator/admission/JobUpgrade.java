@@ -34,6 +34,7 @@ import takt.engine.job.SinkRoute;
 import takt.engine.log.Head;
 import takt.engine.meta.MetastoreCalls;
 import takt.engine.meta.MetastorePaths;
+import takt.engine.migrations.EarlierFields;
 import takt.engine.recompute.TrialMessages.Variant;
 import takt.runtime.OutputSchema;
 import takt.runtime.Program;

@@ -17,7 +17,7 @@ import takt.runtime.Activity;
 /**
  * Runs a job's code for one request, on a thread of its own, and gives up if it does not return.
  */
-final class UserCodeCall {
+public final class UserCodeCall {
   private UserCodeCall() {}
 
   /**
@@ -40,7 +40,7 @@ final class UserCodeCall {
    *
    * @param activity see {@link StuckCodeWatchdog}
    */
-  static <T> void run(
+  public static <T> void run(
       LeaderTerm term,
       Callable<T> work,
       Supplier<@Nullable Activity> activity,

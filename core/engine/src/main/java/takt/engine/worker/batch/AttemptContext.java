@@ -300,7 +300,7 @@ public final class AttemptContext {
     return agrees;
   }
 
-  Program programAt(long batch) {
+  public Program programAt(long batch) {
     return localState.revisions().at(batch).job().program();
   }
 

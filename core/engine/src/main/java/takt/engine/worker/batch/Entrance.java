@@ -6,7 +6,7 @@ import takt.runtime.ShuffleBuffer;
 import takt.runtime.StageResult;
 
 /** The shuffles into both rounds of a stage. */
-interface Entrance {
+public interface Entrance {
   /** Gets what they bring. */
   interface Receiver {
     /** This worker's {@link Partials} of some batches, if the stage's shuffle carries any. */

@@ -16,9 +16,9 @@ import takt.runtime.Step;
  * Program#runsAhead runs ahead}. A lane's partial stands until it runs the stage again, so a list
  * has only the batches in which something changes. Such lists ride on the first shuffle.
  */
-final class Partials {
+public final class Partials {
   /** Holds from its batch until the next point's. */
-  record Point(long batch, byte[] value, boolean inputEnded) {
+  public record Point(long batch, byte[] value, boolean inputEnded) {
     boolean saysTheSameAs(Point other) {
       return inputEnded == other.inputEnded && Arrays.equals(value, other.value);
     }
@@ -44,7 +44,7 @@ final class Partials {
    * The result holds from the later of the lists' first points. It keeps a point that changes
    * nothing, since the watermark may move with the batch's number there.
    */
-  static List<Point> merge(Program program, List<Point> left, List<Point> right, long last) {
+  public static List<Point> merge(Program program, List<Point> left, List<Point> right, long last) {
     if (left.isEmpty() || right.isEmpty()) {
       return left.isEmpty() ? right : left;
     }

@@ -20,7 +20,7 @@ import takt.runtime.ShuffleBuffer;
  * at its own pace. It runs as many in one task as are there, up to a bound on time and bytes, and
  * passes over those in which it has nothing to do.
  */
-final class Station {
+public final class Station {
   /** What differs between stations. */
   interface Work {
     /** Runs on the lane's thread. */
@@ -120,7 +120,7 @@ final class Station {
   }
 
   /** The last batch that all lanes have run or passed over. */
-  long through() {
+  public long through() {
     long through = input;
     for (Track track : tracks.values()) {
       through = Math.min(through, track.through);
@@ -142,7 +142,7 @@ final class Station {
    * lane is at work and has only the rest of a task to show. Tasks end at other batches on each
    * lane, and a busy cluster would otherwise shuffle at every one of those ends.
    */
-  long ripeThrough(long taken) {
+  public long ripeThrough(long taken) {
     long through = through();
     for (Track track : tracks.values()) {
       if (track.through == through && track.isRunning && track.lastTaskFrom <= taken) {

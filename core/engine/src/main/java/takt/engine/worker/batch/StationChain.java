@@ -10,6 +10,7 @@ import takt.api.connector.Cut;
 import takt.base.EventLoop;
 import takt.base.World;
 import takt.engine.log.Holdup;
+import takt.engine.migrations.VotedEntrance;
 import takt.engine.policy.CommitTuning;
 import takt.engine.protocol.BatchTrace;
 import takt.engine.protocol.Milestone;

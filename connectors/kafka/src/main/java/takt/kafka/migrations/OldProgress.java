@@ -1,4 +1,4 @@
-package takt.kafka.sink;
+package takt.kafka.migrations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,9 +16,11 @@ import takt.api.connector.ShardProgress;
 import takt.connectors.Pins;
 import takt.kafka.KafkaConnection;
 import takt.kafka.Topics;
+import takt.kafka.sink.BackwardSearch;
+import takt.kafka.sink.PinnedSink;
 
 /** Finds where the transactions of a sink of version 1 have left a job. */
-final class OldProgress {
+public final class OldProgress {
   private static final int VERSION = 1;
   private static final Map<String, Object> PATIENT = Map.of("max.block.ms", 15_000);
 
@@ -27,7 +29,7 @@ final class OldProgress {
   /**
    * Settles each shard's last transactions, shuts out their writers, and then reads the progress.
    */
-  static List<ShardProgress> takeOver(
+  public static List<ShardProgress> takeOver(
       Topics topics, PinnedSink pinned, String progress, int shards, long jobId)
       throws IOException {
     KafkaConnection connection = pinned.connection();
@@ -63,7 +65,7 @@ final class OldProgress {
   }
 
   /** The last progress of each of a job's first shards, before an offset. */
-  static List<ShardProgress> read(
+  public static List<ShardProgress> read(
       KafkaConnection connection, String topic, long end, int shards, long jobId)
       throws IOException {
     ShardProgress[] found = new ShardProgress[shards];
@@ -83,7 +85,7 @@ final class OldProgress {
     return List.of(found);
   }
 
-  static ShardProgress decode(byte[] value) throws IOException {
+  public static ShardProgress decode(byte[] value) throws IOException {
     String text = new String(value, UTF_8);
     ShardProgress progress = Pins.read(text, VERSION, ShardProgress.class);
     // A missing key would read as batch 0, and all would be published again.

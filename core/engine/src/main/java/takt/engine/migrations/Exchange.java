@@ -1,4 +1,4 @@
-package takt.engine.worker.batch;
+package takt.engine.migrations;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,12 +8,14 @@ import java.util.TreeMap;
 import takt.base.Message;
 import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.Shuffle;
+import takt.engine.worker.batch.AttemptContext;
+import takt.engine.worker.batch.Partials;
 import takt.runtime.ShuffleBuffer;
 
 /**
- * The shuffles of a {@link VotedEntrance} into one {@link Station}, one at a time. Each carries all
- * that has been made since the last, so batches fuse exactly when they are made faster than they
- * can be shuffled.
+ * The shuffles of a {@link VotedEntrance} into one station, one at a time. Each carries all that
+ * has been made since the last, so batches fuse exactly when they are made faster than they can be
+ * shuffled.
  *
  * <p>Nobody picks where a batch range ends. Each worker says how far it has come, and the batch
  * range ends at the least of those. Shuffle buffers of later batches wait with their receivers. So

@@ -1,4 +1,4 @@
-package takt.engine.worker.batch;
+package takt.engine.migrations;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -6,6 +6,10 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import takt.engine.shuffle.Shuffle;
+import takt.engine.worker.batch.AttemptContext;
+import takt.engine.worker.batch.Entrance;
+import takt.engine.worker.batch.Partials;
+import takt.engine.worker.batch.Station;
 import takt.runtime.ShuffleBuffer;
 import takt.runtime.StageResult;
 
@@ -13,7 +17,7 @@ import takt.runtime.StageResult;
  * The shuffles of protocol 5, for attempts that may have its workers. It and {@link Exchange} must
  * not change, and go once {@link takt.base.Protocol#OLDEST} is 6.
  */
-final class VotedEntrance implements Entrance {
+public final class VotedEntrance implements Entrance {
   /** A delivered batch range, and the last of its batches that may have a second round. */
   private record Delivered(long through, long splitsThrough) {}
 
@@ -27,7 +31,7 @@ final class VotedEntrance implements Entrance {
   private final Deque<Delivered> delivered = new ArrayDeque<>();
   private long splitsThrough = -1;
 
-  VotedEntrance(AttemptContext context, int stage, long afterBatch, Receiver receiver) {
+  public VotedEntrance(AttemptContext context, int stage, long afterBatch, Receiver receiver) {
     this.receiver = receiver;
     first = new Exchange(context, stage, false, afterBatch, this::entered);
     aside = new Exchange(context, stage, true, afterBatch, this::cameAside);

@@ -1,4 +1,4 @@
-package takt.kafka.sink;
+package takt.kafka.migrations;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,15 +7,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import takt.api.connector.LogException;
+import takt.kafka.sink.Accepted;
+import takt.kafka.sink.PinnedSink;
+import takt.kafka.sink.SinkPartition;
+import takt.kafka.sink.TopicLink;
+import takt.kafka.sink.Tries;
 
 /**
  * Holds up the opening of a sink that an earlier release pinned, if its topics may have the job's
- * first rows already. Such a release could write them without a {@linkplain SinkClaims claim}, and
- * a restore may have forgotten that it did. A row does not name its job, so only an operator can
- * tell. Blocks.
+ * first rows already. Such a release could write them without a claim, and a restore may have
+ * forgotten that it did. A row does not name its job, so only an operator can tell. Blocks.
  */
-record UnclaimedRows(PinnedSink pinned, long firstBatch) {
-  void refuseIn(String topic, List<Long> ends) throws IOException {
+public record UnclaimedRows(PinnedSink pinned, long firstBatch) {
+  public void refuseIn(String topic, List<Long> ends) throws IOException {
     if (pinned.claimsBeforeRows() || firstBatch < pinned.acceptedOrNothing().repeatsBefore()) {
       return;
     }

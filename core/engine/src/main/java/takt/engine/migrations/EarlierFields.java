@@ -1,8 +1,9 @@
-package takt.engine.coordinator.admission;
+package takt.engine.migrations;
 
 import java.util.List;
 import java.util.function.Consumer;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.admission.UserCodeCall;
 import takt.engine.job.Code;
 import takt.engine.job.Endpoint;
 import takt.engine.job.Export;
@@ -18,7 +19,7 @@ import takt.runtime.Drops;
  * Finds the {@link Code#inputFields} that new code must be able to follow. Earlier releases stored
  * none, and where records have no names, new code could then misread them unnoticed.
  */
-final class EarlierFields {
+public final class EarlierFields {
   private static final String WAY_ON =
       "if the new code reads the same fields, in the same order and with the same types, add --drop "
           + Drops.LAYOUT;
@@ -26,7 +27,7 @@ final class EarlierFields {
   private EarlierFields() {}
 
   /** For an upgrade. If they are needed and not stored, the earlier code is loaded to tell them. */
-  static void find(
+  public static void find(
       LeaderTerm term,
       Scope parent,
       JobSpec earlier,
@@ -73,7 +74,8 @@ final class EarlierFields {
    * Refuses code that may read other fields than the exported job did, if the export lacks those.
    * Its code cannot be loaded to tell them, since an export has no values of options.
    */
-  static void requireFor(Submission submission, Export from, Endpoint source, JobLoader loader) {
+  public static void requireFor(
+      Submission submission, Export from, Endpoint source, JobLoader loader) {
     List<Endpoint.Member> parts = source.parts();
     List<Endpoint.Member> exported = parts.subList(0, Math.min(parts.size(), from.sourceCount()));
     if (!from.code().inputFields().isEmpty()

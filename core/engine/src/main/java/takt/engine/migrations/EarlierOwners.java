@@ -1,4 +1,4 @@
-package takt.engine.recompute;
+package takt.engine.migrations;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,7 @@ import takt.engine.policy.RecomputeTuning;
  * attempt always makes one after another's commit. It reads the lineage backwards, in batch ranges
  * that double.
  */
-final class EarlierOwners {
+public final class EarlierOwners {
   private static final byte[] NONE = {};
 
   private final LogReader reader;
@@ -25,12 +25,12 @@ final class EarlierOwners {
   /** The batches that it has read and that were run. */
   private long seen;
 
-  EarlierOwners(LogReader reader) {
+  public EarlierOwners(LogReader reader) {
     this.reader = reader;
   }
 
   /** Takes the try's manifests in their order, and hands them on. */
-  void complete(List<Manifest> some, Head head, Consumer<List<Manifest>> then) {
+  public void complete(List<Manifest> some, Head head, Consumer<List<Manifest>> then) {
     int at = (int) some.stream().takeWhile(Manifest::isSkipped).count();
     boolean lacksNote = !isSettled && at < some.size() && some.get(at).owners().length == 0;
     isSettled |= at < some.size();

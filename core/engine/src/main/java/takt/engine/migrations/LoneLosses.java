@@ -1,4 +1,4 @@
-package takt.engine.recompute;
+package takt.engine.migrations;
 
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
@@ -14,17 +14,19 @@ import takt.engine.policy.RecomputeTuning;
 import takt.engine.recompute.RecomputeLanes.Finished;
 import takt.engine.recompute.RecomputeLanes.Undivided;
 import takt.engine.recompute.RecomputeMessages.Sum;
+import takt.engine.recompute.RecomputeThread;
 import takt.runtime.RowDifference;
 import takt.store.BlockId;
 import takt.store.BlockRef;
 import takt.store.Blocks;
 
 /**
- * Makes a round's substitutes where no {@link takt.engine.log.Owners} were recorded. A batch's only
- * lost block had the rows that its other blocks lack. Nothing tells how rows were divided between
- * two lost blocks, and a sink may have taken one of them, so such a batch does not fit.
+ * Makes a round's substitutes where no {@link takt.engine.log.Owners} were recorded, as in the
+ * output of 0.1.0. A batch's only lost block had the rows that its other blocks lack. Nothing tells
+ * how rows were divided between two lost blocks, and a sink may have taken one of them, so such a
+ * batch does not fit.
  */
-final class LoneLosses {
+public final class LoneLosses {
   private final Scope scope;
   private final Blocks blocks;
   private final RecomputeThread thread;
@@ -45,7 +47,7 @@ final class LoneLosses {
   }
 
   /** Calls back, at once if there is nothing to do, with a round that has nothing undivided. */
-  static void settle(
+  public static void settle(
       Scope scope, Blocks blocks, RecomputeThread thread, Finished round, Consumer<Finished> done) {
     round.undivided().forEach(new LoneLosses(scope, blocks, thread, round, done)::findLost);
   }

@@ -1,4 +1,4 @@
-package takt.engine.coordinator.admission;
+package takt.engine.migrations;
 
 import java.util.function.IntConsumer;
 import takt.engine.coordinator.LeaderTerm;

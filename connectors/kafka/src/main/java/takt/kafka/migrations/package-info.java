@@ -1,0 +1,5 @@
+/** What is kept only for the data of earlier releases. */
+@NullMarked
+package takt.kafka.migrations;
+
+import org.jspecify.annotations.NullMarked;
