@@ -4,11 +4,22 @@ import java.util.List;
 
 /** Finds where an encoded value ends, without decoding it. Thread-safe. */
 public final class Skipper {
+  private enum Kind {
+    FIXED,
+    TEXT,
+    DECIMAL,
+    RECORD,
+    MAP,
+    LIST
+  }
+
   private final Type type;
+  private final Kind kind;
+  private final int headWords;
   private final int fixedWords;
 
-  /** A record's fields that have a body. */
-  private final Type.Field[] bodies;
+  /** For each of a record's fields that has a body, the bit of the head that says it is there. */
+  private final int[] presenceBits;
 
   /** For those fields, for a list's elements, or for a map's two lists. */
   private final Skipper[] parts;
@@ -26,32 +37,49 @@ public final class Skipper {
     } else if (type instanceof Type.Mapping map) {
       inner = List.of(new Type.Sequence(map.key()), new Type.Sequence(map.value()));
     }
-    bodies = fields.toArray(Type.Field[]::new);
+    kind = kindOf(type);
+    headWords = type instanceof Type.Struct struct ? struct.headWords() : 0;
+    presenceBits = fields.stream().mapToInt(its -> Long.SIZE * its.word() + its.shift()).toArray();
     parts = inner.stream().map(Skipper::new).toArray(Skipper[]::new);
+  }
+
+  private static Kind kindOf(Type type) {
+    if (type.words() != Type.VARIABLE) {
+      return Kind.FIXED;
+    } else if (type == Type.Spelled.DECIMAL) {
+      return Kind.DECIMAL;
+    } else if (type instanceof Type.Text || type instanceof Type.Spelled) {
+      return Kind.TEXT;
+    } else if (type instanceof Type.Struct) {
+      return Kind.RECORD;
+    }
+    return type instanceof Type.Mapping ? Kind.MAP : Kind.LIST;
   }
 
   /** The end of the value that starts here. */
   public int end(long[] words, int start) {
-    if (fixedWords != Type.VARIABLE) {
-      return start + fixedWords;
-    } else if (type instanceof Type.Text
-        || type == Type.Spelled.MESSAGE_KEY
-        || type == Type.Spelled.HEADERS) {
-      return start + TextCodec.wordsOf(words[start]);
-    } else if (type == Type.Spelled.DECIMAL) {
-      return start + 1 + (int) words[start];
-    } else if (type instanceof Type.Struct struct) {
-      return endOfRecord(struct, words, start);
-    } else if (type instanceof Type.Mapping) {
-      return parts[1].end(words, parts[0].end(words, start));
-    }
-    return endOfList(words, start);
+    return kind == Kind.RECORD ? endOfRecord(words, start) : endOfOther(words, start);
   }
 
-  private int endOfRecord(Type.Struct struct, long[] words, int start) {
-    int at = start + struct.headWords();
-    for (int i = 0; i < bodies.length; i++) {
-      at = bodies[i].get(words, start) == 0 ? at + bodies[i].nullWords() : parts[i].end(words, at);
+  private int endOfOther(long[] words, int start) {
+    if (kind == Kind.TEXT) {
+      return start + TextCodec.wordsOf(words[start]);
+    } else if (kind == Kind.DECIMAL) {
+      return start + 1 + (int) words[start];
+    } else if (kind == Kind.FIXED) {
+      return start + fixedWords;
+    }
+    return kind == Kind.MAP
+        ? parts[1].end(words, parts[0].end(words, start))
+        : endOfList(words, start);
+  }
+
+  private int endOfRecord(long[] words, int start) {
+    int at = start + headWords;
+    for (int i = 0; i < parts.length; i++) {
+      int bit = presenceBits[i];
+      boolean isNull = (words[start + (bit >>> 6)] >>> bit & 1) == 0;
+      at = isNull ? at + Math.max(0, parts[i].fixedWords) : parts[i].end(words, at);
     }
     return at;
   }

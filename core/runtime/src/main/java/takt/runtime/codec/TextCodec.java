@@ -12,6 +12,10 @@ final class TextCodec extends Codec {
   private static final int SHORT_WORDS = 3;
   private static final long EACH_BYTE = 0x0101010101010101L;
 
+  /** A string copies its bytes in any case. */
+  private static final ThreadLocal<byte[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new byte[8 * SHORT_WORDS]);
+
   private TextCodec() {
     super(new Type.Text());
   }
@@ -108,8 +112,8 @@ final class TextCodec extends Codec {
       return new String(chars);
     }
     if (words <= SHORT_WORDS) {
-      // A size that the compiler knows spares it a loop and the clearing of the array.
-      byte[] bytes = new byte[8 * SHORT_WORDS];
+      // A size that the compiler knows spares it a loop.
+      byte[] bytes = SCRATCH.get();
       for (int i = 0; i < SHORT_WORDS; i++) {
         ByteWriter.LONGS.set(bytes, 8 * i, array[start + Math.min(i, words - 1)]);
       }

@@ -15,6 +15,7 @@ public final class KeyBlock {
   private final Edge edge;
   private final Prefetcher prefetcher;
   private final Prefetcher.Admitter admitter;
+  private final boolean hasCollections;
   private int begin;
   private int end;
   private long fullAtWords;
@@ -23,6 +24,11 @@ public final class KeyBlock {
    * @param edge any of those that the records come by
    */
   public KeyBlock(Stage stage, Edge edge, KeyedStore store) {
+    this(stage, edge, store, false);
+  }
+
+  public KeyBlock(Stage stage, Edge edge, KeyedStore store, boolean hasCollections) {
+    this.hasCollections = hasCollections;
     this.edge = edge;
     state = stage.state();
     prefetcher = store.prefetcher;
@@ -43,7 +49,7 @@ public final class KeyBlock {
       end = first + prefetcher.guess(hashes, guesses, count, admitter);
       fullAtWords = state.nextLookWords();
     }
-    int count = Math.min(Prefetcher.ENTRY_BLOCK, end - first);
+    int count = Math.min(prefetcher.keysAhead(hasCollections), end - first);
     prefetcher.fetch(guesses, first - begin, count);
     return first + count;
   }

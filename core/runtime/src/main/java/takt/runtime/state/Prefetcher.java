@@ -19,7 +19,11 @@ public final class Prefetcher {
   /** Entries are fetched for fewer keys, or the first would leave the cache before their use. */
   public static final int ENTRY_BLOCK = 256;
 
+  /** The same for large values, and for the objects that a job makes of them. */
+  private static final int LARGE_ENTRY_BLOCK = 32;
+
   private static final int LINE_WORDS = 8;
+  private static final int LONG_VALUE_WORDS = 4 * LINE_WORDS;
 
   /** Two reads this far apart leave out no cache line of an entry whose size is even. */
   private static final int MAX_GAP_WORDS = 9;
@@ -34,6 +38,9 @@ public final class Prefetcher {
   private final Buckets buckets = new Buckets();
   private final int[] arrays = new int[BLOCK];
   private final int[] places = new int[BLOCK];
+
+  /** Whether the values that were last fetched had over {@link #LONG_VALUE_WORDS} on average. */
+  private boolean hasLongValues;
 
   /** Keeps the compiler from dropping the reads. */
   @SuppressWarnings("UnusedVariable")
@@ -76,6 +83,15 @@ public final class Prefetcher {
       tightGuess(guesses, count);
     }
     return ready;
+  }
+
+  /**
+   * How many keys to {@link #fetch} at once. Reads from the disk gain more by overlapping than the
+   * cache loses.
+   */
+  public int keysAhead(boolean hasCollections) {
+    boolean isLarge = hasCollections || hasLongValues;
+    return isLarge && !store.isPartlyOnDisk() ? LARGE_ENTRY_BLOCK : ENTRY_BLOCK;
   }
 
   /** Reads the entries of up to {@link #ENTRY_BLOCK} of those keys. */
@@ -128,14 +144,17 @@ public final class Prefetcher {
       return;
     }
     int touches = 0;
+    long words = 0;
     for (int i = 0; i < count; i++) {
       long reference = cell.reference(guesses[first + i]);
       int last = Math.max(0, Math.min(2 * LINE_WORDS, Cell.length(reference) - 1));
+      words += Cell.length(reference);
       aim(touches++, (int) reference);
       aim(touches++, (int) reference + last);
       aim(touches, (int) reference + last / 2);
       touches += last > LINE_WORDS ? 1 : 0;
     }
+    hasLongValues = words > (long) LONG_VALUE_WORDS * count;
     buckets.sort(arrays, places, touches, arena.slabCount());
     tightTouch(0, 0);
   }

@@ -69,7 +69,7 @@ public final class ProcessLoop extends Relay
     this.timers = timers;
     this.onTimer = onTimer;
     this.collections = collections;
-    block = new KeyBlock(stage, first.edge(), store);
+    block = new KeyBlock(stage, first.edge(), store, collections != null);
     firing = new Lookahead(store);
     stage.skips.firesBehind(first.edge(), keyCodec.type);
   }
