@@ -137,3 +137,10 @@ Only the first and the last were built. The frames are counted, not measured.
 - Neighbours' links are open and hedged already. An owner has 17 of them on 8 x 6 x 6, about as many as there are ranges.
 - Lost output is made again by who helped, so the manifests' `Owners` have the grid. Attempts with workers of an earlier release keep whole shuffles, and write the earlier form.
 - **The guard is narrower.** A helper compares its digest of what was set aside with the owner's. If its own units name no split at all, it compares nothing. Partners differ so only with impure code, which their digests then show.
+
+**On real machines** there was no run without the split to compare with. 170 one-core workers in 75 pairs had about three times a worker's load on 600, with a further merchant of 5% of 12 million, at 91bcb733. In that one run no backlog grew, and from 20 to 50 s the rows' p99 was about 400 ms.
+
+**What it costs.** The owner of a split key keeps no shuffle buffers, and the main job now always has some. So the loss of a whole pair rebuilt 384 key groups in place of 55 on those machines, in 4.0 s.
+With the helpers' share of the digests in the manifest, a last stage's second round would not have to be replayed. That is not built.
+
+**The simulator did not give the limit.** It needs a scale near 1, since a sum is charged like the records that it stands for. With 600 workers at 12 and 24 million a second, scales of 4 and 8 ran out of a heap of 16 GB before the first commit.

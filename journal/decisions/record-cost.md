@@ -59,3 +59,50 @@ themselves fell behind. An earlier run of 0.5.0 was disturbed in that way too, a
 - **With text,** the user's loop over 50 elements is 37% of the lanes' time, and making their strings 15%. Java makes no `String` without a copy, short of reaching into its private fields.
 - **From a batch's close to its begin** there are still three round trips in series on a busy partition: the fetch that the broker held until the close, the one that brings the closing record, and the count of partitions.
   The count could follow the fetch on its connection without waiting. That was not built, and the cut's round is unchanged too.
+
+## A fourth time
+
+**Flat out, nothing more was gained, and the gate of a fifth is still missed.** `LENGTH=70 benchmarks/figure unpaced` ran in turn on the same kind of quiet machine, with every digest right. "New" is the main branch with the changes for large values below, and with more `dontinline` flags, which were then dropped.
+
+| | million a second | the compiler's cores, in 12 s of the measured span |
+| --- | --- | --- |
+| 2b5a7ad3 | 23.4, 22.4, 26.4 | 0.54, 0.55, 0.57 |
+| new | 24.7, 26.7, 27.4 | 0.58, 0.69, 0.50 |
+| new, with the optimizing compiler's thresholds about 8 times as high | 21.8, 27.5, 27.1 | 0.16, 0.17, 0.20 |
+
+That is 14% by the medians, and one build's runs differ by as much. The lanes took 13.3 of the 16 cores, or 500 ns an event, and the loops 1.1.
+
+**The wrong guess** was that the compiler's share could be won. A fifth of its time goes to the JDK's own making and loading of classes, but that is over before the measured span. Higher thresholds freed 0.4 cores, and the lanes took none of them.
+
+The other changes were timed with several builds in one thread, taking batches in turn. Two equal builds differed by under 1% on the fraud job, and one change's gain differed by 4 points between runs.
+
+| change | time, with the build before as 1 | kept |
+| --- | --- | --- |
+| A loop of its own for hashing keys of one word | 1.01 on the fraud job | no |
+| A bare loop for the hot keys' sample | 0.99 | no |
+| Lists, maps and long values are fetched for 32 keys at once, and not 256. A history and its objects take 7 KB, so the first had left the cache. | 0.94 with lists of numbers; 0.94 to 0.98 with lists of text; 0.97 with the list inside the value | yes |
+| A short string's bytes pass through one array for each thread | 0.97 and 0.98 with lists of text, and 0.99 with the list inside the value. It allocates 4.7 KB a record in place of 6.9. | yes |
+| `Skipper` knows its kind, and where a record's marks lie | 0.97 with lists of text, together with the next row | yes |
+| Decimals are written without a `BigInteger`, and lists read without a copy | 1.01 with the list inside the value | no |
+
+All that was kept gave 0.96 on both jobs with text. The goal of 3 µs is missed: the user's loop with the making of its 50 strings and 100 decimals is still 40% of the time.
+
+### The bytes
+
+Nothing was built, since the count shows how little there is to win. These are the bits of a fraud record on 256 lanes, early in a run, as the layouts have them:
+
+| | keys that are random | origin and id | the rest | in all |
+| --- | --- | --- | --- | --- |
+| to the card | 128 | 36 | 62 | 226 |
+| to the merchant | 64 | 51 | 20 | 135 |
+
+That is 45 bytes, of which 24 are keys. Each buffer has about 6 records. We reckon that its lane, sizes and count add 3 bytes a record, and its layout 5 on the average hop, since in the last hop no two buffers share one.
+
+| idea | bytes saved, of about 53; reckoned and not measured |
+| --- | --- |
+| Shorter trailers, and layouts whose shape comes before their bases | 5 |
+| A base for each partition's offsets and ids, and late times as exceptions | 4 |
+| A key's hash in place of the key, without the bits that its lane implies | 2 |
+| A dictionary of the 4,096 most frequent keys, which all workers would have to share | 7 |
+
+All of them together would save a third, in four changes of the wire. A checkpoint's entry has 16 random bytes too, of 30 to 35. A grid of three hops carries a record 2.5 times where one of four does 3.0 times, which is as much as the first two ideas.
