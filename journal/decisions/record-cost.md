@@ -105,4 +105,4 @@ That is 45 bytes, of which 24 are keys. Each buffer has about 6 records. We reck
 | A key's hash in place of the key, without the bits that its lane implies | 2 |
 | A dictionary of the 4,096 most frequent keys, which all workers would have to share | 7 |
 
-All of them together would save a third, in four changes of the wire. A checkpoint's entry has 16 random bytes too, of 30 to 35. A grid of three hops carries a record 2.5 times where one of four does 3.0 times, which is as much as the first two ideas.
+All of them together would save a third, in four changes of the wire. A checkpoint's entry has 16 random bytes too, of about 35 by the disks' writes on 248 machines. A grid of three hops carries a record 2.5 times where one of four does 3.0 times, which is as much as the first two ideas.
