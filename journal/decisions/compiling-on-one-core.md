@@ -34,7 +34,7 @@ That left the high thresholds in, which we then took back, as below. Three runs 
 | before | 9 | 604 | 7.8 s | 119 and 40 |
 | now | 6 | 629 | 4.9 s | 111 and 35 |
 
-So taking C2 away gained nothing by itself, since it only had time that nobody wanted. A thread that waits for C1 leaves it the core whatever its priority, so no `renice` is needed.
+So taking C2 away gained nothing by itself, since it only had time that nobody wanted. A thread that waits for C1 leaves it the core, even at a low priority.
 [An earlier try](warm-start.md#what-failed) had only raised that priority, and was lost in the noise.
 
 | side by side, ms of CPU a second | C2 before the job, s | C2: 0 to 3 s | 3 to 10 | 20 to 40 | loop: 3 to 10 | after 2 minutes | lane: 3 to 10 |
@@ -68,6 +68,19 @@ The JVM has no such setting for only some methods. Where one-core lanes are to b
 
 Eight workers would give pairs two hops, but on half a core they took 21 s to set up, and then declared each other down.
 
+## On 170 machines
+
+75 places with a worker's load on 600, on calmer hosts than the 600 had. With all of the above, three runs had 13 to 18 late batches, all in the first 2 s, and a p99 of about 700 ms in the first minute.
+Half of the workers of one run had the old inlining. From 3 to 10 s their C2 took 44% of the core, and the others' 20%. Warm, their loop and lane were 5% cheaper. Waiting for the compilers before the clock made no difference there, after a minute's rehearsal.
+
+The traces showed three more causes:
+
+| cause | evidence | change |
+| --- | --- | --- |
+| The window held one batch until the first commit. The committer sets it by the batches that close within 1.2 s, and began seconds before the clock. | Batch 0 was committed after 435 ms. Batches 1 to 4 were given to no lane until then, and took 750 to 850. | It counts from the job's origin. |
+| Both compilers had one priority, and shared the core while batch 0 waited for C1. | In its first 300 ms C1 had 72 ms, and C2 98. | Only C2 is lowered, with `renice`. Without that program, both are. |
+| The benchmark's readers were cold. | They had the first rows 170 to 380 ms after the commit, where later ones take about 20. | Readers that share a job's rows rehearse before the submit. |
+
 ## Other options
 
 | option | verdict |
@@ -81,4 +94,4 @@ Eight workers would give pairs two hops, but on half a core they took 21 s to se
 ## What is left
 
 The first batch takes about 250 ms of CPU time on these cores, half of it in C1, for some 120 methods of the job and its private loops. Nothing can compile those without calling them, and no record exists yet.
-So the first two to four batches are late on a slow machine. The flags apply only where the process has one core. Workers of two to four cores were not measured.
+So the first few batches can be late on a slow machine. Two workers on one core stay cold, since both rehearse at once. The flags apply only where the process has one core. Workers of two to four cores were not measured.
