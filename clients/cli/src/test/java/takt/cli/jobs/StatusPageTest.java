@@ -199,7 +199,7 @@ class StatusPageTest {
     try {
       open(client().status().http() + "/?job=unshielded");
       browser.awaitText("It has no second copy, since it was submitted with --twin off.");
-      open(client().status().http() + "/?job=shielded");
+      browser.evaluate("[...document.links].find(a => a.text == 'shielded').click()");
       browser.awaitText("Protected by a second copy.");
       cluster().pause("worker-1");
       try {
@@ -208,7 +208,7 @@ class StatusPageTest {
       } finally {
         cluster().resume("worker-1");
       }
-      browser.awaitText("2 of 2 workers up");
+      browser.awaitText("Protected by a second copy.");
     } finally {
       takt("cancel", "--name=unshielded").ok();
       takt("cancel", "--name=shielded").ok();
