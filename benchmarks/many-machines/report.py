@@ -26,6 +26,9 @@ def main() -> None:
     for seconds in options.trace:
         batches = results.between(*map(float, seconds.split("-")))
         print(f"## Seconds {seconds}\n")
+        if not batches:
+            print("The job did not get so far.\n")
+            continue
         for text in (phases.finishes(results, batches), phases.cpu(results, batches), paths.report(batches),
                      phases.others(results, batches)):
             print(text)
