@@ -133,6 +133,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [Every operator's cost](measurements/operators.md)
 - [Figures of earlier commits](measurements/earlier-figures.md)
 - [Hundreds of one-core machines](measurements/hundreds-of-machines.md)
+- [The remedies, on 170 machines](measurements/pairs-on-170-machines.md)
 - [Twins and pairs on 248 one-core machines](measurements/pairs-on-248-machines.md)
 - [Kafka to Kafka on 57 machines](measurements/kafka-on-57-machines.md)
 - [Independent tests of e28e0a83 and later: what held, and leads](measurements/R4-independent-tests-2.md)

@@ -23,6 +23,7 @@ from nodes import Nodes
 from setting import BATCH_S, COORDINATORS, JOB, SERVERS, Setting, parse
 
 FIRST_COMMIT_WAIT_S = 120
+BENCH_WARM_UP_S = 10
 LOG_BYTES = {"w": 30_000, "": 2_000_000}
 
 
@@ -32,6 +33,8 @@ class Machine:
         self.schedule = faults.parse(setting.faults)
         if setting.zones < 2 and any(fault.kind == "zone" for fault in self.schedule):
             raise SystemExit("the loss of a zone needs --zones")
+        if setting.seconds <= setting.cards // setting.rate + BENCH_WARM_UP_S:
+            raise SystemExit(f"the log must go on for more than {BENCH_WARM_UP_S} s after it has touched every card")
         self.nodes = Nodes(setting)
         self.began = time.monotonic()
         self.first_close = self.began + setting.lead
