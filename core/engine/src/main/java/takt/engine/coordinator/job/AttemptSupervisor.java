@@ -281,6 +281,11 @@ public final class AttemptSupervisor {
     return phase instanceof Reporting now && now.commits().checkpointLost();
   }
 
+  /** Whether no checkpoint has counted yet, so that a rebuild would begin at batch 0. */
+  public boolean awaitsFirstCheckpoint() {
+    return phase instanceof Reporting now && now.commits().checkpointed() < 0;
+  }
+
   public Fence fence() {
     return job.fence();
   }
