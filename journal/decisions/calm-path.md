@@ -29,7 +29,7 @@ A machine with no job was still 7 to 12% busy outside Takt, and sent 100 to 190 
 
 No machines were at hand for each change alone, and the simulator takes six minutes for 600 workers and has no collector. So we wrote a queueing model of 150 lines, which is not in the repository: one core for each member, costs by message and byte,
 speeds and stolen time as measured, a pause of 42 ms every 35 s, and the hedges. For the run on 248 it gave 96 and 134 ms, against 81 to 109 and 183 to 212. **Its figures are no measurements,** and differ by about 3 ms between seeds.
-They are ms from close to commit, p50 and p99, for 256 places on quick machines with all changes but the one in that row. With all of them it gives 76 and 101.
+They are ms from close to commit, p50 and p99, for 256 places on quick machines with all changes but the one in that row. With all of them but the last it gives 76 and 101.
 
 | change | the model without it | other evidence |
 | --- | --- | --- |
@@ -44,20 +44,38 @@ They are ms from close to commit, p50 and p99, for 256 places on quick machines 
 | **A usual message is encoded into one buffer.** A frame took seven from the pool, and a composite. | | 0.85 µs in place of 1.35 in a hot loop, and 7 to 8 in place of 16 to 20 in code that is still profiled. Encoding was 11% of the loop. |
 | **Every answer corrects a worker's clock, every 5 s.** Only the quickest of six did, and those were taken during the rehearsal and then 30 s apart. | | On 600 machines news seemed to reach some workers 11 ms before the root had it. A worker whose clock is late begins late, and no trace shows it. |
 | **A shard's reader follows all workers at first, and both members later.** A missing push is asked of another holder. | | On 600 machines batch 0 took 1.5 to 3 s from its commit to the rows, for cold links. Later batches took 36 to 72 ms at p99, which fits the 30 ms before a second holder is asked. |
+| **A lone missing frame is hedged after 10 ms, however slow its sender usually is.** The wait grew with a sender's usual lag, so a slow machine was never gone around. | 76, 101; with it 70, 85 | On 170 machines, below. The simulator on 150 slow ones shows no gain, and 10% more messages. |
 
 The bench's own clock was off too. It took the time from the overview, which needs 40 ms at this size, and its eight readers were from 13 ms early to 13 late. The latest counted. It now asks a small question.
+
+## On 170 machines
+
+75 places with a worker's load on 600, on hosts that kept back far less than those of the 600. One run each, warm. They also have all other changes of that morning, so they do not say what one change gains, but for the last.
+
+| ms | close to commit: p50, p90, p99 | to the rows, p99 | outside the tunnel's bursts: commit | rows, p99 |
+| --- | --- | --- | --- | --- |
+| e53e70ba | 84 and, at p99, 195 | | | |
+| 6a6f9700, without the quicker hedge | 56, 93, 124 | 224 | 54, 66, 85 | 181 |
+| a90711c5 with it | 54, 76, 104 | 203 | 52, 62, 75 | 176 |
+| the bare traffic | 38 and, at p99, 58 | | | |
+
+**Most of that tail is the network's own.** Every 2 s each of the tunnel's thousand connections on a machine sent a few bytes, on all machines at once, and three batches in a row took twice as long. The run on 600 has no such period.
+The last two columns leave out five batches in twenty for that. Batches beside a checkpoint took at most 1 ms longer than others at p50, and 2 at p90. The readers had the rows 14 to 16 ms after the commit's stamp.
+
+**Flat out,** two workers on four cores of a crowded machine did 4.4, 4.4 and 3.5 million a second, and 3.6, 4.0 and 4.5 with the old encoder, sockets and write buffer, in turn. That shows no difference, and could not show one of a tenth.
 
 ## What went wrong on the way
 
 - **A fixed head start of 4 ms stored every batch twice** where partners are 10 ms apart. It now grows with a put's time.
 - **The new timing turned four simulator tests red, none for a fault of these changes.** They showed [N552](../bugs/N552-freeze-after-a-widening.md) again, a write buffer that was a quarter of a small worker's peak, and [two races of the leader](../bugs/R6-two-races-of-the-leader.md).
+- **The quicker hedge shifted a surge's drill,** in which a slow worker was then left out half a second before the first checkpoint counted. All 512 key groups were rebuilt from batch 0, for 7.8 s. A job with a backlog now waits for that checkpoint, and the drill rebuilds 13.
+  Just before, the same drill had failed for three batches of 290 to 340 ms soon after it had caught up, beside a checkpoint and a move. That was not traced further.
 - **We guessed that checkpoints could be rarer.** A rebuild on 600 machines took 9.5 s with 180 batches to replay, so they cannot.
 
 ## Not built
 
 | idea | why not |
 | --- | --- |
-| Hedge a lone missing frame after 10 ms, however slow its sender usually is | The model gives 70 and 85, for 5% more messages. The simulator on 150 slow machines gives 59 and 74 against 58 and 69, for 10% more. |
 | Fewer places | With the same machines the model gives 100 ms for 256 places, and 97 for 128 or 64. Bytes take what hops give. The gain is in [leaving the slow machines out](pairs-under-faults.md). |
 | Stage 0 while the batch is open | It takes the median worker 2 ms. A source would need a second way to be read, and a batch that is undone half way. |
 | Small stages on the loop | Four hand-overs cost well under a millisecond, and the loop would run users' code. |

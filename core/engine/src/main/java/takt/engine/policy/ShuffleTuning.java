@@ -43,16 +43,11 @@ public final class ShuffleTuning {
   public static final long QUICK_ASK_MS = 20;
 
   /**
-   * With hedged pairs, another copy of a frame is asked for once the frame lags by this, plus 1.25
-   * x the usual lag. Bare traffic on 256 machines then had few more bytes than without hedges.
+   * With pairs, another copy of a frame is asked for once the frame lags by this, however slow its
+   * sender usually is. If many frames lack, 1.25 x their usual lag is added. See
+   * journal/decisions/calm-path.md.
    */
   public static final long HEDGE_MS = 10;
-
-  /**
-   * If few frames lack, it is asked for by then however slow the sender usually is. Workers that
-   * stall together cost such a wait in each of four hops, one after the other.
-   */
-  public static final long LATEST_HEDGE_MS = 40;
 
   /**
    * A relay, or a member that was asked in its partner's stead, goes on until the asker has enough.
@@ -112,8 +107,8 @@ public final class ShuffleTuning {
   /** A lag counts as no more than this, so that one long delay does not slow the next detour. */
   public static final long MOST_USUAL_LAG_MS = 120;
 
-  /** How often a worker that waits looks for late frames: well within {@link #QUICK_ASK_MS}. */
-  public static final long TICK_MS = 8;
+  /** How often a worker that waits looks for late frames: well within {@link #HEDGE_MS}. */
+  public static final long TICK_MS = 3;
 
   /** After this a frame is likely not made yet, and is asked for only this often. */
   public static final long SLOW_ASK_MS = 200;

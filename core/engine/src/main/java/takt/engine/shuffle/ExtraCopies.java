@@ -69,9 +69,7 @@ final class ExtraCopies {
   }
 
   private boolean wasUsualInTime(RangeFrames.Arrival first, ShuffleFrame second, long nowMs) {
-    return isUsual(second)
-        ? nowMs - first.atMs <= ShuffleTuning.LATEST_HEDGE_MS
-        : isUsual(first.frame);
+    return isUsual(second) ? nowMs - first.atMs <= ShuffleTuning.HEDGE_MS : isUsual(first.frame);
   }
 
   private boolean isUsual(ShuffleFrame frame) {

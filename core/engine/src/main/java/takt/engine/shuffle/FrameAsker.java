@@ -52,7 +52,7 @@ final class FrameAsker {
       } else if (peers.isHedged(wait.key) && (!peer.equals(usual) || isRelayed(wait, peer))) {
         isDue =
             (usual.overdueMs(lagMs, ShuffleTuning.HEDGE_MS) >= 0
-                    || (lagMs >= ShuffleTuning.LATEST_HEDGE_MS && wait.lacksFew()))
+                    || (lagMs >= ShuffleTuning.HEDGE_MS && wait.lacksFew()))
                 && !peers.members.isJoining(peers.members.seat())
                 && !awaitsRelay(wait, peer)
                 && wait.hedged.add(peer.seat);
@@ -87,7 +87,7 @@ final class FrameAsker {
       int rank = peers.members.rankOf(peer.seat);
       if (nowMs >= wait.relayed.getOrDefault(rank, Long.MIN_VALUE)) {
         // Again and again, since a partner may stand still just after it has answered.
-        wait.relayed.put(rank, nowMs + ShuffleTuning.LATEST_HEDGE_MS);
+        wait.relayed.put(rank, nowMs + ShuffleTuning.HEDGE_MS);
         relay.ask(rank, wait.key);
         extras.asked(rank, peers.members.partner());
       }
