@@ -68,7 +68,7 @@ The last two columns leave out five batches in twenty for that. Batches beside a
 
 - **A fixed head start of 4 ms stored every batch twice** where partners are 10 ms apart. It now grows with a put's time.
 - **The new timing turned four simulator tests red, none for a fault of these changes.** They showed [N552](../bugs/N552-freeze-after-a-widening.md) again, a write buffer that was a quarter of a small worker's peak, and [two races of the leader](../bugs/R6-two-races-of-the-leader.md).
-- **The quicker hedge shifted a surge's drill,** in which a slow worker was then left out half a second before the first checkpoint counted. All 512 key groups were rebuilt from batch 0, for 7.8 s. A job with a backlog now waits for that checkpoint, and the drill rebuilds 13.
+- **The quicker hedge shifted a surge's drill,** in which a slow worker was then left out half a second before the first checkpoint counted. All 512 key groups were rebuilt from batch 0, for 7.8 s. While that checkpoint is about to count, a job with a backlog now wants 7 seconds of proof in place of 4, and the drill rebuilds 13. Asking that from batch 0 on made a very slow worker cost 12 s.
   Just before, the same drill had failed for three batches of 290 to 340 ms soon after it had caught up, beside a checkpoint and a move. That was not traced further.
 - **We guessed that checkpoints could be rarer.** A rebuild on 600 machines took 9.5 s with 180 batches to replay, so they cannot.
 

@@ -91,12 +91,16 @@ public final class SlowWorkers {
       troubledAtMs = nowMs;
     }
     onTrial &= nowMs - troubledAtMs < StragglerTuning.WINDOW_MS;
-    // To run all batches again would add more to such a backlog than a slow worker does.
-    boolean sparesSlow = hadBacklog && attempt != null && attempt.awaitsFirstCheckpoint();
+    // To run all batches again would add much to such a backlog, so that takes more proof.
+    boolean isCostly = hadBacklog && attempt != null && attempt.awaitsFirstCheckpoint();
     List<Charge> guilty =
         charges.stream()
             .filter(charge -> attempt == null || !attempt.hasLivePartner(charge.seat()))
-            .filter(charge -> !sparesSlow || charge.pausedSeconds() > 0)
+            .filter(
+                charge ->
+                    !isCostly
+                        || charge.pausedSeconds() > 0
+                        || charge.seconds() >= StragglerTuning.DOUBTFUL_SECONDS)
             .filter(charge -> readyWorkers.sessionOn(charge.seat()) != 0 && isProved(charge, cold))
             .toList();
     hasSuspect =

@@ -30,6 +30,7 @@ import takt.engine.job.JobRecord;
 import takt.engine.job.JobState;
 import takt.engine.meta.Scope;
 import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.CheckpointTuning;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.LagTuning;
@@ -281,9 +282,13 @@ public final class AttemptSupervisor {
     return phase instanceof Reporting now && now.commits().checkpointLost();
   }
 
-  /** Whether no checkpoint has counted yet, so that a rebuild would begin at batch 0. */
+  /**
+   * Whether the first checkpoint is about to count, and a rebuild would run many batches from 0.
+   */
   public boolean awaitsFirstCheckpoint() {
-    return phase instanceof Reporting now && now.commits().checkpointed() < 0;
+    return phase instanceof Reporting now
+        && now.commits().checkpointed() < 0
+        && now.committed() >= CheckpointTuning.MIN_LIFE_MS / job.spec().settings().intervalMs();
   }
 
   public Fence fence() {
