@@ -43,7 +43,7 @@ So taking C2 away gained nothing by itself, since it only had time that nobody w
 | after 30,000 | 6.6 | 151 | 56 | 59 | 148 | 125 | 42 |
 | after 5,000, as usual | 14.9 | 265 | 128 | 109 | 118 | 111 | 35 |
 
-**High thresholds were a mistake,** and were in 80d12e08. They trade work at a low priority for work that batches wait for, and leave the loop half again as slow for minutes.
+**High thresholds were a mistake,** and were in 80d12e08. They trade work at a low priority for work that batches wait for, and leave the loop slower for minutes. By its share beside the kernel's, that is a third. The table overstates it if that worker was a committer, which we did not note.
 We had believed that C2 gains only 15% on the loop, from a run in which it had not finished yet. What helps is to make C2 cheaper, and to have it done before the job.
 
 | side by side, 40,000 records a second | C2 in the first minute | loop, warm | lane, warm |
@@ -81,17 +81,25 @@ The traces showed three more causes:
 | Both compilers had one priority, and shared the core while batch 0 waited for C1. | In its first 300 ms C1 had 72 ms, and C2 98. | Only C2 is lowered, with `renice`. Without that program, both are. |
 | The benchmark's readers were cold. | They had the first rows 170 to 380 ms after the commit, where later ones take about 20. | Readers that share a job's rows rehearse before the submit. |
 
+With the three together, one run had 12 late batches. They were committed 476, 510, 434, 406, 368 and 323 ms after their close, and their rows came 25 to 70 ms later. The worst row took 675 ms in place of 1,069.
+**That still misses a p99 of 400 ms in the first minute,** which allows about six batches' rows. The build before all of this had 90 late batches on those machines, and a worst row of 3.0 s.
+
 ## Other options
 
 | option | verdict |
 | --- | --- |
 | The engine only in C1, without profiling | Its loop was a tenth quicker than with profiling, and can never get quicker. C1 has twice the work. Not kept. |
-| Lower thresholds for the engine than for the job | C2 took 10.6 s after batch 0 in three minutes, and the loop was no quicker than with high ones. Not kept. |
+| Lower thresholds for the engine than for the job | Meant to keep C2 out of the first 2 s. In the first second it took 260 and 370 ms in place of 440 and 480, since it then took up the engine, and lanes were twice as dear for 4 s. Not kept. |
 | C2 at nice 2 in place of 7 | At 30,000 records a second on half a core, 105 late batches in place of 67, though the worst took 1.2 s in place of 1.7. Not kept. |
 | A practice job on the real cluster | Not built. Messages take half of a real worker's core already, so it could run at twice real time at best. In one process, four workers run ten times as many batches. Links are opened before the clock anyway. |
 | Java 25's stored profiles | Not tried again. They spare the profiling, and not the compiling, which is the cost. |
 
 ## What is left
 
+On the rented machines C2 takes a quarter to a third of a full core through the first second, and hosts then keep back up to a fifth. A process without privileges cannot pause it, nor raise its priority again.
+
 The first batch takes about 250 ms of CPU time on these cores, half of it in C1, for some 120 methods of the job and its private loops. Nothing can compile those without calling them, and no record exists yet.
 So the first few batches can be late on a slow machine. Two workers on one core stay cold, since both rehearse at once. The flags apply only where the process has one core. Workers of two to four cores were not measured.
+
+**Kafka gains CPU time, and no latency was shown.** Four workers with pairs took 60,000 records a second, beside a broker and a load that crowded two cores. From the load's fifth second they took 53 and 55% of a core in place of 66, and less afterwards.
+The worst row of the first 5 s took 1,087 and 740 ms, and 651 before. The rehearsal of a Kafka job has no pairs.
