@@ -144,3 +144,5 @@ Only the first and the last were built. The frames are counted, not measured.
 With the helpers' share of the digests in the manifest, a last stage's second round would not have to be replayed. That is not built.
 
 **The simulator did not give the limit.** It needs a scale near 1, since a sum is charged like the records that it stands for. With 600 workers at 12 and 24 million a second, scales of 4 and 8 ran out of a heap of 16 GB before the first commit.
+At a scale of 16, which overcharges the owners, `--drill calm --twin on --rate 12000000 --hot 0.05 --seconds 3 --patience 4 --cards 10000000` started 3.6 s behind on 256 pairs, and had caught up 6 s after its start. That is one short run.
+While it did 20 million a second, the busiest worker was 58% busy and the median one 23%.

@@ -86,6 +86,7 @@ The other changes were timed with several builds in one thread, taking batches i
 | Decimals are written without a `BigInteger`, and lists read without a copy | 1.01 with the list inside the value | no |
 
 All that was kept gave 0.96 on both jobs with text. The goal of 3 µs is missed: the user's loop with the making of its 50 strings and 100 decimals is still 40% of the time.
+On a cluster of four cores, on a machine with a load of about 100, the gain did not show: 8.5, 7.5 and 8.5 µs a record, in turn with 2b5a7ad3's 8.5, 10.1 and 8.3.
 
 ### The bytes
 
