@@ -60,6 +60,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [Lists, maps and overlapping windows](decisions/lists-and-panes.md)
 - [Making lost blocks again](decisions/lost-copies.md)
 - [Messages that outlast a release](decisions/rolling-upgrades.md)
+- [Named rules, `migrations`, and real data of every release](decisions/migrations.md)
 - [One attempt that recovers sooner](decisions/quicker-recovery.md)
 - [One measure of lag (O2)](decisions/lag.md)
 - [One table of remedies](decisions/one-table-of-remedies.md)
