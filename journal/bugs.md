@@ -368,7 +368,7 @@ Where [the last table](#what-c9991584-had-admitted) has an id, its state there i
 | N691 | remedies add to an overload of the disks | [slow disks](bugs/N691-slow-disks.md) | `SlowDisksTest` | partly fixed |
 | N765 | a deposed twin's committer failed the job | [deposed committer](bugs/N765-deposed-committer-fails-the-job.md) | `PairedJobTest` | fixed |
 | N766 | on a crowded machine, a loss changed the twins' halves | [late again](bugs/N766-late-again.md) | `PairedJobTest` | fixed |
-| N767 | on shared cores, a twin's repair makes the job late again | [late again](bugs/N766-late-again.md) | none | open |
+| N767 | on shared cores, a twin's repair makes the job late again | [late again](bugs/N766-late-again.md) | none | gone with twins |
 | N740 | the heir of a cancelled job never published | [never publishes](bugs/N740-heir-never-publishes.md) | `HeirTest` | fixed |
 | N810 | a short stall of a new job at a high rate mutes its producers | [a new job's quota](bugs/N810-new-job-muted-producers.md) | `ProducerQuotaTest`, `UsualBacklogTest` | fixed |
 | N811 | two jobs stopped after their topic of cuts was deleted twice | [seals of a worker left out](bugs/N811-seals-of-a-worker-left-out.md) | `AgreementTest` | fixed |
@@ -604,7 +604,7 @@ These rows replace the state that the tables above give. U names what only its j
 | U18 | With batches of 10 to 20 ms, which the gateway's page advises, a sink of several partitions under heavy load falls 5 to 18 s behind, and hardly catches up. | open |
 | G6 | Catching up takes over 10 s on a busy cluster, or with a long backlog. | open |
 | U19 | Takt's own remedies deepen a backlog: moves and an eviction cost 10 of 17 s on 462 workers. | open |
-| N767 | A twin's repair makes the running twin late again on shared cores. | open |
+| N767 | A twin's repair makes the running twin late again on shared cores. | gone with twins |
 | G7 | Answers take up to 1.4 s after a node returns, and up to 0.7 s now and then with twins and no fault. | open |
 | N903 | On SIGTERM, while the leader changes under load, a worker exits with 0 before it has handed over, and key groups are rebuilt (P62). | open; its likely cause is fixed with B1 |
 | N645 | A sink takes 45 s or more to begin while a broker is cut off. | open |

@@ -127,7 +127,7 @@ def _twin_is_in_step(job: Account) -> bool:
 
 
 def _has_pairs(job: Account) -> bool:
-    pairs = job.status().get("pairs")
+    pairs = job.status().get("pairs") or []
     return bool(pairs) and all(len(pair) == 2 for pair in pairs) and _twin_is_in_step(job)
 
 
