@@ -56,6 +56,7 @@ The fraud job read 300 to 1,000 records a second, and wrote six partitions. Two 
 In 534 looks, 44 answers lacked an earlier row. Each came from a leader of an earlier epoch, and in the same look the new leader had the row. It lasted up to 0.9 s.
 So the rows were in their partitions, and the slow broker had not yet heard that it was deposed. Kafka's leaders have no lease, and sitting out makes this the usual case.
 The first witness is unchanged, and still fails there. [The guarantees](../../docs/guarantees.md#what-kafkas-clients-see) now name the limit.
+It has been [mended since](../bugs/R6-former-leader-names-an-old-end.md). In one run each of `slow` and `starved`, none of 426 and 421 looks then lacked a row.
 
 **`delete --drop-unpublished` opens nothing while the brokers are down.** It prints `deleted` and exits with 0, and the rows stay held once the brokers are back.
 Only an event says that `takt release` is needed. This is not fixed, and [the manual](../../docs/kafka.md#the-gate) now says so.

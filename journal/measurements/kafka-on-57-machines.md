@@ -79,3 +79,31 @@ With a round trip of 145 ms, the brokers needed about 40 s to start, since they 
 
 All brokers together took in 835 MB/s and sent 935 with pairs, against 755 and 790 without: **10% and 18% more.**
 A second member's late write is refused, and the broker logs that as an error.
+
+## 5. Pairs with room, on 81 machines: missed
+
+One more run asked whether pairs keep the promise when the workers have room, after [the changes](../decisions/kafka-at-4-million.md). It had 56 workers of 4 cores, 16 brokers of 7, 48 partitions in and out, all defaults, and commit 32845f53.
+The job ran as 27 pairs in one attempt. **All 888 million records were answered once, and right.**
+
+| seconds | p50, ms | p99 | worst | |
+| --- | --: | --: | --: | --- |
+| 0 to 10 | 2,232 | 3,318 | 3,600 | All processes are cold, the brokers and loads too. |
+| 10 to 60 | 390 | 1,290 | 2,214 | |
+| 60 to 120 | 349 | 526 | 728 | |
+| 120 to 180 | 318 | 514 | 955 | |
+| **0 to 180** | 352 | **2,910** | 3,600 | The first ten seconds decide it. |
+| 180 to 201 | 702 | 4,702 | 6,406 | A broker is starved for 15 s. **Not caught up while it was.** |
+| 201 to 222 | 344 | 2,824 | 4,094 | A broker is killed. Commits were as before after 6 s, and rows within 9 s. |
+
+Pairs did what they are for: warm, p99 was 514 to 526 ms, against 724 to 1,382 on the smaller cluster without them.
+
+From 120 to 180 s, half of the workers had begun 162 ms after the close, computed at 254, heard of the commit at 289, encoded at 306 and published at 370.
+A record waits 50 ms for its close on average, and p50 was 318, so about 100 ms of the first leg is the cluster's clock being ahead of the brokers'. These machines' clocks were up to 200 ms apart.
+So the legs were about 60 to begin, 90 to compute, 35 to commit, 20 to encode and 65 to publish, on workers that were 63% idle.
+
+Hosts kept back up to 32% of three brokers' time, so one or two sat out for much of the calm. The starved one sat out after a second, as the third.
+A partition cannot leave out two of its three copies, which is probably why that did not hide it. This was not traced.
+
+## Not run
+
+Calls beside a million records, the catch-up with `order=partition`, and a run whose brokers and loads are warm before its first record.
