@@ -697,3 +697,4 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | new values kept a rebuild from ending; a deposed leader reported a defect | [two races of the leader](bugs/R6-two-races-of-the-leader.md) | fixed |
 |  | with pairs, an idle topic failed attempts | [idle partitions part a pair](bugs/R6-idle-partitions-part-a-pair.md) | fixed |
 |  | brokers' stamps were 60 ms apart | [brokers' clocks apart](bugs/R6-brokers-clocks-apart.md) | fixed |
+|  | with pairs, a member could join with state of later batches | [a second copy passes for a snapshot](bugs/R6-a-second-copy-passes-for-a-snapshot.md) | fixed |

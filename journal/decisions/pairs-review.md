@@ -26,7 +26,7 @@ Where a conditional write or the basis decides, we found nothing. Storms miss th
 ## Not shown
 
 - A join's pieces do not name the copy that they belong to. Suppose that a giver begins anew while nothing commits, and its first snapshot arrives after the new pieces. The joiner could then take changes of the next batch for state at the snapshot's.
-  That needs messages of one link to pass each other across a standstill of seconds, and no test has shown it.
+  We thought that this needs messages of one link to pass each other. [It does not](../bugs/R6-a-second-copy-passes-for-a-snapshot.md), and is mended.
 - `MemberJudge` compares the digests of writes, and not state, so storms would see a wrong copy only through a later row.
 - No real processes were run for this review, and `takt export` was tried only as the simulator's archives use it.
 

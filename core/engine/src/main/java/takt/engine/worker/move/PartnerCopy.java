@@ -23,6 +23,9 @@ import takt.engine.worker.batch.Rest;
  * verified.
  */
 public final class PartnerCopy {
+  /** A snapshot that its taker may still be loading. */
+  private record Sent(long number, long batch) {}
+
   private final AttemptContext context;
   private final LongSupplier verified;
   private final Headroom headroom;
@@ -32,6 +35,7 @@ public final class PartnerCopy {
   private Scope scope;
   private JoinMessages.@Nullable Ask asked;
   private JoinMessages.@Nullable Snapshot snapshot;
+  private @Nullable Sent sent;
   private Messenger.@Nullable Route way;
   private long[] tables = {};
   private boolean awaitsRest;
@@ -56,10 +60,19 @@ public final class PartnerCopy {
   public void asked(Messenger.Route from, JoinMessages.Ask ask) {
     askedAtMs = context.scope.millis();
     way = from;
-    if (!ask.equals(asked) || copiers.stream().anyMatch(LaneCopier::isStalled)) {
+    boolean isNeeded = !ask.equals(asked) || copiers.stream().anyMatch(LaneCopier::isStalled);
+    if (isNeeded && !couldPassForTheSnapshot(ask)) {
       begin(ask);
     }
     proceed();
+  }
+
+  /**
+   * A round's piece names the last verified batch, and may have later changes. The taker tells it
+   * from a snapshot's by that batch alone.
+   */
+  private boolean couldPassForTheSnapshot(JoinMessages.Ask ask) {
+    return sent != null && sent.number() == ask.number() && verified.getAsLong() <= sent.batch();
   }
 
   public void heard(CopyAhead.Loaded answer) {
@@ -76,6 +89,7 @@ public final class PartnerCopy {
         && whole.rest().point().batch() <= verified.getAsLong()
         && sentAtMs <= scope.millis() - BalanceTuning.SNAPSHOT_REPEAT_MS) {
       sentAtMs = scope.millis();
+      sent = new Sent(whole.number(), whole.rest().point().batch());
       context.node.messenger().send(way, whole);
     }
   }

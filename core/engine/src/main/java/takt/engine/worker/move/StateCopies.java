@@ -71,9 +71,12 @@ public final class StateCopies {
     usedAtMs = jobScope.millis();
     loading.close();
     loading = jobScope.child();
-    byLane
-        .values()
-        .forEach(queue -> queue.forEach(each -> ShuffleBuffers.release(each.piece().chunks())));
+    for (Deque<Arrival> queue : byLane.values()) {
+      // The last piece of a snapshot leads here, and its lane then looks at its queue again.
+      while (!queue.isEmpty()) {
+        ShuffleBuffers.release(queue.remove().piece().chunks());
+      }
+    }
     byLane.clear();
     return List.copyOf(byGroup.values());
   }
