@@ -85,9 +85,25 @@ One run at 6a6f9700, with 75 places at a worker's load on 600, and the top merch
 The others were those of the six owners of split keys, which keep no shuffle buffers, since the helpers' digests belong to no key group. So they load their whole places on one lane each, in 1.0 to 1.7 s, and all records that were set aside are replayed.
 **That is the next thing to lower.** With the helpers' share of the digests in the manifest, a last stage's second round would need no replay.
 
+A later run, with the repeated ask, had no late batch of 400 in the stalls. It then lost **one of three zones with both leaders,** which is 59 machines. The worst row took 1.35 s, and the job was on time after 4.5 s.
+But about 40 places stayed with one member, and three short runs of late batches followed, 46 of 350 in all. The last ended after 35.6 s, so **that misses the gate of 10 s.** They were not traced.
+
+## On one machine
+
+These are all runs, on 32 quiet cores. The first script has 24 workers at a million a second, and the second 8 workers from Kafka to Kafka.
+
+| | e53e70ba | 8d2f8b6b |
+| --- | --- | --- |
+| late in the first 30 s, of 300, where 3 are allowed | 46 | **22** |
+| late in calm, stalls, deaths and freezes, of 1,370 | 0 | 0 |
+| with Kafka: s to catch up after a worker's death, and after a freeze | 0, 0 | 0, 0 in all three |
+| after a broker's death | 3.6 | 3.4, 3.3 and 2.5 |
+
+The last of those runs also had one row of 433 ms, as the frozen worker woke. That box's host kept back far more in that run.
+
 ## What gained nothing, or was not built
 
-- **A hedge after 20 ms at most, in place of 40.** Two seeds: the same p50, 2% more messages in calm, and 2 late batches of 400 against 1.
+- **A hedge after 20 ms at most, in place of 40.** Two seeds: the same p50, 2% more messages in calm, and 2 late batches of 400 against 1. A quicker hedge was taken later all the same, after a comparison on real machines.
 - **Eager sending** has no use left, and is deleted. It lost on real machines, whose cores are full of messages, and a relay now becomes a second stream only for the senders that need one.
 - **A joiner that loads the checkpoint from its holders,** and gets only later changes from its partner. In the 20 s of a checkpoint's age about 40% of a place's cards change, so that halves the bytes at best. The pace cuts their rate to a third.
 - **Kept shuffle buffers for joiners,** so that a whole pair's loss does not make them join again. That join is paced like any other, and makes no batch late.
@@ -95,5 +111,5 @@ The others were those of the six owners of split keys, which keep no shuffle buf
 
 ## Wrong guesses
 
-- That the wait before a hedge made the late batches at a fault's onset. Halving it changed nothing. They came with the return of frozen workers, and from places whose other member was slow.
+- That the wait before a hedge made the late batches at a fault's onset. Halving it changed nothing in the drills. They came with the return of frozen workers, and from places whose other member was slow.
 - That a lone member's extra bytes were its copy. Most were detours.
