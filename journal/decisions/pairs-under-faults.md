@@ -79,7 +79,7 @@ One run at 6a6f9700, with 75 places at a worker's load on 600, and the top merch
 | ten are killed | 0 of 350 | 367 ms |
 | a whole pair | caught up in 7.2 s | 5.7 s |
 
-**The two late batches** had one cause. A member's partner promised a relay and then stalled, so nobody asked the sender's partner. The ask is now repeated every 40 ms.
+**The two late batches** had one cause. A member's partner promised a relay and then stalled, so nobody asked the sender's partner. The ask is now repeated for as long as the frame lacks.
 
 **The whole pair** took 0.3 s to plan, 4.0 s to rebuild 174 batches, and 1.4 s to the first commit. It rebuilt 384 key groups, of which the pair had held 55.
 The others were those of the six owners of split keys, which keep no shuffle buffers, since the helpers' digests belong to no key group. So they load their whole places on one lane each, in 1.0 to 1.7 s, and all records that were set aside are replayed.
