@@ -76,7 +76,7 @@ def one_node_at_a_time(site: Site, findings: Findings) -> None:
 
 
 def twins_under_an_old_leader(site: Site, findings: Findings) -> None:
-    """The last release's leader still orders twins while the workers are upgraded, one half first. Pairs form at the end."""
+    """An old leader still orders twins while the workers are upgraded, one half first. Pairs form at the end."""
     # Those twins' halves take seats in turn, so a new job's first twin is then on this build, and its second is not.
     workers = [each["id"] for each in json.loads(site.ask_leader("GET", "/v1/overview").body)["workers"]]
     others = [node for node in site.nodes if node not in workers]
