@@ -29,7 +29,8 @@ import takt.runtime.ShuffleBuffer;
 
 /**
  * Delivers an attempt's frames from place to place, even if links stall, break or never open. Where
- * a place has two members, a frame reaches both, and is taken from whichever sends it first.
+ * a place has two members, each gets a shuffle's frames from one sender, and by a second way if
+ * those are late.
  *
  * <p>Nothing is acknowledged. The sender's {@link FrameOutbox} keeps each frame, and the receiver's
  * {@link FrameAsker} asks for one that is late. A {@link LargeFrame} goes in pieces. Shuffle

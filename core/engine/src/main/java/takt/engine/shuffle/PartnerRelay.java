@@ -9,9 +9,9 @@ import takt.engine.meta.Scope;
 import takt.engine.policy.ShuffleTuning;
 
 /**
- * With hedged pairs, passes a place's frames on to this member's partner, whose own sender there is
- * slow or gone. That sender's partner could send them instead, but would then send all its bytes
- * twice, just when the job leans on it alone. This way each of its receivers sends one frame more.
+ * With pairs, passes a place's frames on to this member's partner, whose own sender there is slow
+ * or gone. That sender's partner could send them instead, but would then send all its bytes twice,
+ * just when the job leans on it alone. This way each of its receivers sends one frame more.
  */
 final class PartnerRelay {
   /** Asks for the frames of a place from a key on, until there are {@link ExtraCopies.Enough}. */

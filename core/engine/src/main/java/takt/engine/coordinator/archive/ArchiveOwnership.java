@@ -23,7 +23,7 @@ import takt.engine.policy.ArchiveTuning;
 
 /**
  * Decides which job may write an archive. Every write of the description is conditional on the one
- * before, so a job that has lost its title changes nothing. Calls block.
+ * before, so a job that has lost the archive changes nothing. Calls block.
  */
 public final class ArchiveOwnership {
   private static final String TRIAL = "trial-";

@@ -20,7 +20,7 @@ import takt.engine.policy.ProtectionTuning;
 import takt.engine.policy.SpreadTuning;
 import takt.engine.protocol.Heartbeat;
 
-/** Decides whether a job should have a second copy, and has room for it on half of the workers. */
+/** Decides whether a job should run in pairs, and fits on half of the workers. */
 public final class Halves {
   private final LeaderTerm term;
   private final Supplier<JobRecord> job;
