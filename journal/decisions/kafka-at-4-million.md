@@ -16,6 +16,19 @@ The times for a row are medians of two builds that took turns in one JVM, on a b
 **Lz4's own search stays the yardstick.** It makes each frame's first block. As soon as a block of `AlikeRecords` is a fifth larger than that, lz4 makes the rest.
 So records that repeat out of step lose one block's time, and record batches under 128 KiB are as they were. With a limit of a tenth, the fraud job's rows fell back every time.
 
+## End to end
+
+From Kafka to Kafka at 2 million a second, three runs in turn on an idle machine of 32 cores:
+
+| commit | the engine's cores | p99, ms | the encoders, % of a core |
+| --- | --- | --- | --- |
+| 0.5.0 | 7.7, 6.3, 6.5 | 280, 200, 205 | |
+| d1075f16, with only the first change | 5.5, 5.9, 5.4 | 219, 219, 199 | about 101 |
+| 0.5.0, an hour later | 7.4, 6.8, 6.2 | 263, 210, 226 | 109, 110, 107 |
+| bb9e50c1, with all | 6.1, 5.6, 5.5 | 218, 222, 208 | 106, 99, 98 |
+
+That is 18% less at the median, so **the goal of a fifth is missed.** The cheaper rows hardly show in this job's encoders. Why was not traced: its record batches may be too small for `AlikeRecords`, or its rows too unlike.
+
 ## What did not help
 
 - **Writing eight digits at a time,** tried twice: no gain.
