@@ -46,3 +46,27 @@ Classes with a star were not in the walk.
 - `Halves` decides on pairs under a name from twins. `Archiver.lookAtTitle` means the archive's ownership. `LogsPublisher.Owner.stage` is a `GatherPlan`, and no stage of a job.
 - `Importer` asks for `"imported"` by a string, so only a search finds its handler.
 - `ShadowAdmission` refuses with "a shadow runs without a twin".
+
+## A second reading
+
+Another model that had not seen the project read 907c429d, under the same rules, and saw this page only afterwards. Nothing was run.
+It read about 80 of the walk's classes whole, among them those inside a lane, of the block store and of a checkpoint's load. Of the others, it read only the class's comment.
+So `FrameTransport`, `RangeShuffle`, `BatchEncoder`, `TopicLink` and the coordinator's side of a recovery were checked against their comments alone.
+
+**Verdict on the batch: it could be followed,** from its close, with pairs, to the broker's fsync and gate. No link led to a wrong class, and the table of pairs agreed with the code that was read.
+Inside a lane, the walk was wrong for the fraud job's second keyed stage, and did not say where rows are made. Each took one search.
+
+**Verdict on the restore: it could be followed,** up to the first published row, and the steps are in the right order. It took one search, for where the job gets its origin.
+`Archiver` and `Publisher` were the hardest to read: each is a state machine in callbacks, which starts over from stored state after every step.
+
+| Place | What was wrong or missing | Mended in the walk |
+| --- | --- | --- |
+| the merchants' stage | False: the walk had `KeyedLoop` run every keyed stage. A `scan` runs in `ScanLoop`. | Yes |
+| decoding | False: the walk had all of a job's code on lanes, and `DecodingLoop` decode each record. `EarlyDecoding` runs the constructors of JSON and CSV records on other threads. | Yes |
+| a lane's rows | Nothing said what makes them. `RowStep` and `RowEncoder` took a search. | Yes |
+| a restored job's origin | `Archiver` waits for it, and nothing said who sets it. `JobLoading.inputIs` took a search. | Yes |
+| a restored job's publishers | They first wait for the archive to note the sink, which the walk left out. | Yes |
+| the receipt | It was said to wait in `PendingCuts`, which holds nothing. `RangeOutput` keeps it. | Yes |
+| skipped links | `LocalBlocks`, `CheckpointLoad`, `LaneState`, `JobHistory`, `JobPublisher`, `SinkFiller` and `FlowPatches` stand between classes that the walk named. The code led to each. | Yes |
+
+Left as it is: `RowStep` names two unrelated classes, and `Publisher.Stage` is no stage of a job.
