@@ -109,6 +109,10 @@ class LongReplaysTest {
     trial.cluster().workers().get(0).machine().kill();
     trial.cluster().workers().get(0).start();
     run.until(committed + 10).paired(6000);
+    trial.await(
+        () -> run.ledger().head().checkpoint().baseBatch() > committed,
+        20_000,
+        () -> "no full checkpoint was taken: " + events());
     assertThat(events()).noneMatch(text -> text.matches(FALLBACK));
     run.finish();
   }
