@@ -168,6 +168,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [What the way in from Kafka costs](measurements/way-in.md)
 - [What work costs in the simulator](measurements/simulator-costs.md)
 - [Where the time goes on 600 machines](measurements/where-the-time-goes.md)
+- [A review of the speed-ups](measurements/R5-review-of-the-speed-ups.md)
 
 ## Bugs
 

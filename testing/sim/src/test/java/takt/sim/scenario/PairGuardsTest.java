@@ -46,7 +46,8 @@ class PairGuardsTest {
           return true;
         });
     sim.network().setStraggling(0.05);
-    Settings settings = Runs.settings(50, 3_000, Settings.Shuffling.GRID).withTwin(Settings.Twin.ON);
+    Settings settings =
+        Runs.settings(50, 3_000, Settings.Shuffling.GRID).withTwin(Settings.Twin.ON);
     Run run = Runs.paced(trial, new Tallies(3), Traffic.steady(16, 40, 4), settings);
 
     assertThatThrownBy(run::finish).hasMessageContaining("partners split hot keys differently");
