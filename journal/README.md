@@ -66,6 +66,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [One table of remedies](decisions/one-table-of-remedies.md)
 - [Order by partition](decisions/order-by-partition.md)
 - [Publishing behind the gate](decisions/gate-publishing.md)
+- [Pairs or twins](decisions/pairs-or-twins.md)
 - [Pairs: a review of what was built](decisions/pairs-review.md)
 - [A calm batch among hundreds of pairs: messages, lulls and clocks](decisions/calm-path.md)
 - [Pairs under faults: what repair may cost, and which machines hold a place](decisions/pairs-under-faults.md)

@@ -96,7 +96,7 @@ public final class ShadowAdmission {
         asked.keyGroups() == Settings.AUTOMATIC || asked.keyGroups() == its.keyGroups(),
         "job %s has %d key groups, not %d, and its shadow needs the same; leave out --key-groups"
             .formatted(seen.spec().name(), its.keyGroups(), asked.keyGroups()));
-    require(asked.twin() != Settings.Twin.ON, "a shadow runs without a twin; leave out --twin");
+    require(asked.twin() != Settings.Twin.ON, "a shadow has no second copy; leave out --twin");
     return asked.withKeyGroups(its.keyGroups()).withTwin(Settings.Twin.OFF);
   }
 
