@@ -43,6 +43,13 @@ We left it. A pace that rises with time would make batches late again in a long 
 
 ## The storms
 
-Keys are split in all of them wherever the job has a scan. The first two rows ran on a0fce2fb, and the last with the fix.
+None failed. Keys are split in each job that has a scan. None of them had met the wrong state either, before its fix.
 
-They are under way.
+| storms | first seed | on | count |
+| --- | --- | --- | --- |
+| `--pairs --workers 33`, which has four hops | 5,100,000 | a0fce2fb | 70 |
+| `--pairs` | 5,200,000 | a0fce2fb | 60 |
+| `--workers 19` | 5,300,000 | a0fce2fb | 12 |
+| `SplitStormTest` | 100 | ec6c6fda, which has the fix | 937 |
+| `--pairs --workers 33` | 5,400,000 | 5dc31e67 | 40 |
+| `--pairs` | 5,500,000 | 5dc31e67 | 220 |
