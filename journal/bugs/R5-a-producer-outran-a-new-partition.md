@@ -7,3 +7,7 @@ The first is out of order from then on, and the producer repeats it for its deli
 A loop that made a topic and sent 20,000 records at once met this in 1 of 60 rounds. The failed case is the one of that class that sends thousands, so we take it for the same.
 
 **Fix.** `SharedBroker` waits until each partition answers, and the loop then met it in none of 250 rounds. The tutorial's producer had the same race, and now has one request under way.
+
+## Another race with a new setting
+
+`AppenderTest` failed once, since the topic of keys had no limit of size yet. It waited for the broker to show `retention.ms=-1`, which such a topic now has from its creation. It now waits for the limit, and asserts both as before.

@@ -150,8 +150,10 @@ class AppenderTest {
     Map<String, String> settings;
     do {
       settings = SharedBroker.TOPICS.settings(ClaimTopic.nameFor(topicId));
-    } while (!"-1".equals(settings.get("retention.ms")));
-    assertThat(settings).containsEntry("retention.bytes", "512000000");
+    } while ("-1".equals(settings.get("retention.bytes")));
+    assertThat(settings)
+        .containsEntry("retention.ms", "-1")
+        .containsEntry("retention.bytes", "512000000");
   }
 
   /** The topic of keys is as an earlier release made it, and the writers' clocks are 13 h apart. */
