@@ -11,3 +11,8 @@ A loop that made a topic and sent 20,000 records at once met this in 1 of 60 rou
 ## Another race with a new setting
 
 `AppenderTest` failed once, since the topic of keys had no limit of size yet. It waited for the broker to show `retention.ms=-1`, which such a topic now has from its creation. It now waits for the limit, and asserts both as before.
+
+## A port that was not free yet
+
+`CleanerRoomTest` failed once with "Address already in use", as it started a broker again in one process. Only the catch-up port's bind throws that unwrapped, and it is closed last.
+A closed port goes on listening until the thread that waits in `accept` has woken, so `close` now waits for that thread. The cause is read from the code, and no test shows it.

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
@@ -57,6 +58,7 @@ final class CatchUpServer implements Closeable {
           0, 2 * Lobby.MOST_WAITING, 10, TimeUnit.SECONDS, new SynchronousQueue<>());
 
   private final Lobby lobby;
+  private final CompletableFuture<Void> accepting;
   private volatile BrokerStatus standing;
   private volatile BooleanSupplier serving = () -> false;
   private volatile boolean leaving;
@@ -76,7 +78,7 @@ final class CatchUpServer implements Closeable {
     listener.bind(
         new InetSocketAddress(options.self().host(), options.self().catchUpPort()), Lobby.BACKLOG);
     lobby = new Lobby();
-    threads.execute(this::accept);
+    accepting = CompletableFuture.runAsync(this::accept, threads);
   }
 
   /** Sets what those who ask are told: whether Kafka serves clients here. */
@@ -97,6 +99,8 @@ final class CatchUpServer implements Closeable {
   @Override
   public void close() throws IOException {
     listener.close();
+    // The port is free only once the thread that waits for a connection has woken.
+    accepting.exceptionally(failure -> null).join();
     lobby.close();
     threads.shutdownNow();
   }
