@@ -11,12 +11,14 @@ import tempfile
 import time
 from contextlib import ExitStack
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from .cluster import Cluster, coordinators_of, is_first_release
 from .faults import LocalFaults
+from .forgeries import falsify
 from .gate.ending import lose_the_cluster_twice
-from .gate.plan import BEYOND_MEMORY, SMALL
+from .gate.plan import BEYOND_MEMORY, JOB as GATE_JOB, SMALL
 from .gate.recorder import Gate
 from .gate.store import Store
 from .hosts import HostedFaults
@@ -33,7 +35,7 @@ SMALL_HEAP = "-Xmx400m"
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="checker/check", description=__doc__)
     add = parser.add_argument
-    add("step", nargs="?", choices=("record", "reread", "judge"))
+    add("step", nargs="?", choices=("record", "reread", "judge", "falsify"))
     add("--takt", default=str(Path(__file__).resolve().parents[2] / "takt"), help="the takt command")
     add("--seed", type=int, default=random.randrange(1_000_000), help="of traffic and faults; new by default")
     add("--kafka-rate", type=int, default=2000, help="records a second from the Kafka producer")
@@ -49,10 +51,11 @@ def parse() -> argparse.Namespace:
     # Gains a run without SeaweedFS, and about two minutes. Off because no cluster is then lost. Turn
     # it on where SeaweedFS cannot be had. See journal/measurements/outside-check-of-the-gateway.md.
     add("--no-archive", action="store_true", help="leave out the archive, and the loss of the cluster")
-    # Gains state on disk, cut links, a rolling restart and more rounds. Off because it takes over half an hour.
-    # Turn it on before a release. See journal/measurements/outside-check-of-the-gateway.md.
-    add("--together", type=int, nargs="?", const=25, metavar="MINUTES",
-        help="add histories beyond memory, cut links and a rolling restart, and strike for at least that long (25)")
+    # Gains state on disk, cut links, pairs, a promotion and a rolling restart. Off because it needs namespaces.
+    # Turn it on before a release. See journal/measurements/outside-check-together.md.
+    add("--together", type=int, nargs="?", const=0, metavar="MINUTES",
+        help="add histories beyond memory, cut links, pairs, a promotion and a rolling restart;"
+             " with MINUTES, also strike each role alone, and go on for at least that long")
     # Gains a third of the rounds, of which one took 55 s on three cores. Off because it strikes no
     # role alone. Turn it on with under six cores. See journal/measurements/outside-check.md.
     add("--short", action="store_true", help="a third of the rounds, each on all roles at once")
@@ -69,7 +72,9 @@ def parse() -> argparse.Namespace:
     add("--seconds", type=int, default=300, help="how long to record, unless a file 'stop' appears in the record")
     add("--apart", action="store_true", help=argparse.SUPPRESS)  # The check gives it to itself, in its namespaces.
     options = parser.parse_args()
-    needed = ["record"] if options.step == "judge" else ["record", "cluster", "brokers", "coordinators"]
+    options.minutes, options.together = options.together or 0, options.together is not None
+    options.twin = options.twin or ("on" if options.together else None)
+    needed = ["record"] if options.step in ("judge", "falsify") else ["record", "cluster", "brokers", "coordinators"]
     for name in needed if options.step else []:
         if getattr(options, name) is None:
             parser.error(f"{options.step} needs --{name}")
@@ -103,6 +108,8 @@ def whole_run(options: argparse.Namespace) -> bool:
         faults.up()
         record_under_faults(faults, store, folder / "record", options)
     passed = report(folder / "record", options)
+    if options.together:
+        passed &= falsify(folder / "record")
     if passed and not options.keep:
         shutil.rmtree(folder)
     return passed
@@ -113,7 +120,7 @@ def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, 
     brokers = faults.stock.addresses if faults.stock else status["kafka"]
     cluster = Cluster(faults.takt, faults.folder, brokers, coordinators_of(status, faults.scheme), options.twin,
                       is_first_release(faults.takt))
-    recorder = Recorder(cluster, record, options.seed, options.kafka_rate, options.store_rate)
+    recorder = _recorder(cluster, record, options)
     ledger = Ledger(record / "faults")
     with ExitStack() as stack:
         stack.callback(recorder.abandon)
@@ -126,14 +133,18 @@ def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, 
         if store:
             store.wait_until_ready()
         gate = Gate(recorder.cluster, record / "gate", options.seed, BEYOND_MEMORY if options.together else SMALL,
-                    store.archive if store else None)
+                    store.archive if store else None, shadow=options.together)
         stack.callback(gate.abandon)
-        strike(faults, ledger, options)
+        if isinstance(faults, HostedFaults):
+            strike_together(faults, ledger, gate, options.minutes)
+        else:
+            strike(faults, ledger, options.short)
         faults.terminate_workers(ledger, Ledger(record / "terminations"), recorder.cluster)
         if options.together:
             gate.steering.add(verb="state on disk", bytes=faults.state_on_disk_bytes())
         recorder.finish()
         faults.restart_all(ledger, "empty-disk")
+        print(time.strftime("%T"), "reading all again", file=sys.stderr)
         reread(recorder.cluster, record)
         if store:
             lose_the_cluster_twice(gate, faults, store)
@@ -141,17 +152,35 @@ def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, 
             gate.finish()
 
 
-def strike(faults: LocalFaults, ledger: Ledger, options: argparse.Namespace) -> None:
-    deadline = time.monotonic() + 60 * (options.together or 0)
-    if options.short:
+def _recorder(cluster: Cluster, record: Path, options: argparse.Namespace) -> Recorder:
+    return Recorder(cluster, record, options.seed, options.kafka_rate, options.store_rate,
+                    has_gate=not options.stock_kafka, together=options.together)
+
+
+def strike(faults: LocalFaults, ledger: Ledger, short: bool) -> None:
+    if short:
         faults.short_storm(ledger)
     else:
         faults.storm(ledger)
         faults.two_leaders_in_a_row(ledger)
         faults.damage_files(ledger)
         faults.retire_a_worker(ledger)
-    if options.together:
-        faults.restart_in_turn(ledger)
+
+
+def strike_together(faults: HostedFaults, ledger: Ledger, gate: Gate, minutes: int) -> None:
+    """Every kind of fault meets every role, and all roles at once, which takes a third of the rounds."""
+    deadline = time.monotonic() + 60 * minutes
+    faults.strike_all_roles(ledger)
+    gate.promote(partial(faults.kill_a_worker_and_the_leader, ledger))
+    faults.strike_a_pair(ledger, GATE_JOB)
+    faults.cut_all_roles(ledger)
+    faults.two_leaders_in_a_row(ledger)
+    faults.restart_all(ledger, "old-disk")
+    faults.damage_files(ledger)
+    faults.retire_a_worker(ledger)
+    faults.restart_in_turn(ledger)
+    if minutes:
+        faults.storm(ledger)
     while time.monotonic() < deadline:
         faults.short_storm(ledger)
 
@@ -169,7 +198,7 @@ def change_build(faults: LocalFaults, ledger: Ledger, recorder: Recorder, takt: 
 
 
 def record_only(cluster: Cluster, options: argparse.Namespace) -> None:
-    recorder = Recorder(cluster, options.record, options.seed, options.kafka_rate, options.store_rate)
+    recorder = _recorder(cluster, options.record, options)
     (options.record / "faults").touch()
     with ExitStack() as stack:
         stack.callback(recorder.abandon)
@@ -197,6 +226,8 @@ def main() -> bool:
         return whole_run(options)
     if options.step == "judge":
         return report(options.record, options)
+    if options.step == "falsify":
+        return falsify(options.record)
     cluster = Cluster(options.takt, options.cluster, options.brokers, options.coordinators.split(","), options.twin)
     if options.step == "record":
         record_only(cluster, options)

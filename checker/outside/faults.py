@@ -10,6 +10,7 @@ import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Callable, Sequence
 
 from . import damage
 from .cluster import Cluster, whole_status_of
@@ -40,6 +41,7 @@ class LocalFaults:
         self.copies = folder.with_name("old-disks")
         self.random = random.Random(seed)
         self.exits = Exits()
+        self.pairs: dict[str, list[list[str]]] = {}
 
     def up(self) -> None:
         subprocess.run([self.takt, "cluster", "up", "--dir", str(self.folder), "--workers", str(self.workers),
@@ -68,7 +70,7 @@ class LocalFaults:
         for kind, role in singles:
             self._round(ledger, [(kind, self._pick(role))], self.random.uniform(4, 7))
         for _ in range(3):
-            self._round(ledger, [(self.random.choice(KINDS), self._pick(role)) for role in ROLES], 5)
+            self._round(ledger, [(self.random.choice(KINDS), node) for node in self._pick_each(ROLES)], 5)
         self.restart_all(ledger, "old-disk")
         time.sleep(10)
         for role in ROLES:
@@ -76,17 +78,33 @@ class LocalFaults:
         time.sleep(5)
 
     def short_storm(self, ledger: Ledger) -> None:
-        """Each kind of fault once, on a node of every role at the same time."""
-        self._round(ledger, [("copy-disk", node) for node in self.nodes()], 1)
-        for kind in self.random.sample([*KINDS, "full-disk"], len(KINDS) + 1):
-            self._round(ledger, [(kind, self._pick(role)) for role in ROLES], 6)
+        self.strike_all_roles(ledger)
         self.two_leaders_in_a_row(ledger)
         for kind in DAMAGE:
             self.restart_all(ledger, kind)
 
+    def strike_all_roles(self, ledger: Ledger) -> None:
+        """Each kind of fault once, on a node of every role at the same time."""
+        self._round(ledger, [("copy-disk", node) for node in self.nodes()], 1)
+        for kind in self.random.sample([*KINDS, "full-disk"], len(KINDS) + 1):
+            self._round(ledger, [(kind, node) for node in self._pick_each(ROLES)], 6)
+
+    def strike_a_pair(self, ledger: Ledger, job: str) -> None:
+        """Both members of its first place die, and one loses its disk. Two workers do if it has no pair."""
+        workers = [node for node in self.nodes() if node["role"] == "worker"]
+        members = self.pairs.get(job, [[]])[0]
+        first, second = sorted(workers, key=lambda node: node["id"] not in members)[:2]
+        self._round(ledger, [("kill", first), ("empty-disk", second)], 4)
+
+    def kill_a_worker_and_the_leader(self, ledger: Ledger, when: Callable[[], object]) -> None:
+        """Both are chosen first, so that they die as soon as `when` returns."""
+        struck = self._pick_each(("worker", "coordinator"))
+        when()
+        self._round(ledger, [("kill", node) for node in struck], 2)
+
     def two_leaders_in_a_row(self, ledger: Ledger) -> None:
         """Each role's leader is frozen. Its successor is killed as the first wakes, still believing that it leads."""
-        first = [self._pick(role) for role in ROLES[1:]]
+        first = self._pick_each(ROLES[1:])
         others = [node for node in self.nodes() if node not in first]
         at_ms = now_ms()
         for node in first:
@@ -104,7 +122,7 @@ class LocalFaults:
     def damage_files(self, ledger: Ledger) -> None:
         """On one node of each role: first while the others serve, and then with all of them killed."""
         for kind in DAMAGE:
-            self._round(ledger, [(kind, self._pick(role)) for role in ROLES], 1)
+            self._round(ledger, [(kind, node) for node in self._pick_each(ROLES)], 1)
         for kind in DAMAGE:
             self.restart_all(ledger, kind)
         time.sleep(5)
@@ -171,12 +189,16 @@ class LocalFaults:
 
     def restart_all(self, ledger: Ledger, disk_fault: str) -> None:
         """Kills all nodes at once. One of each role comes back with the fault."""
-        unlucky = {self._pick(role)["id"] for role in ROLES}
+        unlucky = {node["id"] for node in self._pick_each(ROLES)}
         self._round(ledger, [(disk_fault if node["id"] in unlucky else "kill", node)
                              for node in self.nodes()], 1)
 
     def nodes(self) -> list[Entry]:
-        own: list[Entry] = self.status()["nodes"]
+        """It notes each job's pairs too."""
+        status = self.status()
+        own: list[Entry] = status["nodes"]
+        self.pairs = {job["name"]: pairs for job in status["jobs"]
+                      if (pairs := [place for place in job.get("pairs") or [] if len(place) == 2])}
         nodes = own + (self.stock.nodes() if self.stock else [])
         if ended := [node["id"] for node in nodes if node["pid"] is None]:
             raise RuntimeError(f"{', '.join(ended)} ended without a fault; see the logs in {self.folder}")
@@ -185,10 +207,16 @@ class LocalFaults:
         return nodes
 
     def _pick(self, role: str) -> Entry:
-        """The role's leader, if it has one."""
-        nodes = [node for node in self.nodes() if node["role"] == role]
-        drawn = self.random.choice(nodes)
-        return next((node for node in nodes if node["leader"]), drawn)
+        return self._pick_each([role])[0]
+
+    def _pick_each(self, roles: Sequence[str]) -> list[Entry]:
+        """Each role's leader, if it has one."""
+        everyone, picked = self.nodes(), []
+        for role in roles:
+            nodes = [node for node in everyone if node["role"] == role]
+            drawn = self.random.choice(nodes)
+            picked.append(next((node for node in nodes if node["leader"]), drawn))
+        return picked
 
     def _round(self, ledger: Ledger, faults: list[tuple[str, Entry]], outage_s: float) -> None:
         faults = [("kill" if self.stock and node["role"] == "kafka" and kind != "freeze" else kind, node)
@@ -203,7 +231,7 @@ class LocalFaults:
                 os.kill(node["pid"], signal.SIGSTOP if kind == "freeze" else signal.SIGKILL)
         time.sleep(outage_s)
         ledger.add(at_ms=at_ms, until_ms=now_ms(), what=", ".join(names),
-                   roles=[node["role"] for _, node in faults])
+                   roles=[node["role"] for _, node in faults], paired=list(self.pairs))
         for kind, node in faults:
             self._prepare_return(kind, node)
         self.up()

@@ -73,10 +73,14 @@ class HostedFaults(LocalFaults):
         self._cut(ledger, "cut-off", ["worker"], TIMED_OUTAGE_SECONDS)
 
     def storm(self, ledger: Ledger) -> None:
-        """Then each role is cut off alone, and each kind of cut strikes a node of every role at once."""
+        """Then each role is cut off alone, and then all at once."""
         super().storm(ledger)
         for role in ROLES:
             self._cut(ledger, "cut-off", [role], LONE_CUT_SECONDS)
+        self.cut_all_roles(ledger)
+
+    def cut_all_roles(self, ledger: Ledger) -> None:
+        """Each kind of cut strikes a node of every role at once."""
         for kind in self.random.sample(CUTS, len(CUTS)):
             self._cut(ledger, kind, list(ROLES), CUT_SECONDS)
 
@@ -86,14 +90,14 @@ class HostedFaults(LocalFaults):
         super().short_storm(ledger)
 
     def _cut(self, ledger: Ledger, kind: str, roles: list[str], seconds: float) -> None:
-        struck = [self._pick(role)["id"] for role in roles]
+        struck = [node["id"] for node in self._pick_each(roles)]
         what = ", ".join(f"{kind} {name}" for name in struck)
         print(time.strftime("%T"), what, file=sys.stderr)
         at_ms = now_ms()
         for host, toward in lost_links(kind, struck, list(self.roles)):
             self.network.mute(host, toward)
         time.sleep(seconds)
-        ledger.add(at_ms=at_ms, until_ms=now_ms(), what=what, roles=roles)
+        ledger.add(at_ms=at_ms, until_ms=now_ms(), what=what, roles=roles, paired=list(self.pairs))
         self.network.heal()
         self._settle(ledger)
 

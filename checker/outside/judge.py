@@ -5,9 +5,10 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import chain
 from pathlib import Path
 
-from . import inputs, leaders, outputs, pair, recomputed_judge, retention_judge, side_judge
+from . import inputs, leaders, order, outputs, pair, recomputed_judge, retention_judge, side_judge
 from .fraud import BATCH_MS
 from .gate.judge import judge_gate
+from .gate.plan import JOB as GATE_JOB
 from .record import (BACKFILL_JOB, JOBS, KAFKA_JOB, SHARDED_TOPICS, SINK_TOPICS, STORE_JOB, Entry,
                      begun_by_first_release, entries, first_new_revision, job_of, timed_lines)
 from .timing import Sample, judge_terminations, judge_timing
@@ -19,9 +20,9 @@ READINGS = ("live", "final")
 def judge(folder: Path, timing_binds: bool) -> Verdict:
     verdict = Verdict()
     with ProcessPoolExecutor(6) as pool:
-        for part in (pool.submit(_judge_kafka_job, folder), pool.submit(_judge_store_job, folder),
+        for part in (pool.submit(judge_kafka_job, folder), pool.submit(judge_store_job, folder),
                      pool.submit(side_judge.judge_timed_job, folder), pool.submit(side_judge.judge_fit_job, folder),
-                     pool.submit(_judge_leaders, folder), pool.submit(_judge_run, folder, timing_binds),
+                     pool.submit(judge_leaders, folder), pool.submit(judge_run, folder, timing_binds),
                      pool.submit(side_judge.judge_tally_job, folder),
                      pool.submit(recomputed_judge.judge_recomputed, folder),
                      pool.submit(retention_judge.judge_brief_job, folder),
@@ -38,7 +39,7 @@ def _summary(folder: Path) -> Entry:
     return next(entries(folder / "summary.json"))
 
 
-def _judge_leaders(folder: Path) -> Verdict:
+def judge_leaders(folder: Path) -> Verdict:
     verdict = Verdict()
     leaders.judge_epochs(verdict, _requests(folder, "leader"), list(entries(folder / "faults")))
     for name in JOBS:
@@ -46,7 +47,7 @@ def _judge_leaders(folder: Path) -> Verdict:
     return verdict
 
 
-def _judge_run(folder: Path, timing_binds: bool) -> Verdict:
+def judge_run(folder: Path, timing_binds: bool) -> Verdict:
     verdict = Verdict()
     summary, faults = _summary(folder), list(entries(folder / "faults"))
     for reader, status in summary["exits"].items():
@@ -56,9 +57,9 @@ def _judge_run(folder: Path, timing_binds: bool) -> Verdict:
         if "breach" in fault:
             verdict.breach(5, f"{fault['what']}: {fault['breach']}")
     if not summary.get("has_transactions") and not any(fault.get("skew_ms") for fault in faults):
-        spread_ms = int((folder / "clocks").read_text()) if (folder / "clocks").exists() else 0
-        for sink, topics in (("sink", SINK_TOPICS), ("shards", SHARDED_TOPICS)):
-            outputs.judge_order_of_arrival(verdict, [folder / f"{sink}.{view}.final" for view in topics], spread_ms)
+        _judge_order(verdict, folder, summary)
+    if summary.get("twin") == "on":
+        _judge_pairs(verdict, faults)
     verdict.note(2, f"{len(faults)} rounds of faults in {(summary['ended_ms'] - summary['started_ms']) // 1000} s")
     kafka_samples = _kafka_samples(folder)
     judge_timing(verdict, "Kafka to Kafka", kafka_samples, summary, faults, timing_binds)
@@ -70,13 +71,33 @@ def _judge_run(folder: Path, timing_binds: bool) -> Verdict:
     return verdict
 
 
-def _judge_store_job(folder: Path) -> Verdict:
+def _judge_order(verdict: Verdict, folder: Path, summary: Entry) -> None:
+    spread_ms = int((folder / "clocks").read_text()) if (folder / "clocks").exists() else 0
+    sinks = [[folder / f"{sink}.{view}.final" for view in topics]
+             for sink, topics in (("sink", SINK_TOPICS), ("shards", SHARDED_TOPICS))]
+    if not summary.get("has_gate"):
+        for topics in sinks:
+            order.judge_order_of_arrival(verdict, topics, spread_ms)
+    elif not sum(order.judge_order_of_sight(verdict, topics, spread_ms) for topics in sinks) and summary["together"]:
+        verdict.breach(2, "no batch was written ahead, so the run does not test the gate")
+
+
+def _judge_pairs(verdict: Verdict, faults: list[Entry]) -> None:
+    """A round notes the jobs that had a pair as it began."""
+    rounds = [fault["paired"] for fault in faults if "paired" in fault]
+    for job in (*JOBS, GATE_JOB) if rounds else ():
+        had = sum(job in paired for paired in rounds)
+        report = verdict.breach if 2 * had < len(rounds) else verdict.note
+        report(5, f"{job} had pairs at the start of {had} of {len(rounds)} rounds")
+
+
+def judge_store_job(folder: Path) -> Verdict:
     verdict, job = Verdict(), job_of(folder, STORE_JOB)
     _judge_reads(verdict, folder, job, outputs.plain_loop(inputs.read_dump(folder / f"{STORE_JOB}.input"), job))
     return verdict
 
 
-def _judge_kafka_job(folder: Path) -> Verdict:
+def judge_kafka_job(folder: Path) -> Verdict:
     verdict, job = Verdict(), job_of(folder, KAFKA_JOB)
     log = inputs.read_log(folder / f"{KAFKA_JOB}.input")
     inputs.judge_acknowledgements(verdict, log, entries(folder / "produced"), _requests(folder, "ingest"),

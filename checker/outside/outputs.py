@@ -154,21 +154,3 @@ def judge_markers(verdict: Verdict, path: Path, last_batch: int, expected: Expec
         next_batch = last + 1
     if next_batch != last_batch + 1:
         verdict.breach(2, f"{path.name} ends before batch {next_batch}, the job after {last_batch}")
-
-
-def judge_order_of_arrival(verdict: Verdict, topics: list[Path], spread_ms: int) -> None:
-    """A record's timestamp is when its broker appended it. No row may precede one of an earlier batch, in any
-    partition or topic, and no marker may precede a row of its batches. The brokers' clocks differ by `spread_ms`."""
-    spans: dict[tuple[int, bool], tuple[int, int]] = {}
-    for _, _, stamp, text in (line.split(b" ", 3) for path in topics for line in lines(path)):
-        value, ms = json.loads(text), int(stamp)
-        place = (value.get("last_batch", value["batch"]), "last_batch" in value)
-        first_ms, last_ms = spans.get(place, (ms, ms))
-        spans[place] = (min(first_ms, ms), max(last_ms, ms))
-    rows_ms = 0
-    for (batch, is_marker), (first_ms, last_ms) in sorted(spans.items()):
-        if first_ms + spread_ms < rows_ms:
-            verdict.breach(2, f"{topics[0].name}: {'the marker' if is_marker else 'a row'} of batch {batch} arrived"
-                              f" {rows_ms - first_ms} ms before a row that it should follow")
-        if not is_marker:
-            rows_ms = max(rows_ms, last_ms)

@@ -50,7 +50,9 @@ class Tap:
 
 
 class Recorder:
-    def __init__(self, cluster: Cluster, folder: Path, seed: int, kafka_rate: int, store_rate: int) -> None:
+    def __init__(self, cluster: Cluster, folder: Path, seed: int, kafka_rate: int, store_rate: int,
+                 **settings: object) -> None:
+        """The settings go to the judges."""
         folder.mkdir(parents=True)
         self.cluster, self.folder, self.seed, self.kafka_rate = cluster, folder, seed, kafka_rate
         self.source = ""
@@ -60,7 +62,7 @@ class Recorder:
         self.consumers: list[Tap] = []
         self.http = Ledger(folder / "http")
         self.summary: Entry = {"seed": seed, "kafka_rate": kafka_rate, "store_rate": store_rate,
-                               "has_transactions": cluster.has_transactions}
+                               "has_transactions": cluster.has_transactions, "twin": cluster.twin, **settings}
         (folder / "profile.json").write_text(profile(seed, store_rate))
         self.produced, self.renamed = Ledger(folder / "produced"), Ledger(folder / "renamed")
         self.side_jobs = SideJobs(cluster, folder, seed)
@@ -77,8 +79,9 @@ class Recorder:
                     "--sink", cluster.address(SINK_TOPICS["decisions"]))
         cluster.run("submit", "--name", STORE_JOB, "fraud", "--source", log_of(self.folder, "profile"))
         self._start_readers()
-        self.consumers = [Tap(cluster.consumer(topic, "-u"), self.folder / f"sink.{name}.live")
-                          for name, topic in SINK_TOPICS.items()]
+        self.consumers = [Tap(cluster.consumer(topic, "-u"), self.folder / f"{sink}.{name}.live")
+                          for sink, topics in (("sink", SINK_TOPICS), ("shards", SHARDED_TOPICS))
+                          for name, topic in topics.items()]
         self.summary["started_ms"] = now_ms()
         self._spawn(partial(self._produce, 1, self.kafka_rate))
         self._spawn(partial(self._produce, 5, self.kafka_rate // 2))

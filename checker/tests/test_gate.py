@@ -133,6 +133,16 @@ class DoctoredGate(unittest.TestCase):
         self.record["steering"][1]["status"] = 124
         self.caught(1, "did not end")
 
+    def test_a_promotion_that_fails_or_leaves_the_shadows_state_behind(self) -> None:
+        self.record["steering"][1] |= {"promotion": True, "status": 1, "answer": "refused"}
+        self.caught(1, "was not promoted")
+        for weighted, is_right in ((44 + 11 + 12 + 13 + 14 + 15, True), (44 + 15, False)):
+            for name in ("sink.decisions.live", "sink.decisions.final"):
+                self.reword(name, 4, "payload", '"code": 1', '"code": 1000')
+                self.reword(name, 4, "payload", '"weighted": 44', f'"weighted": {weighted}')
+            self.assertEqual(is_right, 1 not in self.verdict().breaches)
+            self.setUp()
+
     def test_a_lost_cluster_that_goes_on_or_a_restored_job_that_differs(self) -> None:
         self.record["0.job.json"][0]["state"] = "running"
         self.caught(7, "the cluster that woke is running")

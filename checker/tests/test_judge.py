@@ -10,8 +10,10 @@ from typing import Callable
 
 from outside.fraud import DEFAULT_WEIGHTS, Scorer, Transaction
 from outside.inputs import Logged, cut_into_batches, judge_acknowledgements, judge_stalls, stamped_by_a_wrong_clock
-from outside.judge import judge
-from outside.outputs import Input, judge_order_of_arrival, plain_loop
+from outside.judge import judge, judge_run
+from outside.order import judge_order_of_arrival, judge_order_of_sight
+from outside.outputs import Input, plain_loop
+from outside.record import entries, times_of
 from outside.tally import tallies, versions
 from outside.verdict import Verdict
 
@@ -187,6 +189,34 @@ class DoctoredRecords(unittest.TestCase):
             self.assertTrue(broken((0, 100, {"batch": 7}), (1, 106, {"batch": 7}), (2, 105, follower)))
         self.expect(2, ["shards.bursts.final", "sink.decisions.final"],
                     replace(rb"^(\d+ \d+) \d+", rb"\1 9999999999999"))
+
+    def test_a_row_that_the_gate_lets_through_a_millisecond_early_is_found(self) -> None:
+        def broken(follower: dict[str, int], seen_ms: int) -> bool:
+            with tempfile.TemporaryDirectory() as folder:
+                final, live = Path(folder, "sink.final"), Path(folder, "sink.live")
+                ahead = f"1 0 100 {json.dumps(follower)}\n"
+                final.write_text(ahead + '0 0 105 {"batch": 7}\n')
+                live.write_text(ahead)
+                times_of(live).write_text(f"{seen_ms} {len(ahead)}\n")
+                verdict = Verdict()
+                self.assertEqual(1, judge_order_of_sight(verdict, [final], 0))
+                return 2 in verdict.breaches
+
+        for follower in ({"batch": 8}, {"batch": 7, "last_batch": 7}):
+            self.assertFalse(broken(follower, 105))
+            self.assertTrue(broken(follower, 104))
+
+    def test_a_run_that_was_to_have_pairs_and_mostly_had_none_is_found(self) -> None:
+        def broken(paired: list[str]) -> bool:
+            with tempfile.TemporaryDirectory() as folder:
+                honest.write(Path(folder))
+                for name, key, value in (("summary.json", "twin", "on"), ("faults", "paired", paired)):
+                    noted = [json.dumps({**entry, key: value}) + "\n" for entry in entries(Path(folder, name))]
+                    Path(folder, name).write_text("".join(noted))
+                return 5 in judge_run(Path(folder), True).breaches
+
+        self.assertFalse(broken(["check-kafka", "check-store", "check-gate"]))
+        self.assertTrue(broken(["check-kafka", "check-store"]))
 
     def test_a_batch_unlike_that_of_a_run_without_faults_is_found(self) -> None:
         self.expect(1, ["check-timed.calm"], replace(b"00000014,", b"00000015,"))

@@ -22,6 +22,8 @@ public final class GateJob implements Job {
   private static final long CODE = /*CODE*/ 0;
   private static final int KEPT = /*KEPT*/ 0;
   private static final ListSpec<Past> PAST = ListSpec.of("past", Past.class);
+  private static final long SHADOWS_CODE = 1000;
+  private static final ListSpec<Long> TOTAL = ListSpec.of("total", Long.class);
 
   public record Pay(long id, long card, long merchant, long cents) {}
 
@@ -71,6 +73,7 @@ public final class GateJob implements Job {
                 merchants, Read.class, (read, table) -> priced(read, table.get(read.pay().merchant())))
             .keyBy(Long.class, read -> read.pay().card())
             .with(PAST)
+            .with(TOTAL)
             .map(
                 StateSpec.of("count", Long.class),
                 Decision.class,
@@ -112,6 +115,11 @@ public final class GateJob implements Job {
     int place = 0;
     for (Past past : history) {
       weighted += ++place * (past.equals(Past.of(pay.card(), past.cents())) ? past.cents() : -1);
+    }
+    if (CODE >= SHADOWS_CODE) {
+      ListState<Long> total = count.list(TOTAL);
+      total.add(pay.cents() + (total.isEmpty() ? 0 : total.removeFirst()));
+      weighted += total.get(0);
     }
     Rule rule = read.fee() < 0 ? Rule.STRANGER : pay.cents() > limit ? Rule.LIMIT : Rule.PASS;
     return new Decision(

@@ -12,7 +12,7 @@ from ..record import Entry, entries
 from ..verdict import Verdict
 from . import answers_judge
 from .loop import CHANGES, Due, Message, Place, Truth, messages, partition_of, plain_loop
-from .plan import BATCH_MS, JOB, MERCHANTS, OUTPUTS, PAYS, SINK_PARTITIONS
+from .plan import BATCH_MS, JOB, MERCHANTS, OUTPUTS, PAYS, SHADOWS_CODE, SINK_PARTITIONS
 
 # The exit status of the command `timeout`.
 TIMED_OUT = 124
@@ -92,6 +92,12 @@ def _codes(verdict: Verdict, rows: list[Entry], steering: list[Entry], origin_ms
                if origin_ms + batch * BATCH_MS > step["answered_ms"]):
             verdict.breach(1, f"{JOB} ran older code after its upgrade to {step['code']}")
     verdict.note(1, f"{JOB}: {len(confirmed)} upgrades were confirmed")
+    if promotions := [step for step in steering if step.get("promotion")]:
+        first = min((batch for batch, code in codes.items() if code >= SHADOWS_CODE), default=None)
+        if promotions[-1]["status"] or first is None:
+            verdict.breach(1, f"the shadow of {JOB} was not promoted: {promotions[-1]['answer']}")
+        else:
+            verdict.note(1, f"{JOB}: its shadow's code and state ran from batch {first:,}, at try {len(promotions)}")
     return codes
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Iterator, NamedTuple
 
 from ..record import Entry, lines
-from .plan import FIRST_LIMIT
+from .plan import FIRST_LIMIT, SHADOWS_CODE
 
 Place = tuple[int, int]
 # The first partition of the job's third source.
@@ -61,6 +61,7 @@ def plain_loop(log: dict[Place, Message], batch_of: dict[Place, int], limits: di
     values = [FIRST_LIMIT, *(limits[start] for start in starts)]
     fees: dict[int, int] = {}
     histories: dict[int, list[int]] = {}
+    totals: Counter[int] = Counter()
     for batch, _, place in sorted((batch, place[0] < CHANGES, place) for place, batch in batch_of.items()):
         message, origin = log[place], {"batch": batch, "partition": place[0], "offset": place[1]}
         truth.records[batch] += 1 if place[0] < CHANGES else 2
@@ -73,6 +74,8 @@ def plain_loop(log: dict[Place, Message], batch_of: dict[Place, int], limits: di
         else:
             card, fee, limit = value["card"], fees.get(value["merchant"], -1), values[bisect_right(starts, batch)]
             history = histories[card] = [*histories.get(card, range(kept))[1:], value["cents"]]
+            totals[card] += value["cents"]
+            total = totals[card] if codes.get(batch, 0) >= SHADOWS_CODE else 0
             rule = "STRANGER" if fee < 0 else "LIMIT" if value["cents"] > limit else "PASS"
             truth.batches_of_card[card].append(batch)
             for counter in ("decisions", f"rules.{rule}"):
@@ -80,7 +83,7 @@ def plain_loop(log: dict[Place, Message], batch_of: dict[Place, int], limits: di
             truth.rows[place] = Due("decisions", {
                 **origin, "id": value["id"], "sender": message.key or "none", "stamp": message.stamp, "fee": fee,
                 "count": len(truth.batches_of_card[card]),
-                "weighted": sum(weight * cents for weight, cents in enumerate(history, 1)), "limit": limit,
+                "weighted": total + sum(weight * cents for weight, cents in enumerate(history, 1)), "limit": limit,
                 "code": codes.get(batch), "rule": rule, "@key": str(card),
                 "@headers": f"trace={message.trace or 'none'}"})
     return truth

@@ -11,6 +11,9 @@ SINK_TOPICS = {"decisions": "gate-out", "changes": "gate-out.changes", "rejects"
 SINK_PARTITIONS = 3
 BATCH_MS = 50
 FIRST_LIMIT = 5000
+SHADOW = "check-shadow"
+# Code from this number on keeps a total for each card, which only a shadow can have made from history.
+SHADOWS_CODE = 1000
 # How long the manual lets a node serve tokens by what it last heard.
 TOKEN_GRACE_MS = 10_000
 

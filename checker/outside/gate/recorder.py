@@ -15,7 +15,8 @@ from ..record import Entry, Ledger, now_ms
 from ..recorder import Tap
 from . import tokens
 from .clients import Clients, Site
-from .plan import BATCH_MS, FIRST_LIMIT, JOB, MERCHANTS, OUTPUTS, PARTITIONS, PAYS, SINK_PARTITIONS, SINK_TOPICS, Size
+from .plan import (BATCH_MS, FIRST_LIMIT, JOB, MERCHANTS, OUTPUTS, PARTITIONS, PAYS, SHADOW, SHADOWS_CODE,
+                   SINK_PARTITIONS, SINK_TOPICS, Size)
 
 PATIENCE_SECONDS = 300
 STEERING_PAUSE_SECONDS = 10
@@ -26,7 +27,8 @@ UPGRADE_SECONDS = 600
 class Gate:
     """It runs from its making on."""
 
-    def __init__(self, cluster: Cluster, folder: Path, seed: int, size: Size, archive: str | None) -> None:
+    def __init__(self, cluster: Cluster, folder: Path, seed: int, size: Size, archive: str | None,
+                 shadow: bool = False) -> None:
         folder.mkdir()
         self.folder, self.size, self.archive = folder.resolve(), size, archive
         (folder / "plan.json").write_text(json.dumps({"kept": size.kept, "archive": archive}))
@@ -34,6 +36,10 @@ class Gate:
         self.first = tokens.site_of(0, cluster)
         cluster.run("submit", "--name", JOB, self._jar(0), "--batch", f"{BATCH_MS}ms", *self.addresses(cluster),
                     *(["--archive", archive] if archive else []))
+        self._first_code, self._new_code = 0, threading.Lock()
+        if shadow:  # It begins with the job, since the brokers trim what a later one would need.
+            cluster.run("submit", "--name", SHADOW, self._jar(SHADOWS_CODE), "--shadow-of", JOB, "--twin", "off",
+                        *self._sources(cluster))
         self._taps = [Tap(_consumer(cluster, topic, "-u"), folder / f"sink.{view}.live")
                       for view, topic in SINK_TOPICS.items()]
         self.clients = Clients(self.first, folder, seed, size)
@@ -45,10 +51,29 @@ class Gate:
 
     def addresses(self, cluster: Cluster) -> list[str]:
         """Takt creates all these topics."""
+        return [*self._sources(cluster),
+                "--sink", cluster.address(SINK_TOPICS["decisions"], partitions=SINK_PARTITIONS)]
+
+    def promote(self, strike: Callable[[Callable[[], object]], None]) -> None:
+        """`strike` gets a function that waits for the job's pause. The command is repeated until it succeeds."""
+        def promoted() -> bool:
+            return self._change_code(SHADOWS_CODE, "promote", "--name", SHADOW, promotion=True)
+
+        def await_the_pause() -> None:
+            promoting.start()
+            while promoting.is_alive() and not _is_held_for_its_shadow(self.first):
+                time.sleep(0.05)
+
+        with self._new_code:
+            promoting = threading.Thread(target=wait_until, args=(promoted,), daemon=True)
+            strike(await_the_pause)
+            promoting.join()
+            self._first_code = SHADOWS_CODE
+
+    def _sources(self, cluster: Cluster) -> list[str]:
         pays = cluster.address(PAYS, partitions=PARTITIONS[PAYS], backlog=BACKLOG_SECONDS * self.size.rate)
         merchants = cluster.address(MERCHANTS, partitions=PARTITIONS[MERCHANTS])
-        return [f"--source=pays={pays}", f"--source=merchants={merchants}", f"--source=changes={merchants}",
-                "--sink", cluster.address(SINK_TOPICS["decisions"], partitions=SINK_PARTITIONS)]
+        return [f"--source=pays={pays}", f"--source=merchants={merchants}", f"--source=changes={merchants}"]
 
     def stop_steering(self) -> None:
         self._steady.set()
@@ -106,16 +131,20 @@ class Gate:
         for turn in count(1):
             if self._steady.wait(STEERING_PAUSE_SECONDS):
                 return
-            if turn % 4:
+            if turn % 4 or self._new_code.locked():
                 self.set_limit(self.first)
-            else:
-                self._upgrade(turn // 4)
+                continue
+            with self._new_code:
+                code = self._first_code + turn // 4
+                self._change_code(code, "upgrade", "--name", JOB, self._jar(code))
 
-    def _upgrade(self, code: int) -> None:
-        command, sent_ms = self.first.cluster.command("upgrade", "--name", JOB, self._jar(code)), now_ms()
+    def _change_code(self, code: int, verb: str, *args: str, promotion: bool = False) -> bool:
+        """The judges hold a promotion to all that they ask of an upgrade."""
+        command, sent_ms = self.first.cluster.command(verb, *args), now_ms()
         result = subprocess.run(["timeout", str(UPGRADE_SECONDS), *command], capture_output=True, text=True)
         self.steering.add(verb="upgrade", code=code, sent_ms=sent_ms, answered_ms=now_ms(), status=result.returncode,
-                          answer=result.stderr)
+                          answer=result.stderr, promotion=promotion)
+        return not result.returncode
 
     def _jar(self, code: int) -> str:
         jar = self.folder / f"gate-{code}.jar"
@@ -126,6 +155,11 @@ class Gate:
 
 def job_on(site: Site) -> Entry:
     return next((job for job in site.cluster.status()["jobs"] if job["name"] == JOB), {})
+
+
+def _is_held_for_its_shadow(site: Site) -> bool:
+    answers = (site.cluster.ask(url, "GET", f"/v1/jobs/{JOB}", seconds=2) for url in site.cluster.coordinators)
+    return any(answer.status == 200 and "its shadow" in answer.body for answer in answers)
 
 
 def committed_through_ms(site: Site) -> int:
