@@ -30,6 +30,7 @@ from .reread import reread
 from .stock import StockBrokers
 
 SMALL_HEAP = "-Xmx400m"
+SHADOW_SECONDS = 15
 
 
 def parse() -> argparse.Namespace:
@@ -80,8 +81,8 @@ def parse() -> argparse.Namespace:
             parser.error(f"{options.step} needs --{name}")
     if not (options.step or options.weed or options.no_archive):
         parser.error("the archive needs SeaweedFS: put weed on the PATH, or give --weed or --no-archive")
-    if options.together and options.stock_kafka:
-        parser.error("--together restarts Takt's own brokers, so it cannot have --stock-kafka")
+    if options.together and (options.stock_kafka or options.made_by):
+        parser.error("--together needs this build's brokers and pairs, so it cannot have --stock-kafka or --made-by")
     return options
 
 
@@ -127,7 +128,8 @@ def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, 
         recorder.start(options.backlog, options.timestamps)
         time.sleep(options.calm)
         faults.timed_outages(ledger)
-        recorder.start_side_jobs()
+        if not options.together:
+            recorder.start_side_jobs()
         if options.made_by:
             change_build(faults, ledger, recorder, options.takt)
         if store:
@@ -136,7 +138,11 @@ def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, 
                     store.archive if store else None, shadow=options.together)
         stack.callback(gate.abandon)
         if isinstance(faults, HostedFaults):
-            strike_together(faults, ledger, gate, options.minutes)
+            # A shadow rests while its live job is late, as it often is once the side jobs take the cores.
+            time.sleep(SHADOW_SECONDS)
+            gate.promote(partial(faults.kill_a_worker_and_the_leader, ledger))
+            recorder.start_side_jobs()
+            strike_together(faults, ledger, options.minutes)
         else:
             strike(faults, ledger, options.short)
         faults.terminate_workers(ledger, Ledger(record / "terminations"), recorder.cluster)
@@ -167,12 +173,11 @@ def strike(faults: LocalFaults, ledger: Ledger, short: bool) -> None:
         faults.retire_a_worker(ledger)
 
 
-def strike_together(faults: HostedFaults, ledger: Ledger, gate: Gate, minutes: int) -> None:
+def strike_together(faults: HostedFaults, ledger: Ledger, minutes: int) -> None:
     """Every kind of fault meets every role, and all roles at once, which takes a third of the rounds."""
     deadline = time.monotonic() + 60 * minutes
-    faults.strike_all_roles(ledger)
-    gate.promote(partial(faults.kill_a_worker_and_the_leader, ledger))
     faults.strike_a_pair(ledger, GATE_JOB)
+    faults.strike_all_roles(ledger)
     faults.cut_all_roles(ledger)
     faults.two_leaders_in_a_row(ledger)
     faults.restart_all(ledger, "old-disk")
