@@ -111,8 +111,9 @@ class HostedFaults(LocalFaults):
         command = [*self.network.on(name), self.takt, "node", role, "--cluster", str(self.folder),
                    "--dir", str(self.folder / name), "--health", host, *own]
         with open(self.folder / f"{name}.out", "ab") as log:
-            # A Popen would take the exit status for itself.
-            pid = os.posix_spawnp(command[0], command, os.environ, setsid=True,
+            # A Popen would take the exit status for itself. Linux shares cores by session, so with a session
+            # for each node, all clients and commands together would get one node's share.
+            pid = os.posix_spawnp(command[0], command, os.environ, setpgroup=0,
                                   file_actions=[(os.POSIX_SPAWN_DUP2, log.fileno(), stream) for stream in (1, 2)])
         self.exits.watch(pid)
         self.last_pids[name] = pid

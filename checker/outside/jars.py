@@ -5,6 +5,7 @@ import tempfile
 from pathlib import Path
 
 HERE = Path(__file__).parent
+BRIEF = ("-J-XX:TieredStopAtLevel=1", "-J-XX:+UseSerialGC")
 
 
 def timed_jar(takt: str, jar: Path) -> None:
@@ -36,7 +37,7 @@ def kafka_user(takt: str, folder: Path) -> list[str]:
     """Compiles KafkaUser.java into the folder, and returns its command."""
     needed = [library(takt, name) for name in ("kafka-clients", "slf4j-api", "lz4-java")]
     classes = ":".join(map(str, [folder, *needed]))
-    subprocess.run(["javac", "-cp", classes, "-d", folder, HERE / "KafkaUser.java"], check=True)
+    subprocess.run(["javac", *BRIEF, "-cp", classes, "-d", folder, HERE / "KafkaUser.java"], check=True)
     return ["java", "-Xmx200m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classes, "KafkaUser"]
 
 
@@ -49,5 +50,5 @@ def build(takt: str, jar: Path, job: Path, fillings: dict[str, str]) -> None:
         source.write_text(text)
         services.mkdir(parents=True)
         (services / "takt.api.Job").write_text(name + "\n")
-        subprocess.run(["javac", "--release", "17", "-cp", api, "-d", classes, source], check=True)
-        subprocess.run(["jar", "cf", jar, "-C", classes, "."], check=True)
+        subprocess.run(["javac", *BRIEF, "--release", "17", "-cp", api, "-d", classes, source], check=True)
+        subprocess.run(["jar", *BRIEF, "cf", jar, "-C", classes, "."], check=True)
