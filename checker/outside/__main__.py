@@ -40,8 +40,8 @@ def parse() -> argparse.Namespace:
     add("step", nargs="?", choices=("record", "reread", "judge", "falsify"))
     add("--takt", default=str(Path(__file__).resolve().parents[2] / "takt"), help="the takt command")
     add("--seed", type=int, default=random.randrange(1_000_000), help="of traffic and faults; new by default")
-    add("--kafka-rate", type=int, default=2000, help="records a second from the Kafka producer")
-    add("--store-rate", type=int, default=4000, help="records a second from the synthetic log")
+    add("--kafka-rate", type=int, help="records a second from the Kafka producer (2000; with --together 400)")
+    add("--store-rate", type=int, help="records a second from the synthetic log (4000; with --together 800)")
     add("--backlog", type=int, default=12, help="seconds of Kafka input at which producers are held back")
     add("--workers", type=int, default=5, help="of the cluster that a whole run starts")
     add("--calm", type=int, default=40, help="seconds before the first fault; for 'record', before the side jobs")
@@ -75,6 +75,8 @@ def parse() -> argparse.Namespace:
     add("--apart", action="store_true", help=argparse.SUPPRESS)  # The check gives it to itself, in its namespaces.
     options = parser.parse_args()
     options.minutes, options.together = options.together or 0, options.together is not None
+    options.kafka_rate = options.kafka_rate or (400 if options.together else 2000)
+    options.store_rate = options.store_rate or (800 if options.together else 4000)
     options.twin = options.twin or ("on" if options.together else None)
     needed = ["record"] if options.step in ("judge", "falsify") else ["record", "cluster", "brokers", "coordinators"]
     for name in needed if options.step else []:

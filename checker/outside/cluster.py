@@ -7,6 +7,7 @@ import subprocess
 import tempfile
 import time
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -114,9 +115,8 @@ class Cluster:
         place = urlsplit(url)
         connection = http.client.HTTPConnection(place.netloc, timeout=seconds)
         if place.scheme == "https":
-            context = ssl.create_default_context(cafile=self.folder / "ca.pem")
-            context.check_hostname = False
-            connection = http.client.HTTPSConnection(place.netloc, timeout=seconds, context=context)
+            connection = http.client.HTTPSConnection(place.netloc, timeout=seconds,
+                                                     context=_trusting((self.folder / "ca.pem").read_text()))
         secret = (self.folder / "secret").read_text().strip()
         headers = {"Authorization": f"Bearer {secret}"} | ({"Idempotency-Key": key} if key else {}) | (headers or {})
         try:
@@ -128,6 +128,13 @@ class Cluster:
             return Answer(0, repr(error), {})
         finally:
             connection.close()
+
+
+@cache
+def _trusting(authority: str) -> ssl.SSLContext:
+    context = ssl.create_default_context(cadata=authority)
+    context.check_hostname = False
+    return context
 
 
 def write_kafka_login(keys: Path) -> None:

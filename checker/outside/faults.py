@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
+from itertools import zip_longest
 from pathlib import Path
 from typing import Callable, Sequence
 
@@ -164,14 +165,19 @@ class LocalFaults:
             time.sleep(5)
 
     def restart_in_turn(self, ledger: Ledger) -> None:
-        """A rolling restart: each node gets SIGTERM, and the next once it is back."""
-        for node in self.nodes():
-            print(time.strftime("%T"), f"restart {node['id']}", file=sys.stderr)
+        """A rolling restart, as the chart's: one node of each role gets SIGTERM, and the next once all are back."""
+        nodes = self.nodes()
+        for row in zip_longest(*([node for node in nodes if node["role"] == role] for role in ROLES)):
+            turn = [node for node in row if node]
+            what = ", ".join(f"restart {node['id']}" for node in turn)
+            print(time.strftime("%T"), what, file=sys.stderr)
             at_ms = now_ms()
-            os.kill(node["pid"], signal.SIGTERM)
-            if self.exits.status(node["pid"], TERMINATION_SECONDS) is None:
-                raise RuntimeError(f"{node['id']} does not end on SIGTERM")
-            ledger.add(at_ms=at_ms, until_ms=now_ms(), what=f"restart {node['id']}", roles=[])
+            for node in turn:
+                os.kill(node["pid"], signal.SIGTERM)
+            for node in turn:
+                if self.exits.status(node["pid"], TERMINATION_SECONDS) is None:
+                    raise RuntimeError(f"{node['id']} does not end on SIGTERM")
+            ledger.add(at_ms=at_ms, until_ms=now_ms(), what=what, roles=[])
             self.up()
 
     def state_on_disk_bytes(self) -> int:
