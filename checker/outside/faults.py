@@ -255,6 +255,7 @@ class LocalFaults:
 
     def _prepare_return(self, kind: str, node: Entry) -> None:
         disk, copy = Path(node["dir"]), self.copies / node["id"]
+        self.copies.mkdir(exist_ok=True)
         if kind == "freeze":
             os.kill(node["pid"], signal.SIGCONT)
         elif kind == "full-disk":
@@ -262,7 +263,6 @@ class LocalFaults:
                 _limit_files(node["pid"], resource.RLIM_INFINITY)
             time.sleep(1)
         elif kind == "copy-disk":
-            self.copies.mkdir(exist_ok=True)
             shutil.rmtree(copy, ignore_errors=True)
             subprocess.run(["cp", "-a", disk, copy], check=True)
         elif kind in DAMAGE:
