@@ -29,9 +29,8 @@ from .recorder import Recorder
 from .reread import reread
 from .stock import StockBrokers
 
-# Every round starts nodes again, and the optimizing compiler would take a third of the cores for code that soon dies.
-SMALL_AND_QUICK_TO_START = "-Xmx400m -XX:TieredStopAtLevel=1"
-SHADOW_SECONDS = 15
+SMALL_HEAP = "-Xmx400m"
+SHADOW_SECONDS = 5
 
 
 def parse() -> argparse.Namespace:
@@ -100,7 +99,7 @@ def whole_run(options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix="takt-check-"))
     print(f"seed {options.seed}, in {folder}", file=sys.stderr)
     if options.together:
-        os.environ["TAKT_JAVA_OPTS"] = f"{os.environ.get('TAKT_JAVA_OPTS', '')} {SMALL_AND_QUICK_TO_START}"
+        os.environ["TAKT_JAVA_OPTS"] = f"{os.environ.get('TAKT_JAVA_OPTS', '')} {SMALL_HEAP}"
     stock = StockBrokers(options.stock_kafka, folder / "brokers") if options.stock_kafka else None
     shape = (options.made_by or options.takt, folder / "cluster", options.workers, options.seed)
     faults = HostedFaults(*shape) if options.together else LocalFaults(*shape, stock)

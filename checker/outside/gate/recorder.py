@@ -22,6 +22,7 @@ PATIENCE_SECONDS = 300
 STEERING_PAUSE_SECONDS = 10
 BACKLOG_SECONDS = 25
 UPGRADE_SECONDS = 600
+PROMOTION_SECONDS = 120
 
 
 class Gate:
@@ -65,7 +66,7 @@ class Gate:
                 time.sleep(0.05)
 
         with self._new_code:
-            promoting = threading.Thread(target=wait_until, args=(promoted,), daemon=True)
+            promoting = threading.Thread(target=wait_until, args=(promoted, PROMOTION_SECONDS), daemon=True)
             strike(await_the_pause)
             promoting.join()
             self._first_code = SHADOWS_CODE
