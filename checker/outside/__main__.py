@@ -21,7 +21,7 @@ from .gate.ending import lose_the_cluster_twice
 from .gate.plan import BEYOND_MEMORY, JOB as GATE_JOB, SMALL
 from .gate.recorder import Gate
 from .gate.store import Store
-from .hosts import HostedFaults
+from .hosts import CUTS, HostedFaults
 from .judge import judge
 from .network import APART
 from .record import TIMED_JOB, Ledger
@@ -127,27 +127,32 @@ def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, 
     ledger = Ledger(record / "faults")
     with ExitStack() as stack:
         stack.callback(recorder.abandon)
+
+        def open_gate() -> Gate:
+            if store:
+                store.wait_until_ready()
+            gate = Gate(recorder.cluster, record / "gate", options.seed, BEYOND_MEMORY if options.together else SMALL,
+                        store.archive if store else None, shadow=options.together)
+            stack.callback(gate.abandon)
+            return gate
+
+        if options.together:  # A shadow hardly gains on a live job that is late, so the other jobs wait.
+            gate = open_gate()
+            time.sleep(SHADOW_SECONDS)
+            gate.promote(partial(faults.kill_a_worker_and_the_leader, ledger))
         recorder.start(options.backlog, options.timestamps)
         time.sleep(options.calm)
         faults.timed_outages(ledger)
-        if not options.together:
-            recorder.start_side_jobs()
+        recorder.start_side_jobs()
         if options.made_by:
             change_build(faults, ledger, recorder, options.takt)
-        if store:
-            store.wait_until_ready()
-        gate = Gate(recorder.cluster, record / "gate", options.seed, BEYOND_MEMORY if options.together else SMALL,
-                    store.archive if store else None, shadow=options.together)
-        stack.callback(gate.abandon)
         if isinstance(faults, HostedFaults):
-            # A shadow rests while its live job is late, as it often is once the side jobs take the cores.
-            time.sleep(SHADOW_SECONDS)
-            gate.promote(partial(faults.kill_a_worker_and_the_leader, ledger))
-            recorder.start_side_jobs()
-            strike_together(faults, ledger, options.minutes)
+            strike_together(faults, ledger, options)
         else:
+            gate = open_gate()
             strike(faults, ledger, options.short)
-        faults.terminate_workers(ledger, Ledger(record / "terminations"), recorder.cluster)
+        if not (options.together and options.short):
+            faults.terminate_workers(ledger, Ledger(record / "terminations"), recorder.cluster)
         if options.together:
             gate.steering.add(verb="state on disk", bytes=faults.state_on_disk_bytes())
         recorder.finish()
@@ -175,18 +180,20 @@ def strike(faults: LocalFaults, ledger: Ledger, short: bool) -> None:
         faults.retire_a_worker(ledger)
 
 
-def strike_together(faults: HostedFaults, ledger: Ledger, minutes: int) -> None:
+def strike_together(faults: HostedFaults, ledger: Ledger, options: argparse.Namespace) -> None:
     """Every kind of fault meets every role, and all roles at once, which takes a third of the rounds."""
-    deadline = time.monotonic() + 60 * minutes
+    deadline = time.monotonic() + 60 * options.minutes
     faults.strike_a_pair(ledger, GATE_JOB)
-    faults.strike_all_roles(ledger)
-    faults.cut_all_roles(ledger)
+    faults.cut_all_roles(ledger, 2 if options.short else len(CUTS))
     faults.two_leaders_in_a_row(ledger)
+    if options.short:
+        return
+    faults.strike_all_roles(ledger)
     faults.restart_all(ledger, "old-disk")
     faults.damage_files(ledger)
     faults.retire_a_worker(ledger)
     faults.restart_in_turn(ledger)
-    if minutes:
+    if options.minutes:
         faults.storm(ledger)
     while time.monotonic() < deadline:
         faults.short_storm(ledger)

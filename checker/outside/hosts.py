@@ -77,16 +77,15 @@ class HostedFaults(LocalFaults):
         super().storm(ledger)
         for role in ROLES:
             self._cut(ledger, "cut-off", [role], LONE_CUT_SECONDS)
-        self.cut_all_roles(ledger)
+        self.cut_all_roles(ledger, len(CUTS))
 
-    def cut_all_roles(self, ledger: Ledger) -> None:
-        """Each kind of cut strikes a node of every role at once."""
-        for kind in self.random.sample(CUTS, len(CUTS)):
+    def cut_all_roles(self, ledger: Ledger, kinds: int) -> None:
+        """That many kinds of cut strike a node of every role at once."""
+        for kind in self.random.sample(CUTS, kinds):
             self._cut(ledger, kind, list(ROLES), CUT_SECONDS)
 
     def short_storm(self, ledger: Ledger) -> None:
-        for kind in self.random.sample(CUTS, 2):
-            self._cut(ledger, kind, list(ROLES), CUT_SECONDS)
+        self.cut_all_roles(ledger, 2)
         super().short_storm(ledger)
 
     def _cut(self, ledger: Ledger, kind: str, roles: list[str], seconds: float) -> None:

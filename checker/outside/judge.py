@@ -39,9 +39,15 @@ def _summary(folder: Path) -> Entry:
     return next(entries(folder / "summary.json"))
 
 
+def _faults_under_load(folder: Path) -> list[Entry]:
+    """Without those of a promotion, which comes before the fraud jobs."""
+    started_ms = _summary(folder)["started_ms"]
+    return [fault for fault in entries(folder / "faults") if fault["at_ms"] >= started_ms]
+
+
 def judge_leaders(folder: Path) -> Verdict:
     verdict = Verdict()
-    leaders.judge_epochs(verdict, _requests(folder, "leader"), list(entries(folder / "faults")))
+    leaders.judge_epochs(verdict, _requests(folder, "leader"), _faults_under_load(folder))
     for name in JOBS:
         leaders.judge_weights(verdict, _requests(folder, "weights"), job_of(folder, name))
     return verdict
@@ -49,11 +55,11 @@ def judge_leaders(folder: Path) -> Verdict:
 
 def judge_run(folder: Path, timing_binds: bool) -> Verdict:
     verdict = Verdict()
-    summary, faults = _summary(folder), list(entries(folder / "faults"))
+    summary, faults = _summary(folder), _faults_under_load(folder)
     for reader, status in summary["exits"].items():
         if status:
             verdict.breach(2, f"the reader of {reader} ended with status {status}")
-    for fault in faults:
+    for fault in entries(folder / "faults"):
         if "breach" in fault:
             verdict.breach(5, f"{fault['what']}: {fault['breach']}")
     if not summary.get("has_transactions") and not any(fault.get("skew_ms") for fault in faults):

@@ -57,7 +57,7 @@ class Producer:
         assign = function("conf_set", c_int, c_void_p, c_char_p, c_char_p, c_char_p, c_size_t)
         own = {"enable.idempotence": "true", "acks": "all", "max.in.flight.requests.per.connection": str(in_flight),
                "socket.timeout.ms": "3000", "log_level": "2", "statistics.interval.ms": "200"}
-        for key, value in (GATHERING | settings | own).items():
+        for key, value in (settings | own).items():
             if assign(config, key.encode(), value.encode(), problem, len(problem)):
                 raise ValueError(problem.value.decode())
         # Kept, or the library would call freed memory.

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Callable
 
 from .cluster import Cluster
-from .producer import Producer
+from .producer import GATHERING, Producer
 from .record import (INPUT_TOPIC, JOBS, KAFKA_JOB, PARTITIONS, SHARDED_TOPICS, SHARDS, SINK_TOPICS, STORE_JOB, VIEWS,
                      Entry, Ledger, log_of, now_ms, times_of)
 from .retention import Retention
@@ -158,7 +158,7 @@ class Recorder:
                               partition=partition, offset=offset, in_flight=in_flight)
 
         def connect() -> Producer:
-            return Producer(self.cluster.kafka_settings(), INPUT_TOPIC, in_flight, answered,
+            return Producer(self.cluster.kafka_settings() | GATHERING, INPUT_TOPIC, in_flight, answered,
                             lambda: self.renamed.add(at_ms=now_ms(), in_flight=in_flight))
 
         producer = connect()

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Callable, NamedTuple
 
 from ..cluster import Answer, Cluster
-from ..producer import Producer
+from ..producer import GATHERING, Producer
 from ..record import Ledger, now_ms
 from .plan import JOB, MERCHANTS, PARTITIONS, PAYS, Size
 
@@ -131,7 +131,7 @@ class Clients:
             key, value, trace = waiting.pop(ticket)
             self._produced.add(topic=topic, key=key, value=value and value.decode(), trace=trace, error=error)
 
-        settings, start_ms, sent = self.sites[0].cluster.kafka_settings(), now_ms(), 0
+        settings, start_ms, sent = self.sites[0].cluster.kafka_settings() | GATHERING, now_ms(), 0
         producer = Producer(settings, topic, 5, answered, lambda: None)
         while not self.stopping.wait(0.005):
             while sent < due_after(now_ms() - start_ms):

@@ -57,8 +57,12 @@ class Gate:
 
     def promote(self, strike: Callable[[Callable[[], object]], None]) -> None:
         """`strike` gets a function that waits for the job's pause. The command is repeated until it succeeds."""
-        def promoted() -> bool:
-            return self._change_code(SHADOWS_CODE, "promote", "--name", SHADOW, promotion=True)
+        promoted = threading.Event()
+
+        def succeeds() -> bool:
+            if self._change_code(SHADOWS_CODE, "promote", "--name", SHADOW, promotion=True):
+                promoted.set()
+            return promoted.is_set()
 
         def await_the_pause() -> None:
             promoting.start()
@@ -66,10 +70,13 @@ class Gate:
                 time.sleep(0.05)
 
         with self._new_code:
-            promoting = threading.Thread(target=wait_until, args=(promoted, PROMOTION_SECONDS), daemon=True)
+            promoting = threading.Thread(target=wait_until, args=(succeeds, PROMOTION_SECONDS), daemon=True)
             strike(await_the_pause)
             promoting.join()
-            self._first_code = SHADOWS_CODE
+            if promoted.is_set():
+                self._first_code = SHADOWS_CODE
+            else:  # That is a breach, and the rest of the run is judged all the same.
+                subprocess.run(self.first.cluster.command("cancel", "--name", SHADOW), timeout=PATIENCE_SECONDS)
 
     def _sources(self, cluster: Cluster) -> list[str]:
         pays = cluster.address(PAYS, partitions=PARTITIONS[PAYS], backlog=BACKLOG_SECONDS * self.size.rate)
