@@ -11,7 +11,6 @@ import tempfile
 import time
 from contextlib import ExitStack
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 
 from .cluster import Cluster, coordinators_of, is_first_release
@@ -139,7 +138,7 @@ def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, 
         if options.together:  # A shadow hardly gains on a live job that is late, so the other jobs wait.
             gate = open_gate()
             time.sleep(SHADOW_SECONDS)
-            gate.promote(partial(faults.kill_a_worker_and_the_leader, ledger))
+            faults.kill_a_worker_and_the_leader(ledger, when=gate.promote)
         recorder.start(options.backlog, options.timestamps)
         time.sleep(options.calm)
         faults.timed_outages(ledger)

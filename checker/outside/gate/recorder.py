@@ -55,28 +55,16 @@ class Gate:
         return [*self._sources(cluster),
                 "--sink", cluster.address(SINK_TOPICS["decisions"], partitions=SINK_PARTITIONS)]
 
-    def promote(self, strike: Callable[[Callable[[], object]], None]) -> None:
-        """`strike` gets a function that waits for the job's pause. The command is repeated until it succeeds."""
-        promoted = threading.Event()
-
-        def succeeds() -> bool:
-            if self._change_code(SHADOWS_CODE, "promote", "--name", SHADOW, promotion=True):
-                promoted.set()
-            return promoted.is_set()
-
-        def await_the_pause() -> None:
-            promoting.start()
-            while promoting.is_alive() and not _is_held_for_its_shadow(self.first):
-                time.sleep(0.05)
-
+    def promote(self) -> None:
+        """It is refused while the shadow is behind. One that never succeeds is a breach, and the run goes on."""
+        deadline = time.monotonic() + PROMOTION_SECONDS
         with self._new_code:
-            promoting = threading.Thread(target=wait_until, args=(succeeds, PROMOTION_SECONDS), daemon=True)
-            strike(await_the_pause)
-            promoting.join()
-            if promoted.is_set():
-                self._first_code = SHADOWS_CODE
-            else:  # That is a breach, and the rest of the run is judged all the same.
-                subprocess.run(self.first.cluster.command("cancel", "--name", SHADOW), timeout=PATIENCE_SECONDS)
+            while time.monotonic() < deadline:
+                if self._change_code(SHADOWS_CODE, "promote", "--name", SHADOW, promotion=True):
+                    self._first_code = SHADOWS_CODE
+                    return
+                time.sleep(1)
+            subprocess.run(self.first.cluster.command("cancel", "--name", SHADOW), timeout=PATIENCE_SECONDS)
 
     def _sources(self, cluster: Cluster) -> list[str]:
         pays = cluster.address(PAYS, partitions=PARTITIONS[PAYS], backlog=BACKLOG_SECONDS * self.size.rate)
@@ -163,11 +151,6 @@ class Gate:
 
 def job_on(site: Site) -> Entry:
     return next((job for job in site.cluster.status()["jobs"] if job["name"] == JOB), {})
-
-
-def _is_held_for_its_shadow(site: Site) -> bool:
-    answers = (site.cluster.ask(url, "GET", f"/v1/jobs/{JOB}", seconds=2) for url in site.cluster.coordinators)
-    return any(answer.status == 200 and "its shadow" in answer.body for answer in answers)
 
 
 def committed_through_ms(site: Site) -> int:
