@@ -2,7 +2,7 @@
 
 ## The problem
 
-`checker/check --together` had never run in full, and it cut no links. Nothing judged P76 and P77. **It has still not run to its end:** both tries broke off at `retire`.
+`checker/check --together` had never run in full, and it cut no links. Nothing judged P76 and P77. **Only its short form has reached a verdict,** in [the tests of pairs](R5-independent-tests-3.md).
 
 ## Cutting links
 
@@ -41,6 +41,33 @@ A run that broke off judged nothing. So a failed job or a slow retirement is now
 
 On starved cores, `takt status` said that the metastore had no majority while jobs committed. By reading: it gives the members 1.5 s, in which its own cold JVM must also connect, and then waits only half a second more for the jobs.
 The check now asks up to five times, since a fault would otherwise miss its leader.
+
+## Making it end
+
+The goal is a verdict within 30 minutes, with pairs, the gate and a promotion. All timings are from a crowded machine.
+
+| change | why | what it gives up |
+| --- | --- | --- |
+| Each fault strikes all roles at once. | A round took 25 to 45 s, mostly for nodes to start. | No role is struck alone, unless `--together` gets minutes. |
+| The rolling restart takes one node of each role at a time. | 5 turns for 13. The chart does the same. | |
+| The fraud jobs get a fifth of their rates. | The loops are in Python. | Load. |
+| Producers gather records for 30 ms. | Nearly each record was a round of replication. | Fewer requests are in flight. |
+| Nodes stay in the check's session. | Linux shares cores by session, so all clients and commands had one node's share. `javac` got 2 s of CPU in 30 s. | |
+| A round asks for the status once before it strikes. | It asked four times, each with a new JVM. | |
+| The promotion comes before all other jobs. | Beside the fraud jobs, the shadow never became level. | The shadow's history is a minute long. The fraud jobs' latency is now measured beside the gateway's job. |
+
+What failed:
+
+- **Only Java's quick compiler.** The optimizing one took a third of the cores, but without it the brokers took 4.8 cores, against 2.9 with it and the gathering producers. The two changes were not timed apart.
+- **A kill inside the promotion's pause.** The pause took 1.7 s, and the job's status did not show it. The kill now follows the command's answer.
+
+Left to try: the refit runs flat out, at about 750 commits a second, and the gateway's job falls minutes behind in a storm.
+
+### Order with the gate
+
+The gate appends rows early and hides them, so the brokers' timestamps no longer give the order in which rows show. On Takt's brokers the check now follows both sinks live.
+No consumer may have had a row or marker before the append of any row that it should follow. That is less sharp by the time that replication and a fetch take, so other brokers keep the old judge.
+Rows that were appended early show that the gate was used.
 
 ## Archives and mirrors
 
