@@ -64,7 +64,7 @@ def _missed(judges: Callable[[Path], Verdict], folder: Path, forgeries: list[For
             _forge(copy / forgery.file, forgery)
         notes = judges(copy).notes
     return [forgery for forgery in forgeries
-            if not any(re.match(f"BREACH: .*{forgery.words}", note) for note in notes[forgery.promise])]
+            if not any(re.match(f"(?s)BREACH: .*{forgery.words}", note) for note in notes[forgery.promise])]
 
 
 def _forge(link: Path, forgery: Forgery) -> None:

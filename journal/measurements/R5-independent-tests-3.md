@@ -1,6 +1,7 @@
 # Independent tests of pairs as the default
 
-Someone who wrote none of it struck [pairs](../../docs/pairs.md) together with the gate, calls, an archive and a promotion. RESULT
+Someone who wrote none of it struck [pairs](../../docs/pairs.md) together with the gate, calls, an archive and a promotion. No row was wrong, lost, repeated or out of order.
+Latency and catch-up were missed.
 
 Each node was an unchanged process, mostly with a network namespace of its own. The machine was shared, and its host at times kept back a fifth of all CPU time.
 **Every run was short of cores,** so no time here says much, and far fewer faults were tried than planned. Each run was made once.
@@ -30,8 +31,27 @@ Each node was an unchanged process, mostly with a network namespace of its own. 
 | 6b040db2 | 1 | `testing/sim/run --pairs`, 48 seeds from 8700000. | All pass. |
 | 1ad32f4c | 15 | `checker/check --together`, started in the middle of a merge. | Ended after 2 minutes. |
 | 1ad32f4c | 15 | `checker/check --together --short --calm 30 --busy-machine`, seed 654596. | See below. |
-SIM
-VERDICT
+| 45a637a3 | 1 | `testing/sim/run --pairs`, 36 seeds from 8710000. | All pass. |
+
+### The verdict on 1ad32f4c
+
+It came after 17 minutes, and the run took 10 GB. A worker and the leader were killed right after the promotion. Then a worker was killed, frozen and cut off; a pair died and lost a disk; a node of every role was deafened, and split off;
+each role lost two leaders in a row; and all nodes were killed, with an empty disk in each role. In the end the cluster was lost twice.
+
+| heading | result |
+| --- | --- |
+| 1. Exactly once | Kept: 222,334 records from Kafka to Kafka, 311,681 to the store, 686,783 of the gateway's job with a promotion, 5 upgrades and 270 MB of state on disk, and 217,244 models. 228,327 batches were replayed. |
+| 2. Order | Kept. The gate held rows or markers of 598 batches. |
+| 3. Input | Kept. 1,009 requests with keys were sent 2,717 times. |
+| 4. Leaders | Kept, through 4 epochs. |
+| 5. Latency | **Missed.** From Kafka to Kafka, p99 was 543 ms, and catch-ups took 13.5, 12.7 and 9.7 s. To the store, p99 was 365 ms, and they took 2.1, 12.4 and 8.6 s. The cores were about 85% busy. It is not traced, so a fault of pairs is not ruled out. |
+| 6. Calls | Kept: 8,421 keys, 493 of them with a try left open, and 3,224 looks at a key's state. |
+| 7. Restores | Both kept. |
+| Pairs | The fraud jobs had them at the start of 7 of 8 rounds, and the gateway's job at 5. |
+| Forgeries | The run reported 8 of 9 changed lines as caught. The ninth was caught too, but the search for its breach stopped at a line break. With that mended, it was reported on the same record. |
+
+After this run, the check's wait for the promotion's pause was removed, since it had not fired. No run has had that edit.
+
 ## What broke
 
 - **The check's judge of order was outdated.** It demanded that no row is appended before one of an earlier batch, which the gate does on purpose. [Its replacement](outside-check-together.md#order-with-the-gate) has had no second reader.
