@@ -63,3 +63,8 @@ After this run, the check's wait for the promotion's pause was removed, since it
 
 The whole of `--together` to its end. A split hot key, a spare in place of a laggard, a broadcast table with timers, a fault inside a promotion's pause, and an operator's slips.
 Joins were not aimed at a checkpoint, an upgrade or a `set`, though all of those were frequent. Power loss, wrong clocks, more than two places, and an upgrade from 2b5a7ad3.
+
+## A second look at the judge of order
+
+It was read by someone who did not write it. It convicts a consumer that had a row before an earlier batch's row was appended, which is the promise. It misses a row that was served early by less than that consumer's delay, and the judge by append times would not.
+That one still runs where there is no gate, and cannot be right where there is one.
