@@ -137,7 +137,7 @@ public final class NodeCommand {
     // Gains a first job that is on time: a cold cluster of 600 was late for 7 s, by up to 2.8 s.
     // Off on one machine until a heavy job comes, because its nodes share the cores and a
     // rehearsing worker holds about 450 MB. Turn it on there if each node has cores of its own. See
-    // journal/decisions/warm-up.md.
+    // journal/decisions/warm-up.md. Many such workers turn it on by themselves.
     @Option(
         names = "--rehearse",
         arity = "1",

@@ -2,6 +2,7 @@ package takt.engine.worker;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import takt.base.Fence;
 import takt.base.Messenger;
+import takt.base.Roster;
 import takt.base.World;
 import takt.engine.archive.PackCarrier;
 import takt.engine.code.Defects;
@@ -24,6 +26,7 @@ import takt.engine.meta.Scope;
 import takt.engine.migrations.Twins;
 import takt.engine.pick.PickServer;
 import takt.engine.policy.FailureTuning;
+import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Control;
@@ -200,6 +203,20 @@ public final class Worker {
   public boolean isSpare() {
     SpareStatus spareStatus = node.coordinators().spareStatus();
     return spareStatus.isOrdered() || spareStatus.isLikely();
+  }
+
+  /** Whether its machine has many workers, and a core for each of their lanes. */
+  public boolean isOneOfManyWithOwnCores() {
+    Roster roster = node.coordinators().roster();
+    String own = node.coordinators().self().addressWithoutPort();
+    IntSummaryStatistics lanes =
+        roster.members().stream()
+            .filter(member -> member.standing().answers())
+            .filter(member -> member.addressWithoutPort().equals(own))
+            .mapToInt(Roster.Member::lanes)
+            .summaryStatistics();
+    return lanes.getCount() >= WarmUpTuning.MANY_WORKERS
+        && lanes.getSum() <= node.config().machine().cores().cardinality();
   }
 
   /** Whether it offers to take part in any job. */

@@ -62,6 +62,11 @@ public final class Nodes {
   /** Enough to load and link all of the engine, which matters most. */
   private static final long SHORT_REHEARSAL_MS = 6000;
 
+  /** A new worker looks for many others on its machine for a minute. */
+  private static final long LOOK_FOR_MANY_MS = 2000;
+
+  private static final int LOOKS_FOR_MANY = 30;
+
   /** When a node runs a {@link Rehearsal}. */
   public enum Rehearsing {
     AT_ITS_START,
@@ -141,19 +146,24 @@ public final class Nodes {
     Termination.onSignal(() -> handOverAndExit(world, worker));
     JobEnds.watch((job, how) -> world.loop().execute(() -> worker.endedBy(job, how)));
     world.loop().execute(new HeapGuard(world, lanes, worker.stateRoom(), worker::shedJob)::watch);
+    LongPredicate isNeeded =
+        ms ->
+            world.call(worker::isSpare)
+                || world.call(ms < LEAST_REHEARSAL_MS ? worker::isReadyForAJob : worker::hasJobs);
     if (place.rehearsing == Rehearsing.FOR_A_HEAVY_JOB) {
       world.onRehearsalWanted(
-          () -> rehearseEngine(rehearsals, world, WORKER_ROUNDS, ms -> ms > SHORT_REHEARSAL_MS));
+          () ->
+              rehearseEngine(
+                  rehearsals,
+                  world,
+                  WORKER_ROUNDS,
+                  worker.hasJobs()
+                      ? ms -> ms > SHORT_REHEARSAL_MS
+                      : isNeeded.or(ms -> !world.call(worker::isOneOfManyWithOwnCores))));
+      world.loop().execute(() -> rehearseOnceAmongMany(world, worker, LOOKS_FOR_MANY));
     } else if (place.rehearsing == Rehearsing.AT_ITS_START) {
       HeapToucher.start(() -> world.call(worker::hasJobs));
-      rehearseEngine(
-          rehearsals,
-          world,
-          WORKER_ROUNDS,
-          ms ->
-              world.call(worker::isSpare)
-                  || world.call(
-                      ms < LEAST_REHEARSAL_MS ? worker::isReadyForAJob : worker::hasJobs));
+      rehearseEngine(rehearsals, world, WORKER_ROUNDS, isNeeded);
     }
     world.loop().execute(() -> TolerantJobs.log(new Scope(world)));
     Tidier.start(() -> world.isRehearsing() || world.call(worker::hasJobs));
@@ -163,6 +173,27 @@ public final class Nodes {
     world.onceJoined(() -> OneCoreCompiling.begin(place.dir));
     return new HealthPort.Check(
         world.loop(), () -> worker.isUp() ? "" : "no leading coordinator has listed it as up");
+  }
+
+  /**
+   * Many workers that all begin when a heavy job comes get through a handful of batches. See
+   * journal/decisions/a-crowded-start.md.
+   */
+  private static void rehearseOnceAmongMany(RealWorld world, Worker worker, int looks) {
+    if (looks == 0 || worker.hasJobs()) {
+      return;
+    }
+    world
+        .loop()
+        .schedule(
+            LOOK_FOR_MANY_MS,
+            () -> {
+              if (!worker.hasJobs() && worker.isOneOfManyWithOwnCores()) {
+                world.wantRehearsal();
+              } else {
+                rehearseOnceAmongMany(world, worker, looks - 1);
+              }
+            });
   }
 
   private static void rehearseEngine(
