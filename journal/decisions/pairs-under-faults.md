@@ -86,7 +86,30 @@ The others were those of the six owners of split keys, which keep no shuffle buf
 **That is the next thing to lower.** With the helpers' share of the digests in the manifest, a last stage's second round would need no replay.
 
 A later run, with the repeated ask, had no late batch of 400 in the stalls. It then lost **one of three zones with both leaders,** which is 59 machines. The worst row took 1.35 s, and the job was on time after 4.5 s.
-But about 40 places stayed with one member, and three short runs of late batches followed, 46 of 350 in all. The last ended after 35.6 s, so **that misses the gate of 10 s.** They were not traced.
+But about 40 places stayed with one member, and three short runs of late batches followed, 46 of 350 in all. The last ended after 35.6 s, so **that misses the gate of 10 s.**
+
+### The late batches after a zone's loss
+
+38 of the 46 were in the first 4.5 s. The median commit then stayed at 125 ms, for 65 before, so small things made the other 8 late:
+
+| batches | cause |
+| --- | --- |
+| 850 to 852, 868, 870 | Two slow members had no partner in step, and one of them gave a copy for 16 s. A checkpoint began at batch 848. Every 2 s, also in calm, something outside the workers took a sixth of every core for 300 ms, and these batches met that. |
+| 1097 to 1099 | The collector took 100 ms on a full core, whose lone member gave a copy. |
+
+The largest part of the critical path, 32 ms a batch, was frames of a lone member that reach a pair's other side through the partner's relay.
+Spares go by stolen time, which is a poor guide here. Of 50 lone members, the ten with most of it had 40% of those members' long legs, and the ten with the least idle time 57%.
+
+**Nothing that we tried mends it.** `--drill zone,calm,calm --slowness 3 --workers 168 --per-host 56 --rate 1125000 --cards 56000000 --twin ON 3` shows it, with one member at 89% of its core and hundreds of late batches.
+
+| tried | result in drills |
+| --- | --- |
+| A lone member sends to each pair's first, which relays. | The median fell by 2 to 7 ms at seeds 1 and 2, with as many late batches. Seed 3 still failed. |
+| It also receives from the firsts. | 3 ms more at best. |
+| It sends to both members. | At seed 2, 57 late batches for 13, and then a median of 211 ms for 177. |
+| Scarce spares go to those with the least CPU time left. | Seed 3 still failed. We suspect that the spares are gone before all losses are known. |
+
+Next to try: take a second member from the quickest pair, and give it to the slowest lone one.
 
 ## On one machine
 
