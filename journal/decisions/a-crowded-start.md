@@ -21,7 +21,7 @@ Java 17, one run for each figure, cut off after its first 5 or 15 s. The host ke
 | the ways of one core | 13, and 19 with that wait | 660, 805 |
 | those without the threads' wait for C1 | 11 | 560 |
 | the same with the usual inlining | 16 | 793 |
-| the same as two rows up, with six compiler threads | 27 | 1,383 |
+| without that wait again, and six compiler threads | 27 | 1,383 |
 | the ways of one core, the wait, and 12 s | 11 | 565 |
 | **workers rehearse from their start,** in a whole run | **14** | 730 |
 | that, the coordinator too, and the ways of one core | 6 | 471 |
