@@ -141,3 +141,15 @@ With twins the top merchant was split. The second round's four hops and its stag
 1. **Six hops take two fifths of the typical batch, and each waits for a few full machines.** The tail is one place, which has the top merchant on slow machines.
 2. **They mostly send.** The remedies, in order: choose and pair machines by their speed, and give the root and a hot key the quickest; send fewer messages; compile less.
 3. **Yes, in every stretch but the first minute's median.** Neither is on time.
+
+# The second part: after the remedies
+
+## The questions
+
+The remedies have been measured [on 170 machines](pairs-on-170-machines.md) only, where the old build was four times as quick as on 600.
+
+1. **Do the gates hold at full size,** with all defaults: for ten calm minutes from the first batch, under each kind of fault, with all 600 computing, and at three times the rate?
+2. **Where does the time go now,** beside the limit?
+3. **What stands in the way?**
+
+The runs, their order, loads and seeds were fixed before the lease.
