@@ -1,5 +1,6 @@
 """What all machines of a run agree on, and which of them this one is."""
 import argparse
+import http.client
 import json
 import ssl
 import urllib.request
@@ -66,13 +67,13 @@ class Setting:
         tls = ssl.create_default_context(cafile=self.cluster / "ca.pem")
         tls.check_hostname = False
         headers = {"Authorization": "Bearer " + (self.cluster / "secret").read_text().strip()}
-        problems = []
+        problems: list[Exception] = []
         for index in range(self.machines, self.machines + COORDINATORS):
             url = f"https://{self.host(index)}:{self.port(index, COORDINATOR_PORT) + 1}{path}"
             try:
                 with urllib.request.urlopen(urllib.request.Request(url, headers=headers), context=tls, timeout=5) as r:
                     return str(r.read().decode())
-            except OSError as problem:
+            except (OSError, http.client.HTTPException) as problem:
                 problems.append(problem)
         raise OSError(f"no coordinator answers {path}: {problems}")
 

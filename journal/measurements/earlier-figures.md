@@ -126,6 +126,31 @@ At 8 million a second with 5% on one merchant, on the first table's 600. The tim
 - Half of 7 million a second on one merchant, and then on another, made 9 batches late, by up to 516 ms.
 - The refit's 2,000 iterations take 32 s from the submit, at 10.7 ms each. That misses the 30 s.
 
+### 484 and 248 machines
+
+Each row is one run with TLS, and all defaults unless it says otherwise. The goals were for 600 workers. [Where the time goes](where-the-time-goes.md) has the runs on 600 that followed.
+
+[The synthetic log](hundreds-of-machines.md) with 200 million cards, on 484 workers of one core, at c5e451cf. Eight readers shared the rows, and every digest was right.
+
+| Load | Result | Goal |
+| --- | --- | --- |
+| 4 million a second | p50 200 and p99 447 ms over 180 s; p99 1,549 ms in the 50 s before | 200 and 300 ms, with 400 as the promise: **missed** |
+| 8 million with 5% on one merchant, and a fault every 13 s | Four single faults made nothing late. After ten frozen workers the backlog was gone in about 10 s, but rows were late again until 31 s. | 5 s, with 10 as the promise: **missed** |
+| 8 to 40 million, with `--spread all --twin off` | p99 634 ms at 8 million, and seconds at 16. It did about 35 million while it was 13 to 17 s behind. | 40 million under 400 ms: **missed** |
+
+At 35 million the median worker was 59% idle. Every batch waits for the slowest, and hosts kept back up to a third or half of a worker's time.
+
+[Twins and pairs](pairs-on-248-machines.md) on 248 workers of one core, at 1.65 million a second, which is each worker's load on 600. Every digest was right.
+
+| | Twins, at 3d1ec743 | Hedged pairs, at 03d9843d with a small change that was taken back |
+| --- | --- | --- |
+| The first minute | 409 of 600 batches late, at worst 4.5 s: **missed** | 149, at worst 2.3 s: **missed** |
+| The next 10 s | p99 452 ms: **missed** | p99 297 ms |
+| Ten workers stall for 350 ms, every 2 s | 77 of 320 late | none late |
+| Ten freeze, and then ten die | 122 of 600 late, at worst 3.4 s | 108, at worst 0.9 s |
+
+At 4 million a second those 248 were late for most of the first minute. With the defaults their p99 was then 631 and 950 ms in two runs, and the job did not keep its twin. 0.5.0 had 558 ms there, also with no twin.
+
 ### A hundred machines
 
 100 workers of the same kind, with 33 million cards. Kafka jobs have JSON, `key=txn_id`, 3 fsyncing brokers and 2 loads of 8 cores. One short, checked run each; hosts kept back a few percent of the median worker's time, and up to 39% of one's.

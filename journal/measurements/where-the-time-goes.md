@@ -1,5 +1,7 @@
 # Where the time goes on 600 machines
 
+Two leases: the one that chose the remedies, and [one after them](#the-second-part-after-the-remedies), which has the gates.
+
 ## The questions
 
 The main job has not run at its full size since frames go by range and pairs exist. [On 248 machines](pairs-on-248-machines.md) we knew which worker a late batch was blamed on, but not how its time divided.
@@ -142,14 +144,155 @@ With twins the top merchant was split. The second round's four hops and its stag
 2. **They mostly send.** The remedies, in order: choose and pair machines by their speed, and give the root and a hot key the quickest; send fewer messages; compile less.
 3. **Yes, in every stretch but the first minute's median.** Neither is on time.
 
-# The second part: after the remedies
+## The second part: after the remedies
 
-## The questions
-
-The remedies have been measured [on 170 machines](pairs-on-170-machines.md) only, where the old build was four times as quick as on 600.
+The remedies had been measured [on 170 machines](pairs-on-170-machines.md) only, where the old build was four times as quick as on 600.
 
 1. **Do the gates hold at full size,** with all defaults: for ten calm minutes from the first batch, under each kind of fault, with all 600 computing, and at three times the rate?
 2. **Where does the time go now,** beside the limit?
 3. **What stands in the way?**
 
-The runs, their order, loads and seeds were fixed before the lease.
+### The runs
+
+1ad32f4c, in the first part's setting but on other machines. The runs, loads and seeds were fixed before the lease. **Every figure is of one run,** and these are all the runs of a lease of 32 minutes, or 340 core-hours.
+
+| run | seed | load |
+| --- | --- | --- |
+| main | 90417 | all defaults: 600 calm seconds, and then 170 with `single@600+40,stall@643+24,freeze@670,kill@695,pair@735` |
+| probe | | `PairProbe` with hedged pairs, on 300 places |
+| second | 90418 | `--twin on --spread all`, for 180 s |
+| surge | 90419 | 12 million a second for 100 s, with 5% on one merchant from 17 s |
+
+**In each job 512 workers computed, as 256 pairs,** and 88 were spares. The submit came about 75 s after the nodes' start, and the workers rehearsed until then.
+From 60 to 600 s of the main run the hosts kept back 0.2% of the median computing worker's time, 2.3% at the 90th percentile and 22% at worst, and 22% of a core from one reader.
+That is less than in the first part, but these figures leave out the spares, most of which were chosen for their slowness. The probe ran on all 600 in both leases, and lost 0% at the median and 25% at the 99th percentile in each.
+
+**All 10,507 digests of the readers' rows were the plain loop's,** and so were the manifests of the second run and the surge. The main run's list of 7,700 manifests was cut off when its nodes ended, so they were not checked apart.
+
+### The gates
+
+Times are ms from a record's arrival until the slowest reader has its row.
+
+| | figure | gate | goal |
+| --- | --- | --- | --- |
+| ten calm minutes | p50 146, p99 275, p99.9 1,372, worst 1,523; 44 of 6,000 batches late | p99 under 400: **held** | p99 200, p99.9 400: **missed** |
+| their first minute | p99 1,372; all 44 are in the first 8 s | p99 under 400: **missed** | 200: **missed** |
+| the other nine | p50 144, p99 205, p99.9 239, worst 375; none late | | |
+| the first output | 7.8 s after the submit, and 7.6 in the second run | 30 s: **held** | |
+| all 600 computing | **Not measured:** `--spread all` kept the 88 spares too. | **open** | |
+| that run's 3 minutes, on 512 | p50 155, p99 619; the first minute's p99 802 with 85 late; then p99 207 with none | p99 under 400: **missed** | 200: **missed** |
+| three times the rate, with 5% on one merchant | The cold start was up to 6.8 s behind, and caught up at 49 s. From 60 s: p50 181, p99 277, and 1 of 400 late. | no growing backlog: **held,** after growing for 20 s | p99 under 400: **missed,** with 6,590 over all. Protected: **held,** though not every pair was in step until 49 s. |
+| a worker dies, freezes or stutters every 10 s, four times | none of 430 late, worst 263 | none late: **held** | at 8 million: not run |
+| ten stall for 350 ms, twelve times in 24 s | none of 270 late, worst 264 | under 2%: **held** | none over 400: **held** |
+| ten freeze for 8 s | none of 250 late, worst 397 | none late: **held,** by 3 ms | |
+| ten die | 26 of 400 late, worst 670; the last was read after 14.0 s | none late: **missed** | |
+| a whole pair dies, 40 s after those ten | worst 12,938; on time after 24 s, and late again until 30.8 s | 10 s: **missed** | 3 s: **missed** |
+| a zone with both leaders; 1,000 workers; a job without pairs | not run, for lack of machine time | **open** | |
+| calm, beside twins | Twins are deleted, so only the first part compares them on the same machines. | | |
+
+**Both deaths also break the promise of catching up in 10 s.**
+
+### How long it took, beside the limit
+
+The limit is counted as in the first part: the probe on these machines, and for the rows also the wait for the close and 20 ms. It is the floor of this design's traffic. Adding two p99s makes that figure a little generous to Takt.
+
+| ms, p50 and p99 | close to commit | arrival to rows | late batches |
+| --- | --- | --- | --- |
+| **the limit** | **52, 75** | **122, 194** | 0 of 114 |
+| **main, from 60 to 600 s** | **70, 97** | **144, 205** | 0 of 5,400 |
+| second, from 60 to 180 s | 68, 95 | 147, 207 | 0 of 1,200 |
+| main, the first minute | 84, 1,281 | 172, 1,372 | 44 of 600 |
+| the first part, warm | 326, 1,357 | 442, 1,471 | 248 of 360 |
+
+**A warm batch takes 1.35 times the limit to its commit, and its p99 1.3 times.** They were 6.5 and 25. The first minute's p99 is 17 times.
+
+### The phases
+
+The main run from 60 to 600 s, in ms after the close. The slowest 1% are the mean of 54 batches.
+
+| | typical: half | 90% | last place | last machine | slowest 1%: half | 90% | last place | last machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a lane gets the batch | 0 | 0 | 0 | 11 | 0 | 0 | 2 | 70 |
+| stage 0: read and decode | 1 | 2 | 3 | 24 | 1 | 3 | 9 | 100 |
+| to the cards, hop 1 | 4 | 7 | 8 | 32 | 5 | 9 | 17 | 116 |
+| hop 2 | 8 | 13 | 13 | 36 | 10 | 16 | 24 | 121 |
+| hop 3 | 13 | 19 | 19 | 41 | 16 | 25 | 31 | 126 |
+| hop 4 | 20 | 24 | 24 | 45 | 26 | 32 | 41 | 134 |
+| stage 1: cards | 22 | 27 | 28 | 63 | 29 | 36 | 46 | 172 |
+| to the merchants, hop 1 | 27 | 32 | 33 | 65 | 36 | 42 | 53 | 175 |
+| hop 2 | 32 | 37 | 37 | 67 | 42 | 50 | 59 | 181 |
+| hop 3 | 37 | 41 | 41 | 69 | 50 | 58 | 65 | 185 |
+| hop 4 | 42 | 47 | 47 | 73 | 59 | 66 | 74 | 195 |
+| stage 2: merchants | 44 | 49 | 51 | 85 | 60 | 69 | 82 | 220 |
+| split keys' second round, on their helpers | 52 | 59 | 55 | 65 | 72 | 85 | 86 | 129 |
+| rows stored | 49 | 57 | 64 | 89 | 67 | 79 | 103 | 229 |
+| receipts passed on | 51 | 60 | 70 | 79 | 71 | 88 | 111 | 153 |
+| the commit's news heard | 91 | 94 | 95 | 117 | 133 | 139 | 143 | 256 |
+| the last reader has the rows | | | 90 | | | | 141 | |
+
+The long tail is now short. From 90% to the last place, storing takes 7 ms, where it took 98. In the slowest 1% the last machine is 126 ms behind the last place, and its partner hides that.
+
+### What the machines did
+
+Percent of a core, on the 512 that computed.
+
+| | warm: mean until 90% had stored, at 57 ms | the whole interval: median | 90% | most | the first 4 s: median |
+| --- | --- | --- | --- | --- | --- |
+| **computing:** the lane | 4.6 | 3.4 | 4.5 | 8.9 | 9.9 |
+| **sending:** the loop | 13.1 | 10.8 | 13.8 | 17.9 | 16.8 |
+| **sending:** the tunnel and the rest of the kernel | 19.6 | 17.9 | 22.1 | 27.3 | 19.6 |
+| **disk:** its threads, and waits for it | 2.0 | 1.8 | 2.2 | 2.9 | 0.6 |
+| the compilers | 0.6 | 0.6 | 0.9 | 1.2 | 34.0 |
+| the collector | 0.2 | 0.1 | 0.2 | 0.4 | 0.1 |
+| kept back by the host | 1.0 | 0.2 | 2.3 | 21.6 | 11.2 |
+| **waiting,** for other places' frames and the next close | 57.6 | 63.7 | 70.7 | 82.6 | 1.8 |
+
+The median worker sent 3.9 MB and 5,400 TCP segments a second, and wrote 1.5 MB. It was 36% busy, and 25% under the probe. **A machine mostly waits, and sends for seven times as long as it computes.**
+
+### Why the last ones were last
+
+The critical path, in ms:
+
+| | warm: typical | slowest 10% | slowest 1% | the first 4 s: typical |
+| --- | --- | --- | --- | --- |
+| until the lane has the batch, and stage 0 | 4 | 6 | 10 | 241 |
+| nine hops | 39 | 46 | 58 | 76 |
+| stages 1 and 2, with the second round | 13 | 16 | 21 | 569 |
+| the store | 9 | 12 | 14 | 26 |
+| receipts | 6 | 7 | 8 | 25 |
+| the commit, its news and the readers' fetch | 20 | 26 | 30 | 68 |
+| **by cause:** short steps, receipts and readers | 64 | 62 | 61 | 71 |
+| a long step on a machine with time to spare, mostly the commit | 22 | 37 | 44 | 32 |
+| its host took the core | 3 | 8 | 11 | 55 |
+| a machine's core was full | 0 | 3 | 15 | 689 |
+| the collector | 0 | 2 | 7 | 0 |
+| more work for the lane | 0 | 1 | 2 | 158 |
+
+Warm, no worker but the committers is blamed for as much as 1 ms a batch. The last ones wait for others, hop by hop.
+
+### What stands in the way
+
+1. **The start: cold code on the top merchant's owner.** In the first 4 s the median core is full, with a third of it compiling and a ninth kept back. One worker, which owns the heaviest split key, is blamed for 830 ms of a late batch's 1,200 or so, and the next for 56.
+   Its three stages took 140 to 370 ms in each of the first seven batches, and take 7 when warm. Its partner was no quicker. Its optimizing compiler got 8% of the core, where the median one got 30.
+   But every core is cold: batch 0 took 528 and 618 ms to its commit with no queue before it. So relieving the owner alone will not give 400 ms.
+   In the second run one worker with as busy a lane was blamed for 350 ms, and the next for 43. There, pauses of the collector of 120 to 160 ms also made ten batches late between 14 and 48 s.
+2. **A whole pair: the size and age of the replay.** Planning took 0.9 s, the rebuild 11.1, and the backlog 11 more.
+   - The place had 64 key groups, but 384 were rebuilt, since [owners of split keys keep no buffers](../../docs/pairs.md#limits). Ten members loaded for 1.6 to 5.8 s, and the slowest had full cores throughout, while those that we sampled of the others were three quarters idle.
+   - 310 batches were replayed. Checkpoints count about every 10 s, but the one that began during the repair of the ten deaths took 22 s, and no other had counted 11 s later.
+   - The backlog shrank by only a second each second. A member of the top merchant's place had no idle time meanwhile, while the median core was half idle.
+   - Two members that had joined since that checkpoint had to join again, and that waits while the job is a second behind. One's partner was still alone at 29 s, when its collector paused it and made batches late again.
+3. **A slow machine that is left alone.** After the ten deaths one survivor was 8% idle, while its host kept back 19%. It had been 62% idle at 300 s, with nothing kept back, so no ranking at the start could have known.
+   It was on the critical path at the start of all five runs of late batches. Its new partner needed 21 s to get in step, where the nine others took 6 to 11, and copies are paced by the lateness that it caused.
+4. **Warm, the hops.** Nine take 4.3 ms each on a network whose round trip is 2 ms, and are more than half of the way to the commit. The probe has the same cost, so only fewer hops or cheaper messages can gain more than a quarter.
+5. **At three times the rate, the start again.** In the first 20 s the median core was 36% idle, while three workers of two places were blamed for 3 s of a batch's lag. Two of them had no idle time, lanes at 32 and 40%, and 7 and 9% for the optimizing compiler. So the workers that most need compiled code get it last.
+
+### Wrong guesses
+
+- **That `--spread all` has all workers compute.** With pairs it keeps one worker in seven as a spare, like the default. Our dry run of the scripts had too few workers to show that.
+- **That the start and the faults on 170 machines would carry over.** Warm batches did, at 70 ms for 55. But the first minute's p99 went from 440 to 802 and 1,372, ten deaths from no late batch to 26, and a whole pair from 7 s to 31.
+
+### The answers
+
+1. **Warm and calm, yes, and also through single faults, stalls and freezes.** The first minute, ten deaths and a whole pair miss their gates.
+2. **In nine hops and the commit,** at 1.35 times the limit.
+3. **Cold code at the start, and the replay after a pair's loss.** In both, the owners of split keys have the most to do.
