@@ -31,7 +31,7 @@ The bare traffic does, and there a twin's tail is twice a pair's.
 | Twins, mended: keep a halted twin until it is repaired, and pace its load | They would catch up sooner, but a batch would still need every worker of one half. Ten stalls at once strike both. |
 | Eager pairs, which send every frame to both members | They win on bare traffic and lose in Takt, whose machines have less time for twice the messages. Deleted. |
 | Both, with a switch | Every fault of either would need a test of each. |
-| Hedged pairs alone | Chosen. e53e70ba is the last commit that we measured with all three, and cc9937b8 removed the other two. |
+| Hedged pairs alone | Chosen. e53e70ba is the last commit that we measured with all three, and 05b614f9 removed the other two. |
 
 ## What it cost
 
@@ -44,3 +44,5 @@ The bare traffic does, and there a twin's tail is twice a pair's.
 
 - **That a worker's load on 600 could stand in for 600.** The same build had a warm p50 of 84 ms on 170 machines and 326 on 600. With 294 pairs by lot, about six have two slow machines, and every batch waits for those. The hosts were busier too.
 - **That pairs need no judgement of machines.** They hide a machine that is slow for a moment, and not two that are slow for good.
+
+[The second run on 600](../measurements/where-the-time-goes.md) has what pairs then reached, and the gates that they still miss.
