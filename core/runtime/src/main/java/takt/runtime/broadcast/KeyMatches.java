@@ -27,7 +27,8 @@ public final class KeyMatches {
   public static final Type WORD = Type.Primitive.LONG;
 
   /**
-   * @param takesTombstones whether {@link RowStep} and {@link RemovalStep} send the table's changes
+   * @param takesTombstones whether {@link TableRowStep} and {@link RemovalStep} send the table's
+   *     changes
    */
   public record Layout(StoreShape matches, StoreShape flag, Edge toFlag, boolean takesTombstones) {
     /** The source's way to the flag. Null from V5 on. */

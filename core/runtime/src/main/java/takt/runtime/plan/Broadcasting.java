@@ -14,10 +14,10 @@ import takt.api.migrations.Rule;
 import takt.runtime.broadcast.KeyMatches;
 import takt.runtime.broadcast.LookUpLoop;
 import takt.runtime.broadcast.RemovalStep;
-import takt.runtime.broadcast.RowStep;
 import takt.runtime.broadcast.StayStep;
 import takt.runtime.broadcast.TableCopy;
 import takt.runtime.broadcast.TableOwner;
+import takt.runtime.broadcast.TableRowStep;
 import takt.runtime.broadcast.TableShape;
 import takt.runtime.codec.Codec;
 import takt.runtime.codec.Shapes;
@@ -73,7 +73,8 @@ final class Broadcasting<K, V> implements BroadcastTable<K, V> {
     }
     if (matches != null && takesTombstones) {
       job.takeTombstones(input.trail, lane -> new RemovalStep(lane, shape, edge, matches));
-      input.use(lane -> new RowStep(lane, shape, edge, changes.keyWriter().apply(lane), matches));
+      input.use(
+          lane -> new TableRowStep(lane, shape, edge, changes.keyWriter().apply(lane), matches));
     }
   }
 

@@ -13,7 +13,7 @@ import takt.runtime.exec.Stage;
 import takt.runtime.shuffle.Edge;
 
 /** Sends a source's row to its owner, with its {@link KeyMatch} as the last word. */
-public final class RowStep implements Receiver {
+public final class TableRowStep implements Receiver {
   private final Stage stage;
   private final TopicKeys keys;
   private final KeyWriter keyOfRow;
@@ -22,7 +22,7 @@ public final class RowStep implements Receiver {
   private final @Nullable Sender toFlag;
   private final Words rowKey = new Words();
 
-  public RowStep(
+  public TableRowStep(
       Stage stage, TableShape table, Edge edge, KeyWriter keyOfRow, KeyMatches.Layout layout) {
     this.stage = stage;
     this.keyOfRow = keyOfRow;
