@@ -205,6 +205,15 @@ class PairRepairTest {
   }
 
   @Test
+  void aJobThatAsksForAllWorkersKeepsNoSpares() {
+    cluster(60);
+    Settings settings =
+        Settings.DEFAULT.withTwin(Settings.Twin.ON).withSpread(Settings.ALL_WORKERS);
+    run = Runs.paced(trial, new Fraud(500), Traffic.steady(8, 10, 4), settings).until(2);
+    assertThat(members()).hasSize(60);
+  }
+
+  @Test
   void onlySomePlacesGetAMemberAtOnce() {
     start(24, new Fraud(500), 300);
     List<SimMachine> lost = IntStream.range(0, 8).mapToObj(rank -> member(rank, 1)).toList();

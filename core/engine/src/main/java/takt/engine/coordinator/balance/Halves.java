@@ -69,7 +69,7 @@ public final class Halves {
       why = "its source may cut the same batch differently each time";
     } else if (!hasRecentCode(record.spec())) {
       why = "its code was submitted with a release before 0.4.0; run takt upgrade";
-    } else if (!isAskedFor() && settings.spread() != Settings.AUTOMATIC) {
+    } else if (!isAskedFor() && isSpreadGiven()) {
       why = "it was submitted with --spread, and without --twin on";
     } else if (!isAskedFor() && !spread.hasFewJobs()) {
       why =
@@ -122,6 +122,10 @@ public final class Halves {
     return room.isGivenUp() || !(room.fits() || isInOneHalf(holders))
         ? Optional.of("half of the workers are too few for its load or its state")
         : Optional.empty();
+  }
+
+  boolean isSpreadGiven() {
+    return job.get().spec().settings().spread() != Settings.AUTOMATIC;
   }
 
   private boolean isAskedFor() {

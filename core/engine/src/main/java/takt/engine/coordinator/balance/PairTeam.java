@@ -126,8 +126,14 @@ public final class PairTeam {
     return places == 0 ? null : new Choice(firsts(places, all, holders, partners), all);
   }
 
-  /** Some workers are kept as spares, but no place is given up to have spares again. */
+  /**
+   * Some workers are kept as spares unless the job says how many compute. No place is given up to
+   * have spares again.
+   */
   private int placesFor(int pairs) {
+    if (halves.isSpreadGiven()) {
+      return Pairing.placesWithin(pairs);
+    }
     int workers = term.roster().seats(standing -> standing != Roster.Standing.GONE).length;
     int spares = Math.max(0, workers - 2 * Grid.DIRECT_LIMIT) / PairTuning.WORKERS_A_SPARE;
     int wanted = (workers - spares) / 2;
