@@ -61,6 +61,9 @@ public interface Program {
    */
   boolean replaysInPart();
 
+  /** Whether no stage but the last can split a key, so that no state needs a second round. */
+  boolean splitsOnlyLast();
+
   /** The carry that batch 0 gets. */
   byte[] firstCarry();
 

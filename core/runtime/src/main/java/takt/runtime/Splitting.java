@@ -26,6 +26,7 @@ public record Splitting(
   public static final int EAGER = 0;
 
   private static final int NO_RATE = -1;
+  private static final int SUMS_ONLY = -2;
 
   public static final Splitting NEVER = exactly(new int[0], Teams.ONE, new long[0]);
 
@@ -36,9 +37,22 @@ public record Splitting(
     return new Splitting(helpers, teams, PartitionSet.of(0), NO_RATE, splitKeys);
   }
 
+  /**
+   * For a replay that leaves the second round out: senders sum the records of the keys that a batch
+   * once split, and of no others.
+   */
+  public Splitting summing(long[] splitKeys) {
+    return new Splitting(helpers, teams, partitions, SUMS_ONLY, splitKeys);
+  }
+
+  /** See {@link #summing}. */
+  public boolean sumsGiven() {
+    return hotRecordsPerMs == SUMS_ONLY;
+  }
+
   /** Whether senders look for hot keys. */
   public boolean seeksHotKeys() {
-    return helpers.length > 1 && hotRecordsPerMs != NO_RATE;
+    return helpers.length > 1 && hotRecordsPerMs >= EAGER;
   }
 
   public static Splitting over(Routing routing, PartitionSet partitions, int hotRecordsPerMs) {

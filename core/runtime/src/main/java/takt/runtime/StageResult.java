@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  * @param hotOwners the lanes that own those keys
  * @param handedOut for this stage's second round; not empty if this lane owns a key that is split
  * @param splitKeys names the keys of this lane that senders have split, and how
+ * @param splitDigest covers the states that those keys have reached, and is no part of the work
+ *     digest
  * @param rows output rows; the rows of several results may be joined end to end
  * @param records how many input records stage 0 took; 0 in other stages
  * @param rejects how many of the rows are rejects
@@ -33,6 +35,7 @@ public record StageResult(
     BitSet hotOwners,
     List<ShuffleBuffer> handedOut,
     long[] splitKeys,
+    long splitDigest,
     ByteBuf rows,
     long records,
     long rejects,

@@ -23,7 +23,8 @@ import takt.store.BlockRef;
  * @param inputEnded whether the source had no record after it
  * @param owners packed {@link Owners} of this batch and those after it; may be empty unless it is
  *     the first after another attempt's commit, or after a checkpoint
- * @param splitKeys the hot keys whose rows were made by helpers, and not by their owners
+ * @param splitKeys the hot keys whose rows were made by helpers, and not by their owners; see
+ *     {@link SplitKeys}
  * @param committedBy the attempt; 0 before the commit, and if an earlier release made that
  * @param counts the job's own counters, summed up to and with this batch; none before the commit
  */
@@ -101,7 +102,7 @@ public record Manifest(
           draft.rows = new byte[0];
           draft.holdup = Holdup.NONE;
           draft.owners = new byte[0];
-          draft.splitKeys = new long[0];
+          draft.splitKeys = SplitKeys.areBySums(splitKeys) ? splitKeys : new long[0];
         });
   }
 

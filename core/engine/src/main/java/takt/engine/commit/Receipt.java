@@ -4,10 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 import takt.api.connector.Position;
 import takt.engine.log.Digests;
 import takt.engine.log.Holdup;
+import takt.engine.log.SplitKeys;
 import takt.engine.log.Totals;
 import takt.runtime.Counts;
 import takt.runtime.Errors;
@@ -55,7 +55,7 @@ public record Receipt(
               blocks,
               join(sum.rows, part.rows),
               cuts,
-              join(sum.splitKeys, part.splitKeys),
+              SplitKeys.join(sum.splitKeys, part.splitKeys),
               Math.max(sum.cutAtMs, part.cutAtMs),
               Math.max(sum.busyMicros, part.busyMicros),
               sum.holdup.max(part.holdup).max(link),
@@ -74,11 +74,5 @@ public record Receipt(
     return more.length == 0
         ? rows
         : ByteBuffer.allocate(rows.length + more.length).put(rows).put(more).array();
-  }
-
-  public static long[] join(long[] keys, long[] more) {
-    return more.length == 0
-        ? keys
-        : LongStream.concat(LongStream.of(keys), LongStream.of(more)).toArray();
   }
 }

@@ -66,8 +66,15 @@ public record AttemptStart(
    *
    * @param carry absent before batch 0, and where the worker has no use for it
    * @param cuts of its own partitions; one that is not listed stands at its start
+   * @param summedKeys the batch's split keys, if it is {@linkplain takt.engine.log.SplitKeys
+   *     replayed by sums}
    */
-  public record Point(long batch, byte @Nullable [] carry, List<Position> cuts) {}
+  public record Point(
+      long batch, byte @Nullable [] carry, List<Position> cuts, @Added(6) long[] summedKeys) {
+    public Point(long batch, byte @Nullable [] carry, List<Position> cuts) {
+      this(batch, carry, cuts, new long[0]);
+    }
+  }
 
   /**
    * A key group whose live state goes to another lane.

@@ -338,7 +338,10 @@ public final class JobLane implements Lane {
       return;
     }
     flushRouter();
-    List<ShuffleBuffer> made = requireNonNull(held.get(new Address(batch, stage)));
+    List<ShuffleBuffer> made = held.get(new Address(batch, stage));
+    if (made == null) {
+      return;
+    }
     List<ShuffleBuffer> hot = made.stream().filter(each -> owners.get(each.lane())).toList();
     List<ShuffleBuffer> parted = router.reroute(hot, routing, splitter.settingAside);
     made.removeIf(each -> owners.get(each.lane()));

@@ -108,6 +108,7 @@ public final class Stage {
   private long late;
   private long workDigest;
   private long outputDigest;
+  private long splitDigest;
 
   Stage(JobLane lane, Plan plan, int depth, List<Operator> operators, SkipCheck.Steps steps) {
     this.lane = lane;
@@ -200,6 +201,11 @@ public final class Stage {
       splitKeys.add(ranges().name());
     }
     splitKeys.add(key);
+  }
+
+  /** See {@link StageResult#splitDigest}. */
+  public void addSplitState(long digest) {
+    splitDigest += digest;
   }
 
   public Ranges ranges() {
@@ -450,6 +456,7 @@ public final class Stage {
         splitter == null ? new BitSet() : splitter.owners(),
         lane.removeDiverted(lane.takeShuffleBuffers(step.batch(), depth)),
         Arrays.copyOf(splitKeys.array, splitKeys.size),
+        splitDigest,
         rows.take(lane.allocator),
         records,
         failed.rejects(),
@@ -496,6 +503,7 @@ public final class Stage {
     counters.begin();
     rows.clear();
     splitKeys.clear();
+    splitDigest = 0;
     records = 0;
     failed.begin();
     firings = 0;

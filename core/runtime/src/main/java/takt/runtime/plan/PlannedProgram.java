@@ -117,6 +117,12 @@ final class PlannedProgram implements Program {
   }
 
   @Override
+  public boolean splitsOnlyLast() {
+    int last = plan.phases().get(Feedback.SOURCE_PHASE).size() - 1;
+    return plan.splittable().stream().allMatch(each -> each.scan().edge().stage() == last);
+  }
+
+  @Override
   public byte[] firstCarry() {
     return plan.feedback().firstCarry();
   }

@@ -35,6 +35,9 @@ public final class Handouts {
   /** The hashes of the split keys. */
   private final Words split = new Words();
 
+  /** For each of them, the digest of its last write in this batch, or 0. */
+  private final Words lastWrites = new Words();
+
   /** Has the bit that the low six bits of each split key's hash name. */
   long filter;
 
@@ -54,6 +57,7 @@ public final class Handouts {
     shares.clear();
     filter = 0;
     split.clear();
+    lastWrites.clear();
     for (long key : stage.givenSplitKeys()) {
       // Other scans' keys give hashes that no record has.
       addSplit(key - scan.splitKey(0));
@@ -62,16 +66,17 @@ public final class Handouts {
 
   private void addSplit(long hash) {
     split.add(hash);
+    lastWrites.add(0);
     filter |= 1L << hash;
   }
 
-  private boolean isSplit(long hash) {
+  private int indexOf(long hash) {
     for (int i = 0; i < split.size; i++) {
       if (split.array[i] == hash) {
-        return true;
+        return i;
       }
     }
-    return false;
+    return -1;
   }
 
   /** Takes a sum, or a record of a split key. The cell is open on its key. */
@@ -81,7 +86,8 @@ public final class Handouts {
     if (isSum) {
       stage.discountArrival();
     }
-    if (!isSplit(hash)) {
+    int index = indexOf(hash);
+    if (index < 0) {
       if (isSum) {
         addSplit(hash);
         stage.noteSplit(scan.splitKey(hash));
@@ -119,7 +125,7 @@ public final class Handouts {
     share.last.size = 0;
     share.last.add(cell.pending.array, 0, cell.pending.size);
     // The helper digests each record's write.
-    cell.keep(hash, words, key, valueAt - key);
+    lastWrites.array[index] = cell.keep(hash, words, key, valueAt - key);
     return true;
   }
 
@@ -133,6 +139,9 @@ public final class Handouts {
   }
 
   private void handOutStates() {
+    for (int i = 0; i < lastWrites.size; i++) {
+      stage.addSplitState(lastWrites.array[i]);
+    }
     Words out = new Words();
     for (Share share : shares.all) {
       // Only a timer has the least offset. Its records have paths, so they come after this anyway.

@@ -91,8 +91,7 @@ final class HotKeys {
    * @param part the part of all senders' records that this one is likely to have
    */
   boolean find(Splitting splitting, Ranges ranges, double part, Step step) {
-    found.clear();
-    filter = 0;
+    forget();
     if (sampled < 2) {
       return false;
     } else if (splitting.hotRecordsPerMs() == Splitting.EAGER) {
@@ -130,15 +129,24 @@ final class HotKeys {
       hashes[slot] = hash;
       most = Math.max(most, ++counts[slot]);
       if (counts[slot] == enough) {
-        found.add(hash);
-        filter |= 1L << hash;
+        name(hash);
       }
     }
     if (most < needed) {
-      found.clear();
-      filter = 0;
+      forget();
     }
     return most >= needed;
+  }
+
+  void forget() {
+    found.clear();
+    filter = 0;
+  }
+
+  /** Takes a key for hot. */
+  void name(long keyHash) {
+    found.add(keyHash);
+    filter |= 1L << keyHash;
   }
 
   boolean has(long keyHash) {

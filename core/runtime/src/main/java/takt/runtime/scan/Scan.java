@@ -33,7 +33,11 @@ public record Scan(
     Function<Stage, Receiver> next) {
   /** Names one of this scan's keys among all of a job's split keys. */
   long splitKey(long keyHash) {
-    return keyHash + edge.id() * 0x9E3779B97F4A7C15L;
+    return splitKey(keyHash, edge.id());
+  }
+
+  static long splitKey(long keyHash, int edge) {
+    return keyHash + edge * 0x9E3779B97F4A7C15L;
   }
 
   Object newEmpty() {

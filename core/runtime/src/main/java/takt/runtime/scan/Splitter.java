@@ -35,6 +35,8 @@ public final class Splitter {
   /** By edge. */
   private final @Nullable Summer[] summers;
 
+  private final List<Scan> scans;
+
   private Splitting splitting = Splitting.NEVER;
   private Helpers helpers = new Helpers(splitting, Ranges.FINEST);
   private BitSet owners = new BitSet();
@@ -46,6 +48,7 @@ public final class Splitter {
    */
   public Splitter(Plan plan, List<Splittable> scans, Frame frame) {
     this.frame = frame;
+    this.scans = scans.stream().map(Splittable::scan).toList();
     summers = new Summer[plan.edges().length];
     scans.forEach(each -> summers[each.scan().edge().id()] = each.newSummer(frame));
   }
@@ -65,7 +68,7 @@ public final class Splitter {
 
   /** The lanes that own the batch's hot keys, once all its records have been sampled. */
   public BitSet ownersOfHotKeys(Routing routing) {
-    if (hot.find(splitting, helpers.ranges, part, frame.step())) {
+    if (findHotKeys()) {
       int[] laneOfGroup = routing.laneOfGroup();
       for (int i = 0; i < hot.found.size; i++) {
         int lane = laneOfGroup[Hashes.group(hot.found.array[i], laneOfGroup.length)];
@@ -77,7 +80,34 @@ public final class Splitter {
     return owners;
   }
 
-  /** What that gave. */
+  private boolean findHotKeys() {
+    if (!splitting.sumsGiven()) {
+      return hot.find(splitting, helpers.ranges, part, frame.step());
+    }
+    hot.forget();
+    for (Scan scan : scans) {
+      for (long key : splitting.given()) {
+        // Other scans' keys give hashes that no record has.
+        hot.name(key - scan.splitKey(0));
+      }
+    }
+    return true;
+  }
+
+  /** Two scans may have the same key, which a batch may have split in only one of them. */
+  private boolean maySum(long keyHash, int edge) {
+    if (!splitting.sumsGiven()) {
+      return true;
+    }
+    for (long key : splitting.given()) {
+      if (key == Scan.splitKey(keyHash, edge)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** What {@link #ownersOfHotKeys} gave. */
   public BitSet owners() {
     return owners;
   }
@@ -104,7 +134,8 @@ public final class Splitter {
     try {
       for (int i = 0; i < count; i++) {
         if (hot.has(keyHashes[i])) {
-          Summer summer = summers[Envelope.edge(words[starts[i] + 1])];
+          int edge = Envelope.edge(words[starts[i] + 1]);
+          Summer summer = maySum(keyHashes[i], edge) ? summers[edge] : null;
           long range = helpers.ranges.of(words, starts[i]);
           if (summer != null && summer.add(keyHashes[i], range, words, starts[i])) {
             to.put(i, helpers.laneFor(keyHashes[i], range));

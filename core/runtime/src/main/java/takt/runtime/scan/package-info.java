@@ -8,10 +8,11 @@
  * second round they compute what the owner would have. Senders need not agree: the owner passes on
  * what it gets of a key that is split.
  *
- * <p>A helper's work counts as the owner's. So until a checkpoint has counted after the last split,
- * the loss of any worker also rebuilds the key groups of the owner's worker. Each manifest names
- * the keys that its batch split, so that lost output can be made again block by block. The owner
- * still merges one sum for each sender and range.
+ * <p>A helper's work counts as the owner's. If only the last stage has scans, no state needs that
+ * work, so a replay {@linkplain takt.runtime.Splitting#summing merges the sums} and leaves it out.
+ * Otherwise the loss of any worker also rebuilds the owner's worker, until a checkpoint has counted
+ * after the last split. Each manifest names the keys that its batch split, so that lost output can
+ * be made again block by block. The owner still merges one sum for each sender and range.
  */
 @NullMarked
 package takt.runtime.scan;

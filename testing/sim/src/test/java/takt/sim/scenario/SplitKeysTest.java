@@ -1,10 +1,13 @@
 package takt.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +18,7 @@ import takt.api.Tally;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
 import takt.engine.log.Manifest;
+import takt.runtime.Step;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -32,7 +36,7 @@ class SplitKeysTest {
     return new Trial(new Simulation(1), Shape.of(workers).splittingEagerly());
   }
 
-  private record OneKey() implements Mute {
+  private record OneKey(LongSupplier step) implements Mute {
     @Override
     public Job job() {
       return (pipeline, options) ->
@@ -41,7 +45,7 @@ class SplitKeysTest {
               .keyBy(key -> 0)
               .scan(
                   StateSpec.of("count", Long.class),
-                  new Tally<Key, Long>(0L, (key, context) -> 1L, Long::sum),
+                  new Tally<Key, Long>(0L, (key, context) -> step.getAsLong(), Long::sum),
                   Key.class,
                   (key, count) -> key)
               .filter(key -> false)
@@ -55,18 +59,18 @@ class SplitKeysTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
-  void aLossReplaysOnlyTheLostGroupsAndThoseBesideTheSplitKey(int victim) {
+  void aLossReplaysOnlyTheLostGroupsAndNoSecondRound(int victim) {
     Trial trial = eagerCluster(8);
     BitSet all = new BitSet();
     BitSet replayed = new BitSet();
-    List<Integer> helped = new ArrayList<>();
+    List<Step.Purpose> helped = new ArrayList<>();
     Spy.onLanes(
         trial,
         (call, args) -> {
           if (call.equals("assign")) {
             ((Boolean) args[2] ? replayed : all).or((BitSet) args[0]);
           } else if (call.equals("runSplit")) {
-            helped.add((Integer) args[1]);
+            helped.add(((Step) args[0]).purpose());
           }
           return true;
         });
@@ -74,8 +78,20 @@ class SplitKeysTest {
     replayed.clear();
     trial.cluster().workers().get(victim).machine().kill();
     run.finish();
-    assertThat(helped).containsOnly(2);
-    assertThat(replayed.cardinality()).isBetween(1, all.cardinality() / 4);
+    assertThat(helped).containsOnly(Step.Purpose.LIVE);
+    assertThat(replayed.cardinality()).isBetween(1, all.cardinality() / 8);
+  }
+
+  /** No helper's digest covers a split key's state in such a replay, so its owner's must. */
+  @Test
+  void aReplayThatGivesASplitKeyAnotherStateFailsTheJob() {
+    Trial trial = eagerCluster(4);
+    AtomicLong step = new AtomicLong(1);
+    Run run = run(trial, new OneKey(step::get), Shuffling.DIRECT).until(10);
+    trial.cluster().workers().forEach(worker -> worker.machine().kill());
+    step.set(2);
+    trial.cluster().workers().forEach(SimNode::start);
+    assertThatThrownBy(run::finish).hasMessageContainingAll("stage 1", "is not deterministic");
   }
 
   @Test
@@ -94,7 +110,8 @@ class SplitKeysTest {
   void aSplitCostsOnlyOneFrameFromTheOwnerToEachNeighbour() {
     Settings settings = Runs.settings(50, 3_000, Shuffling.GRID);
     Run run =
-        Runs.paced(eagerCluster(16), new OneKey(), Traffic.steady(16, 20, 4), settings).finish();
+        Runs.paced(eagerCluster(16), new OneKey(() -> 1), Traffic.steady(16, 20, 4), settings)
+            .finish();
     List<Manifest> split = run.manifests().stream().filter(m -> m.splitKeys().length > 0).toList();
     assertThat(split).hasSize(20);
     assertThat(split.stream().mapToLong(m -> m.totals().frames()).max()).hasValue(16 * 6 + 6);

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import takt.engine.job.Settings;
+import takt.engine.log.SplitKeys;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
 import takt.sim.input.Traffic;
 import takt.sim.workload.Enriched;
+import takt.sim.workload.Fraud;
+import takt.sim.workload.LastScans;
 import takt.sim.workload.Tallies;
 import takt.sim.workload.Workload;
 import takt.simworld.SimDisk;
@@ -42,22 +46,35 @@ class SplitStormTest {
 
   @Test
   void everyRowIsRight() {
-    LongStream.range(0, Long.getLong("seeds", 2))
+    storms(random -> random.nextInt(3) == 0 ? new Enriched(30, 300) : new Tallies(3), LOSSES);
+  }
+
+  @Test
+  void alsoWhereReplaysMergeSumsAndWholePairsAreLost() {
+    List<Fault> losses = new ArrayList<>(LOSSES);
+    losses.addAll(List.of(Fault.STRIKE_A_PAIR, Fault.STRIKE_A_PAIR));
+    storms(random -> random.nextInt(4) == 0 ? new Fraud(300) : new LastScans(), losses);
+  }
+
+  private static void storms(Function<RandomGenerator, Workload> workloads, List<Fault> losses) {
+    long first = Long.getLong("firstSeed", 0);
+    LongStream.range(first, first + Long.getLong("seeds", 2))
         .parallel()
         .forEach(
             seed ->
-                assertThatCode(() -> storm(new Simulation(seed)))
+                assertThatCode(() -> storm(new Simulation(seed), workloads, losses))
                     .as("seed " + seed)
                     .doesNotThrowAnyException());
   }
 
-  static void storm(Simulation sim) {
+  private static void storm(
+      Simulation sim, Function<RandomGenerator, Workload> workloads, List<Fault> losses) {
     RandomGenerator random = sim.newRandom();
     boolean hasPairs = sim.seed() % 2 == 0;
     // Without pairs, these leave holes in the grid.
     int workers = hasPairs ? Pick.of(random, 9, 13, 17) : Pick.of(random, 5, 7, 11, 14);
     Trial trial = new Trial(sim, Shape.of(workers).splittingEagerly());
-    Workload workload = random.nextInt(3) == 0 ? new Enriched(30, 300) : new Tallies(3);
+    Workload workload = workloads.apply(random);
     // A live log begins with half of these, so that added ones widen the ranges.
     Traffic traffic = Traffic.uneven(random, Pick.of(random, 126, 254), BATCHES, 100);
     SimLog.Kind kind = hasPairs ? SimLog.Kind.PACED : SimLog.Kind.LIVE;
@@ -68,7 +85,7 @@ class SplitStormTest {
     SimLog log = new SimLog(sim, kind, traffic, 100, sim.seed());
     Runs.Run run = Runs.submit(trial, workload, log, settings).until(10);
 
-    List<Fault> faults = new ArrayList<>(LOSSES);
+    List<Fault> faults = new ArrayList<>(losses);
     faults.add(Pick.from(random, MEANWHILE));
     faults.add(Pick.from(random, MEANWHILE));
     Runnable calmDown = hasPairs ? Hiccups.begin(trial) : () -> {};
@@ -81,7 +98,8 @@ class SplitStormTest {
     run.finish();
     trial.mend();
     trial.audit();
-    assertThat(run.manifests()).anyMatch(manifest -> manifest.splitKeys().length > 1);
+    assertThat(run.manifests())
+        .anyMatch(manifest -> SplitKeys.keysOf(manifest.splitKeys()).length > 1);
 
     loseMostOutput(trial);
     trial.readAll(run.owner());

@@ -92,6 +92,7 @@ final class Spy {
             r.hotOwners(),
             r.handedOut(),
             r.splitKeys(),
+            r.splitDigest(),
             rows.apply(r.rows()),
             r.records(),
             r.rejects(),

@@ -20,6 +20,7 @@ import takt.engine.job.Parameter;
 import takt.engine.log.Checkpoint;
 import takt.engine.log.Digests;
 import takt.engine.log.Manifest;
+import takt.engine.log.SplitKeys;
 import takt.engine.policy.RecoveryTuning;
 import takt.engine.policy.ShuffleTuning;
 import takt.engine.protocol.AttemptLayout;
@@ -36,15 +37,21 @@ final class StartWriter {
 
   /** A manifest's lineage, with its cuts sorted by the place that reads them. */
   private record Lineage(
-      long batch, byte @Nullable [] carry, Map<Integer, List<Position>> cuts, Digests digests) {
+      long batch,
+      byte @Nullable [] carry,
+      Map<Integer, List<Position>> cuts,
+      long[] summedKeys,
+      Digests digests) {
     AttemptStart.Point point(int place, boolean withCarry) {
       return new AttemptStart.Point(
-          batch, withCarry ? carry : null, cuts.getOrDefault(place, List.of()));
+          batch, withCarry ? carry : null, cuts.getOrDefault(place, List.of()), summedKeys);
     }
   }
 
   private record Rebuilding(
       Lineage checkpoint, List<List<Lineage>> batchRanges, Map<Integer, List<BlockRef>> chunks) {}
+
+  private static final long[] NO_KEYS = {};
 
   private final FencedJob fenced;
   private final Roster roster;
@@ -253,13 +260,15 @@ final class StartWriter {
 
   private Lineage lineage(long batch, @Nullable Manifest manifest, IntPredicate groups) {
     if (manifest == null) {
-      return new Lineage(batch, null, Map.of(), Digests.NONE);
+      return new Lineage(batch, null, Map.of(), NO_KEYS, Digests.NONE);
     }
     int keyGroups = layout.laneOfGroup().length;
     Map<Integer, List<Position>> cuts =
         manifest.cuts().stream()
             .filter(cut -> groups.test(Routing.groupOfPartition(cut.partition(), keyGroups)))
             .collect(Collectors.groupingBy(cut -> layout.placeOfPartition(cut.partition())));
-    return new Lineage(batch, manifest.carry(), cuts, manifest.replay());
+    long[] keys = manifest.splitKeys();
+    long[] summed = SplitKeys.areBySums(keys) ? SplitKeys.keysOf(keys) : NO_KEYS;
+    return new Lineage(batch, manifest.carry(), cuts, summed, SplitKeys.ofRebuild(manifest));
   }
 }

@@ -209,7 +209,8 @@ public final class AttemptContext {
     }
   }
 
-  private Splitting splitting() {
+  /** How this worker's lanes split keys now. */
+  public Splitting splitting() {
     splitsFrom = hotRecordsPerMs();
     if (teams == null) {
       teams = HandoutRound.ownersOf(layout, start.byMarks()).teams();

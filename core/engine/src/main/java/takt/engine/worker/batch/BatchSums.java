@@ -11,6 +11,7 @@ import takt.api.connector.Cut;
 import takt.api.connector.Position;
 import takt.engine.commit.Receipt;
 import takt.engine.log.Holdup;
+import takt.engine.log.SplitKeys;
 import takt.engine.log.Totals;
 import takt.engine.protocol.Milestone;
 import takt.engine.shuffle.Shuffle;
@@ -78,11 +79,11 @@ final class BatchSums {
   private long receivedBytes;
   private Holdup holdup = Holdup.NONE;
 
-  BatchSums(long batch, int stages, int lanes, long begunAtMs) {
+  BatchSums(long batch, int stages, int lanes, long begunAtMs, boolean isBySums) {
     this.batch = batch;
     this.begunAtMs = begunAtMs;
     stageMs = new long[stages];
-    made = new BatchShuffleBuffers(stages);
+    made = new BatchShuffleBuffers(stages, isBySums);
     busyNanos = new long[lanes];
   }
 
@@ -108,7 +109,7 @@ final class BatchSums {
                 0));
     counts = counts.plus(result.counts());
     errors = errors.plus(result.errors());
-    splitKeys = Receipt.join(splitKeys, result.splitKeys());
+    splitKeys = SplitKeys.join(splitKeys, result.splitKeys());
     outputDigest += result.outputDigest();
     nextInput = Math.min(nextInput, part.cuts().nextBatch());
     nextWork = Math.min(nextWork, result.nextBatch());
@@ -227,7 +228,7 @@ final class BatchSums {
         blocks,
         fewRows,
         cuts,
-        splitKeys,
+        made.splitKeys(splitKeys),
         begunAtMs,
         busyMicros,
         holdup,

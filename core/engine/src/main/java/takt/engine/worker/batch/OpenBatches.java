@@ -24,7 +24,12 @@ final class OpenBatches {
     return batches.computeIfAbsent(
         batch,
         unused ->
-            new BatchSums(batch, stages, context.lanes.count(), context.node.clock().millis()));
+            new BatchSums(
+                batch,
+                stages,
+                context.lanes.count(),
+                context.node.clock().millis(),
+                context.start.byMarks() && context.programAt(batch).splitsOnlyLast()));
   }
 
   BatchSums add(int stages, int stage, boolean secondRound, int lane, BatchSums.Part part) {

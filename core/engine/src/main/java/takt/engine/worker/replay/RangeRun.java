@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,6 +65,12 @@ final class RangeRun {
   private final AttemptStart.BatchRange batchRange;
   private final List<Step> steps;
 
+  /**
+   * By batch, the split keys of those that are {@linkplain takt.engine.log.SplitKeys replayed by
+   * sums}.
+   */
+  private final Map<Long, long[]> summedKeys = new HashMap<>();
+
   /** By stage. */
   private final List<List<Part>> parts = new ArrayList<>();
 
@@ -81,6 +88,12 @@ final class RangeRun {
     this.steps = steps;
     context = replay.context;
     scope = context.scope.child();
+    for (AttemptStart.Point point : batchRange.batches()) {
+      // An accepted replay may run other code than the batch did.
+      if (point.summedKeys().length > 0 && context.programAt(point.batch()).splitsOnlyLast()) {
+        summedKeys.put(point.batch(), point.summedKeys());
+      }
+    }
   }
 
   long lastBatch() {
@@ -183,15 +196,20 @@ final class RangeRun {
           break;
         }
         List<ShuffleBuffer> its = arrived.getOrDefault(step.batch(), List.of());
+        long[] summed = summedKeys.get(step.batch());
+        lane.allow(summed == null ? replay.splitting : replay.splitting.summing(summed));
         StageResult result =
             second ? lane.runSplit(step, stage, its) : runOwn(lane, index, stage, step, its);
         result.rows().release();
         results.put(step.batch(), result);
         lent.addAll(result.allShuffleBuffers());
         addForRebuilt(step.batch(), result.shuffleBuffers(), bundles);
-        addAll(step.batch(), result.setAside(), setAside);
-        addAll(step.batch(), result.handedOut(), handedOut);
+        if (summed == null) {
+          addAll(step.batch(), result.setAside(), setAside);
+          addAll(step.batch(), result.handedOut(), handedOut);
+        }
       }
+      lane.allow(replay.splitting);
       for (ShuffleBufferResend.Item item : kept) {
         List<ShuffleBuffer> sifted =
             lane.reroute(item.batch(), item.shuffleBuffers(), replay.sifting);
@@ -291,7 +309,7 @@ final class RangeRun {
   private void finish() {
     List<ReplayDigests.Batch> shares = replay.resend.digests(batchRange.firstBatch(), lastBatch());
     Map<Long, BatchShuffleBuffers> made = made();
-    made.forEach((batch, its) -> shares.add(new ReplayDigests.Batch(batch, its.digests())));
+    made.forEach((batch, its) -> shares.add(new ReplayDigests.Batch(batch, its.rebuiltDigests())));
     if (replay.kept.groups.length > 0) {
       steps.forEach(
           step -> context.keep(replay.kept, step, requireNonNull(made.get(step.batch()))));
@@ -322,7 +340,9 @@ final class RangeRun {
     for (int stage = 0; stage < parts.size(); stage++) {
       for (Part part : parts.get(stage)) {
         for (Map.Entry<Long, StageResult> result : part.results().entrySet()) {
-          made.computeIfAbsent(result.getKey(), batch -> new BatchShuffleBuffers(parts.size()))
+          made.computeIfAbsent(
+                  result.getKey(),
+                  batch -> new BatchShuffleBuffers(parts.size(), summedKeys.containsKey(batch)))
               .add(stage, part.secondRound(), result.getValue());
         }
       }

@@ -11,6 +11,7 @@ import takt.engine.policy.RecoveryTuning;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.worker.batch.AttemptContext;
 import takt.runtime.Routing;
+import takt.runtime.Splitting;
 import takt.runtime.Step;
 
 /**
@@ -34,6 +35,7 @@ public final class Replay {
   /** By lane, the key groups that this worker rebuilds. */
   public final BitSet[] groups;
 
+  final Splitting splitting;
   final ShuffleBackup.Run kept;
   final Consumer<ReplayDigests> atRoot;
 
@@ -77,6 +79,7 @@ public final class Replay {
             last.batch() + 1,
             context.start.committed().batch());
     context.assign(groups, routing, true);
+    splitting = context.splitting();
   }
 
   /** Starts every stage and batch range that is ready. */
