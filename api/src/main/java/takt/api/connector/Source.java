@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -75,6 +76,23 @@ public interface Source extends Closeable {
    */
   default OptionalLong expectedRate() {
     return OptionalLong.empty();
+  }
+
+  /**
+   * Input for a <em>dry run</em>, in which a heavy job runs its first seconds again and again
+   * before {@link #origin} is asked, and commits nothing. That gets its code compiled. Empty if
+   * there is none.
+   *
+   * <p>The result must have only true records of this log, and its readers must store nothing. Each
+   * reads from batch 0, at the job's pace and with an origin of its own. Its cuts must follow from
+   * the log and that origin alone. It is never closed, so it should hold only what this source
+   * closes.
+   *
+   * <p>It is off because most logs have no record before its time. Turn it on if true records can
+   * be had. See journal/decisions/dry-run.md for the gain.
+   */
+  default Optional<Source> forDryRun() throws IOException {
+    return Optional.empty();
   }
 
   /**

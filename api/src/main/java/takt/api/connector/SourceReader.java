@@ -37,8 +37,7 @@ public interface SourceReader extends Closeable {
   }
 
   /**
-   * Whether {@link #ready} would always say true. A paced and bounded source may then have its
-   * first batches read ahead of their time, by a reader that is used only for a warm-up.
+   * Whether {@link #ready} would always say true, so that nothing need wait for it.
    *
    * <p>The gain was not measured by itself. It is off because a read that waits for input holds a
    * core. Turn it on if all input is there from the start. No journal entry covers it.

@@ -89,6 +89,11 @@ public interface World {
     return false;
   }
 
+  /** The time that they have taken so far, with their waits for a core. */
+  default long compilingMs() {
+    return 0;
+  }
+
   /** The most that this process's heap can hold. */
   default long heapBytes() {
     return Runtime.getRuntime().maxMemory();

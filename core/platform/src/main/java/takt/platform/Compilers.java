@@ -2,6 +2,8 @@ package takt.platform;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,12 @@ public final class Compilers {
   /** Whether one of them runs or waits for a core. False on other systems. */
   public static boolean areBusy() {
     return areBusy(TASKS);
+  }
+
+  /** The time that they have taken so far, with their waits for a core. */
+  static long totalMs() {
+    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+    return compilers == null ? 0 : compilers.getTotalCompilationTime();
   }
 
   static boolean areBusy(Path tasks) {

@@ -2,8 +2,6 @@ package takt.platform;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,13 +87,12 @@ final class CpuMeter {
   }
 
   static CpuMeter ofThisProcess() {
-    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
     return new CpuMeter(
         Path.of("/proc"),
         Cores.allowed(),
         CpuQuota.inCores(Path.of("/")),
         () -> System.nanoTime() / 1_000_000,
-        () -> compilers == null ? 0 : compilers.getTotalCompilationTime());
+        Compilers::totalMs);
   }
 
   /** At each sample, a figure becomes the mean of the old one and the new. */

@@ -321,6 +321,11 @@ public final class RealWorld implements World, AutoCloseable {
     return Compilers.areBusy();
   }
 
+  @Override
+  public long compilingMs() {
+    return Compilers.totalMs();
+  }
+
   /** Sets memory aside for {@link #releaseReserve}, unless some is. */
   public void keepReserve(int bytes) {
     if (reserve == null) {

@@ -32,6 +32,11 @@ public record BlockId(long job, Fence fence, Kind kind, long batch, int shelf, i
     CODE
   }
 
+  /** Whether this is the id of a job's dry run, whose blocks are confirmed and never kept. */
+  public static boolean isDry(long job) {
+    return job < 0;
+  }
+
   public static int indexOfMember(int place, int seat) {
     return OF_MEMBER | place << SEAT_BITS | seat;
   }

@@ -199,7 +199,9 @@ public final class BlockServer {
   }
 
   private void put(Route from, Put put) {
-    if (put.worker().equals(workerId)) {
+    if (BlockId.isDry(put.ref().id().job())) {
+      acknowledge(from, new Receipt(put.ticket(), Status.STORED));
+    } else if (put.worker().equals(workerId)) {
       long ticket = put.ticket();
       storage.write(
           new Block(put.ref(), put.bytes()), false, s -> acknowledge(from, new Receipt(ticket, s)));

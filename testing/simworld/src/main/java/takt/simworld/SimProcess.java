@@ -148,6 +148,11 @@ public final class SimProcess implements World {
   }
 
   @Override
+  public long compilingMs() {
+    return sim.nanos() / 1_000_000 * machine.compilingPercent() / 100;
+  }
+
+  @Override
   public long loopCpuMs() {
     return loopThread == null ? 0 : loopThread.ranNanos / 1_000_000;
   }

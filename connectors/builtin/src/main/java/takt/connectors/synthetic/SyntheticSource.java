@@ -4,6 +4,7 @@ import static takt.connectors.synthetic.SyntheticLog.BLOCK_RECORDS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import takt.api.connector.Cut;
 import takt.api.connector.Decoder;
@@ -69,6 +70,12 @@ public final class SyntheticSource implements Source {
     return OptionalLong.of(first.records() * 1000 / Math.max(1, first.durationMs()));
   }
 
+  /** Its own first batches, which a reader can make at any time. */
+  @Override
+  public Optional<Source> forDryRun() {
+    return Optional.of(this);
+  }
+
   @Override
   public <T> Decoder<T> decoder(int partition, Class<T> type) {
     return Format.BINARY.decoder(type, context.optionalFields());
@@ -86,7 +93,7 @@ public final class SyntheticSource implements Source {
 
     @Override
     public boolean isAlwaysReady() {
-      return !paced; // It stands for an outside log, which has nothing before its time.
+      return !paced;
     }
 
     @Override

@@ -128,6 +128,20 @@ public record JobSpec(
     return edit(draft -> draft.promotions = next);
   }
 
+  /** The job that its dry run is an attempt of. No other job can have that id or name. */
+  public JobSpec dry() {
+    return new JobSpec(~id, name + " (dry run)", code, source, sink, settings, null);
+  }
+
+  public boolean isDry() {
+    return isDry(id);
+  }
+
+  /** If so, {@code ~id} is the job's own. */
+  public static boolean isDry(long id) {
+    return BlockId.isDry(id);
+  }
+
   public boolean isShadow() {
     return shadowOf != null;
   }

@@ -25,7 +25,7 @@ public final class MetastoreCalls {
 
   public MetastoreCalls(Scope scope) {
     this.scope = scope;
-    store = scope.world().metastore();
+    store = scope.metastore();
   }
 
   /** Reads an entry as it stood at some moment after the call; null if it is missing. */

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import takt.base.EventLoop;
+import takt.base.Metastore;
 import takt.base.World;
 import takt.runtime.JobFailedException;
 import takt.store.BlockPart;
@@ -20,34 +21,42 @@ public final class Scope {
   private static final long ABANDON_CHECK_MS = 500;
 
   private final World world;
+  private final @Nullable Metastore metastore;
   private final @Nullable Scope parent;
   private final @Nullable Consumer<JobFailedException> onFailure;
   private final @Nullable Consumer<Throwable> onDefect;
   private volatile boolean closed;
 
   public Scope(World world) {
-    this(world, null, null, null);
+    this(world, null, null, null, null);
+  }
+
+  /** A scope whose work, and its children's, has another metastore than the world's. */
+  public Scope(World world, Metastore metastore) {
+    this(world, metastore, null, null, null);
   }
 
   private Scope(
       World world,
+      @Nullable Metastore metastore,
       @Nullable Scope parent,
       @Nullable Consumer<JobFailedException> onFailure,
       @Nullable Consumer<Throwable> onDefect) {
     this.onDefect = onDefect;
     this.world = world;
+    this.metastore = metastore;
     this.parent = parent;
     this.onFailure = onFailure;
   }
 
   /** A scope that also ends when this one does. */
   public Scope child() {
-    return new Scope(world, this, onFailure, onDefect);
+    return new Scope(world, metastore, this, onFailure, onDefect);
   }
 
   /** A child in whose callbacks a {@link JobFailedException} stops the job, not the node. */
   public Scope catching(Consumer<JobFailedException> handler) {
-    return new Scope(world, this, handler, onDefect);
+    return new Scope(world, metastore, this, handler, onDefect);
   }
 
   /**
@@ -56,7 +65,7 @@ public final class Scope {
    * have left half changed.
    */
   public Scope containing(Consumer<Throwable> handler) {
-    return new Scope(world, this, onFailure, handler);
+    return new Scope(world, metastore, this, onFailure, handler);
   }
 
   /** Passes on an exception that work for this scope's job has met outside the scope. */
@@ -66,6 +75,10 @@ public final class Scope {
 
   public World world() {
     return world;
+  }
+
+  public Metastore metastore() {
+    return metastore == null ? world.metastore() : metastore;
   }
 
   /** May be asked on any thread. */

@@ -506,7 +506,7 @@ public final class Committer {
   private void maybeOrderCheckpoint() {
     Head head = log.head();
     long done = log.confirmed();
-    if (sealer == null || head.ended() || head.checkpoint().batch() >= done) {
+    if (sealer == null || head.ended() || head.checkpoint().batch() >= done || job.spec().isDry()) {
       return;
     }
     // Empty batches get their manifests even beyond the window.

@@ -343,7 +343,6 @@ final class LogWriter {
   private void watch(String path, Runnable changed) {
     watches.add(
         scope
-            .world()
             .metastore()
             .watch(
                 path,

@@ -33,6 +33,7 @@ import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
+import takt.engine.protocol.DryRounds;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.WaitReasons;
 import takt.engine.publish.LogAudit;
@@ -104,6 +105,9 @@ public final class Coordinator {
     messenger.on(
         Control.Stopped.class,
         (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.stopped(m))));
+    messenger.on(
+        DryRounds.Report.class,
+        (from, m) -> inTerm(now -> now.withJob(m.job(), job -> job.heard(m))));
     messenger.on(
         LogAudit.Passed.class,
         (from, m) -> inTerm(now -> now.withJob(m.asked().job(), job -> job.audited(m))));

@@ -11,11 +11,35 @@ public final class WarmUpTuning {
   /** The limit on the rehearsal of a job on Kafka. A quick core gains nothing after 15 s. */
   public static final long REHEARSAL_LIMIT_MS = 20_000;
 
-  /** The limit on the warm-up of a new job, whose first output waits for it. */
-  public static final long FIRST_LIMIT_MS = 5000;
+  /**
+   * A dry run ends so that the job's clock starts at most this long after its loading began. The
+   * first output is promised 30 s after the submit.
+   */
+  public static final long DRY_RUN_LIMIT_MS = 26_000;
 
-  /** On one core a new job also waits for the compilers, until this long after it was loaded. */
-  public static final long COMPILING_LIMIT_MS = 10_000;
+  /**
+   * From one round of a dry run to the next. It is short, so that no backlog grows in it, and the
+   * code of a start runs often.
+   */
+  public static final long ROUND_MS = 3000;
+
+  /** A round has the batches that close in this time. */
+  public static final long ROUND_BATCHES_MS = 2500;
+
+  /** A job with fewer in a round has no dry run. Its rows wait for long intervals anyway. */
+  public static final long LEAST_ROUND_BATCHES = 4;
+
+  /** The workers set a round up this long before its origin. Meanwhile they report on the last. */
+  public static final long ROUND_LEAD_MS = 300;
+
+  /** Added to the first round's lead for each worker, since each is sent its own start. */
+  public static final long FIRST_ROUND_MS_A_WORKER = 1;
+
+  /** A dry run ends with a round all of whose batches were done this soon after their close. */
+  public static final long ROUND_ON_TIME_MS = 150;
+
+  /** It also ends with a round in which the compilers wanted only this, on nine workers in ten. */
+  public static final long ROUND_COMPILING_MS = 150;
 
   /** The limit for a worker that joins a running job, which may be short of it. */
   public static final long LATE_LIMIT_MS = 3000;
@@ -58,9 +82,6 @@ public final class WarmUpTuning {
 
   /** The most that a sample reads, since each costs a fetch. */
   public static final int SAMPLE_PARTITIONS = 16;
-
-  /** So many are read first, to estimate the size of a batch. */
-  public static final int PROBED_PARTITIONS = 4;
 
   /**
    * An upgrade waits this long for workers to load the new code, and then goes on without the slow

@@ -194,6 +194,31 @@ public record AttemptStart(
         true);
   }
 
+  /** This start under another record of its job. */
+  AttemptStart of(JobRecord other) {
+    return new AttemptStart(
+        other,
+        session,
+        rosterVersion,
+        relativeTo,
+        layout,
+        committed,
+        inheritedThrough,
+        ended,
+        plan,
+        moves,
+        rebuild,
+        checkpoint,
+        spent,
+        suspects,
+        root,
+        waitsForWindow,
+        singlyBefore,
+        members,
+        joins,
+        byMarks);
+  }
+
   public Fence fence() {
     return job.fence();
   }

@@ -31,6 +31,7 @@ import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.ClusterClock;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
+import takt.engine.protocol.DryRounds;
 import takt.engine.protocol.Hold;
 import takt.engine.protocol.Preload;
 import takt.engine.recompute.Recomputations;
@@ -114,6 +115,8 @@ public final class Worker {
     link.on(Control.Load.class, Control.Load::epoch, this::load);
     link.on(Preload.class, Preload::epoch, m -> withJob(m.spec().id(), job -> job.preload(m)));
     link.on(Hold.class, Hold::epoch, m -> withJob(m.job(), job -> job.hold(m)));
+    link.on(DryRounds.class, DryRounds::epoch, m -> withJob(m.job(), job -> job.dryRun(m)));
+    link.on(DryRounds.End.class, DryRounds.End::epoch, m -> withJob(m.job(), JobHost::endDryRun));
     link.on(Control.Unload.class, Control.Unload::epoch, m -> unload(m.job()));
     link.on(Control.Trim.class, Control.Trim::epoch, m -> node.store().trim(m.trimMarks()));
     link.on(Control.Stop.class, m -> m.fence().epoch(), m -> withJob(m.job(), job -> job.stop(m)));
@@ -230,7 +233,7 @@ public final class Worker {
   }
 
   /**
-   * Frees memory when the heap is full, unless a job has just freed its own. It stops the
+   * Frees memory when the heap is full, unless a job has just freed its own. It stops dry runs or
    * recomputations if there are any, and otherwise one job. The heap does not tell which job owns
    * an object, so that is the first of these: a job whose lane ran out of memory; a shadow; one
    * whose broadcast tables take over a fifth of what is used, since state makes way for them; the
@@ -238,7 +241,9 @@ public final class Worker {
    * whose jar was loaded last.
    */
   public void shedJob(long usedBytes) {
-    if (recomputations.parts().shed()) {
+    List<JobHost> dry = jobs.values().stream().filter(job -> job.dryRound() != null).toList();
+    dry.forEach(JobHost::endDryRun);
+    if (!dry.isEmpty() || recomputations.parts().shed()) {
       unloadedAtMs = node.world().loop().millis();
       return;
     }
@@ -336,7 +341,10 @@ public final class Worker {
   }
 
   private void withJob(long id, Consumer<JobHost> action) {
-    JobHost job = jobs.get(id);
+    JobHost job = jobs.get(JobSpec.isDry(id) ? ~id : id);
+    if (job != null && JobSpec.isDry(id)) {
+      job = job.dryRound();
+    }
     if (job != null) {
       job.handle(action);
     }

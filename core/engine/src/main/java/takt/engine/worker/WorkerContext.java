@@ -22,6 +22,20 @@ public record WorkerContext(
     JobLoader loader,
     LogFollowers followers,
     CoordinatorLink coordinators) {
+  public WorkerContext withoutFollowers() {
+    return new WorkerContext(
+        world,
+        config,
+        messenger,
+        clock,
+        blocks,
+        store,
+        stateRoom,
+        loader,
+        LogFollowers.NONE,
+        coordinators);
+  }
+
   public WaitReasons reasons() {
     return coordinators.reasons();
   }

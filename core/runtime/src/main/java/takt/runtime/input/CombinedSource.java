@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import takt.api.connector.Decoder;
@@ -139,6 +140,15 @@ public final class CombinedSource implements Source {
     return members.stream()
         .flatMapToLong(member -> member.source().expectedRate().stream())
         .reduce(Long::sum);
+  }
+
+  @Override
+  public Optional<Source> forDryRun() throws IOException {
+    List<Member> dry = new ArrayList<>();
+    for (Member member : members) {
+      member.source().forDryRun().ifPresent(its -> dry.add(new Member(member.name(), its)));
+    }
+    return dry.size() == members.size() ? Optional.of(new CombinedSource(dry)) : Optional.empty();
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import takt.api.connector.LogSink;
@@ -50,6 +51,9 @@ record JarConnector(Object own, ClassLoader classes) implements InvocationHandle
       result = method.invoke(own, arguments);
     } catch (InvocationTargetException e) {
       throw contained(e.getTargetException(), method);
+    }
+    if (result instanceof Optional<?> some && some.orElse(null) instanceof Source dry) {
+      return Optional.of(withKnownKind(around(Source.class, dry, classes)));
     }
     if (result == null || !PARTS.contains(method.getReturnType())) {
       return result;

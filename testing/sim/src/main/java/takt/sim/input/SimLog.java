@@ -70,7 +70,7 @@ public final class SimLog {
   private boolean flaky;
   private int wrongCutOneIn;
   private int timeOutEvery;
-  private boolean alwaysReady;
+  private boolean offersDryRun;
   private boolean patient;
   private @Nullable SimCuts cuts;
   private @Nullable Consumer<SimMachine> wrongGuess;
@@ -94,9 +94,9 @@ public final class SimLog {
     return same;
   }
 
-  /** Has the readers of a paced log say that they never wait. It must then stay in reach. */
-  public void setAlwaysReady() {
-    alwaysReady = true;
+  /** Has a paced log tell its first rate, and let its first batches be read for a dry run. */
+  public void offerDryRun() {
+    offersDryRun = true;
   }
 
   /**
@@ -183,8 +183,19 @@ public final class SimLog {
     return estimate;
   }
 
-  boolean isAlwaysReady() {
-    return alwaysReady;
+  boolean offersDryRun() {
+    return offersDryRun;
+  }
+
+  /** Records a second in the first batch. */
+  long firstRate() {
+    long records = 0;
+    for (int partition = 0; partition < partitions(); partition++) {
+      for (long offset = 0; traffic.batchOf(partition, offset) == 0; offset++) {
+        records++;
+      }
+    }
+    return records * 1000 / intervalMs;
   }
 
   public Kind kind() {

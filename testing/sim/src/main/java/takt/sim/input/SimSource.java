@@ -3,6 +3,7 @@ package takt.sim.input;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -68,6 +69,16 @@ record SimSource(
   @Override
   public OptionalLong estimatedRecords() {
     return log.estimate();
+  }
+
+  @Override
+  public OptionalLong expectedRate() {
+    return log.offersDryRun() ? OptionalLong.of(log.firstRate()) : OptionalLong.empty();
+  }
+
+  @Override
+  public Optional<Source> forDryRun() {
+    return log.offersDryRun() ? Optional.of(this) : Optional.empty();
   }
 
   @Override
@@ -144,12 +155,6 @@ record SimSource(
     @Override
     public boolean isPatient() {
       return log.isOutOfReach() && log.isPatient();
-    }
-
-    /** Only a warm-up asks. */
-    @Override
-    public boolean isAlwaysReady() {
-      return log.isAlwaysReady();
     }
 
     @Override

@@ -23,7 +23,7 @@ class ProtectionTest {
   void bothCopiesStartBeforeTheClock() {
     Trial trial = Runs.cluster(1, 8);
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(8, 20, 400), 100, 7);
-    log.setAlwaysReady();
+    log.offerDryRun();
     Run run = Runs.submit(trial, new Fraud(500), log, Settings.DEFAULT);
     run.sim().runFor(100);
     trial.await(

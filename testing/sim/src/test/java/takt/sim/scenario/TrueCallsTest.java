@@ -15,6 +15,7 @@ import takt.api.Context;
 import takt.api.Job;
 import takt.api.Parameter;
 import takt.api.StateSpec;
+import takt.engine.job.JobRecord;
 import takt.sim.cluster.SimJob;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.SimLog;
@@ -89,10 +90,13 @@ class TrueCallsTest {
   }
 
   @Test
-  void inAHeavyJobsFirstWarmUp() {
-    submit(Traffic.steady(6, 12, 500)).finish();
+  void inADryRun() {
+    Run run = submit(Traffic.steady(6, 12, 500));
+    run.sim().runFor(2000);
+    assertThat(run.ledger().record().originMs()).isEqualTo(JobRecord.NO_ORIGIN);
+    assertThat(job.seen().keySet()).anyMatch(record -> record.startsWith("stage 1"));
+    run.finish();
 
-    assertThat(warmUps).isNotEmpty();
     assertThat(job.untrueCalls()).isEmpty();
   }
 
@@ -203,7 +207,7 @@ class TrueCallsTest {
   private Run submit(Traffic traffic) {
     Spy.onLanes(trial, (call, args) -> true, () -> warmUps.add("a batch"));
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, traffic, 100, 7);
-    log.setAlwaysReady();
+    log.offerDryRun();
     return Runs.submit(trial, job, log, Runs.ONE_ATTEMPT);
   }
 }

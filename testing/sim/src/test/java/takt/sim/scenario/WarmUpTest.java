@@ -24,21 +24,6 @@ class WarmUpTest {
   private final List<Long> warmedAtMs = new ArrayList<>();
 
   @Test
-  void aHeavyJobsClockStartsOnlyAfterEveryWorkerHasWarmedUp() {
-    Run run = submit(Traffic.steady(6, 12, 500)).finish();
-    assertThat(warmedAtMs).isNotEmpty().allMatch(ms -> ms < run.ledger().record().originMs() - 500);
-    assertThat(run.manifests().get(0).blocks()).hasSize(WORKERS);
-    assertThat(run.catchUpMs(0)).isZero();
-  }
-
-  @Test
-  void aHeavyJobWaitsForCompilersButNotForEver() {
-    trial.cluster().workers().get(1).machine().runCold(1.1);
-    JobRecord job = submit(Traffic.steady(6, 12, 500)).finish().ledger().record();
-    assertThat(job.originMs() - job.traits().submittedAtMs()).isBetween(10_000L, 13_000L);
-  }
-
-  @Test
   void aHeavyJobWaitsForAWorkerThatLoadsItLate() {
     Run run = submit(Traffic.steady(6, 12, 500));
     trial
@@ -60,7 +45,7 @@ class WarmUpTest {
                 || ((Step) args[0]).batch() != 2
                 || begunAtMs.add(trial.sim().unixMs()));
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, Traffic.steady(6, 12, 500), 100, 7);
-    log.setAlwaysReady();
+    log.offerDryRun();
     Run run = Runs.submit(trial, new Fraud(500), log, Runs.ONE_ATTEMPT);
     run.sim().runFor(100);
     trial.await(
@@ -105,7 +90,7 @@ class WarmUpTest {
   private Run submit(Traffic traffic) {
     Spy.onLanes(trial, (call, args) -> true, () -> warmedAtMs.add(trial.sim().unixMs()));
     SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, traffic, 100, 7);
-    log.setAlwaysReady();
+    log.offerDryRun();
     log.setCost(20_000);
     return Runs.submit(trial, new Fraud(500), log, Runs.ONE_ATTEMPT);
   }

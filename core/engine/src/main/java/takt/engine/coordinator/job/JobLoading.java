@@ -5,13 +5,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import takt.engine.coordinator.LeaderTerm;
+import takt.engine.coordinator.recovery.EarlierAttempt;
 import takt.engine.job.Descent;
 import takt.engine.job.JobRecord;
 import takt.engine.job.Shadowing;
 import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
+import takt.engine.policy.WarmUpTuning;
 import takt.engine.protocol.Control;
+import takt.engine.protocol.DryRounds;
 import takt.engine.protocol.Heartbeat;
 import takt.runtime.Program;
 import takt.runtime.input.PartitionSet;
@@ -28,6 +31,7 @@ final class JobLoading implements SourceWatch.Job {
   private final Supplier<JobRecord> record;
   private final BooleanSupplier hasEarlierAttempt;
   private @Nullable SourceWatch source;
+  private @Nullable DryRun dryRun;
   private int loginHash;
   private long sinceMs;
   private boolean cold;
@@ -73,6 +77,21 @@ final class JobLoading implements SourceWatch.Job {
       source.close();
       source = null;
     }
+    if (dryRun != null) {
+      dryRun.close();
+      dryRun = null;
+    }
+  }
+
+  void heard(DryRounds.Report report) {
+    if (dryRun != null) {
+      dryRun.heard(report);
+    }
+  }
+
+  /** See {@link DryRun#placement}. */
+  @Nullable EarlierAttempt dryPlacement() {
+    return dryRun == null ? null : dryRun.placement();
   }
 
   /** Answers the heartbeat of a worker that does not have the job. */
@@ -122,6 +141,9 @@ final class JobLoading implements SourceWatch.Job {
 
   /** What the job waits for while it has no attempt. */
   WaitCause cause() {
+    if (isDry()) {
+      return WaitCause.WARM_UP;
+    }
     if (record().originMs() == JobRecord.NO_ORIGIN && workersReady()) {
       return WaitCause.FIRST_RECORD;
     }
@@ -142,7 +164,25 @@ final class JobLoading implements SourceWatch.Job {
 
   @Override
   public boolean workersReady() {
-    return readyWorkers.suffices(hasEarlierAttempt.getAsBoolean(), scope.millis() - sinceMs);
+    return !isDry()
+        && readyWorkers.suffices(hasEarlierAttempt.getAsBoolean(), scope.millis() - sinceMs);
+  }
+
+  private boolean isDry() {
+    return dryRun != null && !dryRun.isOver();
+  }
+
+  @Override
+  public boolean wantsDryRun() {
+    return dryRun == null && leadMs() > 0 && DryRun.suits(record()) && term.roster().hasLevel(6);
+  }
+
+  @Override
+  public void runDry(DryRun.Input input) {
+    if (workersReady() && wantsDryRun()) {
+      long leftMs = sinceMs + WarmUpTuning.DRY_RUN_LIMIT_MS - leadMs() - scope.millis();
+      dryRun = new DryRun(term, scope, readyWorkers, record(), input, leftMs);
+    }
   }
 
   @Override

@@ -42,6 +42,7 @@ import takt.engine.policy.FailureTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
+import takt.engine.protocol.DryRounds;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.publish.LogAudit;
 import takt.runtime.Program;
@@ -540,6 +541,10 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
     scope.run(() -> slowWorkers.heard(report));
   }
 
+  public void heard(DryRounds.Report report) {
+    loading.heard(report);
+  }
+
   public void copied(CopyAhead.Ready answer) {
     attempts.ifRunning(one -> one.heard(answer));
   }
@@ -814,7 +819,8 @@ public final class JobSupervisor implements LedJob, AttemptOwner, InactiveJobExp
                     fallback.choose(record(), head),
                     fallback,
                     losses.suspects(head.committed()),
-                    singlyBefore()),
+                    singlyBefore(),
+                    loading.dryPlacement()),
                 why);
           }
           proceed();

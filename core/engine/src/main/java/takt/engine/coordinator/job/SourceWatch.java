@@ -3,6 +3,8 @@ package takt.engine.coordinator.job;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,12 @@ final class SourceWatch {
 
     /** How long it takes from now to get a first attempt going. */
     long leadMs();
+
+    /** Whether it is too heavy for cold code, and has had no dry run. */
+    boolean wantsDryRun();
+
+    /** The workers are not ready until that is over. */
+    void runDry(DryRun.Input input);
 
     void inputIs(long originMs, PartitionSet partitions);
 
@@ -109,12 +117,37 @@ final class SourceWatch {
       return;
     }
     long leadMs = knownMs == JobRecord.NO_ORIGIN ? job.leadMs() : 0;
+    boolean wantsDryRun = job.wantsDryRun();
     code.strand()
         .execute(
             () -> {
-              JobCode.run(() -> look(source, knownMs, leadMs), this::failed);
+              if (!wantsDryRun || !offerDryRun(source)) {
+                JobCode.run(() -> look(source, knownMs, leadMs), this::failed);
+              }
               scope.execute(() -> scope.after(pauseMs, () -> ask(source)));
             });
+  }
+
+  /**
+   * Returns whether the source has input for one. A failure is left for the job to meet. Blocks.
+   */
+  private boolean offerDryRun(Source source) {
+    List<DryRun.Input> offered = new ArrayList<>();
+    JobCode.run(
+        () -> {
+          Optional<Source> dry = source.forDryRun();
+          if (dry.isPresent()) {
+            offered.add(new DryRun.Input(CombinedSource.partitionsOf(dry.get()), lastsMs(source)));
+          }
+        },
+        thrown -> {});
+    offered.forEach(input -> scope.execute(() -> job.runDry(input)));
+    return !offered.isEmpty();
+  }
+
+  private static long lastsMs(Source source) {
+    double records = (double) source.estimatedRecords().orElse(Long.MAX_VALUE);
+    return (long) (1000 * records / Math.max(1, source.expectedRate().orElse(1)));
   }
 
   /** Blocks. */

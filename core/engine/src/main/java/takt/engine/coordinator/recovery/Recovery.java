@@ -257,6 +257,20 @@ public final class Recovery {
             .make(term.epoch(), job.spec().settings().shuffling());
   }
 
+  /** A first attempt keeps the dry run's places, unless it should have more or fewer by now. */
+  private Placement asInDryRun(Placement fresh) {
+    EarlierAttempt dry = fenced.dryRun();
+    return dry != null
+            && earlier == null
+            && head.committed() < 0
+            && dry.isPaired() == fresh.layout().isPaired()
+            && dry.members().places() == fresh.members().places()
+            && fresh.moves().isEmpty()
+            && dry.members().all().allMatch(answers::containsKey)
+        ? new Placement(dry.layout(), dry.members(), List.of(), seat -> new long[0])
+        : fresh;
+  }
+
   private Placement singles(Collection<Control.Stopped> workers, Roster roster) {
     RebuildPlanner rebuildPlanner =
         new RebuildPlanner(
@@ -274,7 +288,7 @@ public final class Recovery {
   }
 
   private void place() {
-    Placement placement = placement();
+    Placement placement = asInDryRun(placement());
     StartWriter starts =
         new StartWriter(
             fenced, term.roster(), head.shownCommitted(job.mode()), placement, plan, earlier, last);
@@ -307,6 +321,9 @@ public final class Recovery {
     CheckpointOrder unfinished = CheckpointResumption.checkpoint(fenced, layout, workers);
     workers.forEach(worker -> starts.put(worker.seat(), writer.startOf(worker, unfinished)));
     done.planned(layout, placement.members(), starts);
+    if (job.spec().isDry()) {
+      return;
+    }
     int rebuilt = head.ended() || head.committed() < 0 ? 0 : layout.rebuilt().cardinality();
     String rebuilding =
         rebuilt == 0

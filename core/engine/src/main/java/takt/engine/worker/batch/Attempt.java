@@ -83,6 +83,7 @@ public final class Attempt implements Committer.Host {
   /** The last batch that has been acted on as verified. */
   private long done;
 
+  private long longestDelayMs;
   private long checkpointed = Long.MIN_VALUE;
   private @Nullable TrimMarks trimMarks;
   private @Nullable Replay replay;
@@ -218,6 +219,15 @@ public final class Attempt implements Committer.Host {
 
   public Heartbeat.@Nullable Commits commits() {
     return committer == null ? null : committer.state().with(schedule.milestones());
+  }
+
+  /** The longest time so far from the close of a planned batch until it was {@link #done}. */
+  public long longestDelayMs() {
+    return Math.max(
+        longestDelayMs,
+        done < plannedThrough() && (actedOn == null || !actedOn.ended())
+            ? context.sinceCloseMs(done + 1)
+            : 0);
   }
 
   public ReadWatch reads() {
@@ -630,6 +640,7 @@ public final class Attempt implements Committer.Host {
       replay.proceed();
     }
     if (verification.verified() > done) {
+      longestDelayMs = Math.max(longestDelayMs, context.sinceCloseMs(done + 1));
       done = verification.verified();
       headroom.done(done, context.node.clock().millis());
       context.transport.forgetThrough(FrameKeys.receipt(done));

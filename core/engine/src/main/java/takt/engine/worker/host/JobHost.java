@@ -29,6 +29,7 @@ import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
+import takt.engine.protocol.DryRounds;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.protocol.Hold;
 import takt.engine.protocol.Members;
@@ -70,6 +71,7 @@ public final class JobHost {
 
   private @Nullable LaneWatch watch;
   private @Nullable WarmUp warmUp;
+  private @Nullable DryHost dryRun;
   private @Nullable NextCode next;
   private long nextNumber;
   private @Nullable Hold hold;
@@ -120,6 +122,67 @@ public final class JobHost {
     early = new EarlyFrames(node.world());
     puts = new PendingPuts(node.blocks());
     revisions = new Revisions(node, scope, spec, ready, this::loaded, this::notLoaded);
+  }
+
+  /** Runs one round of a dry run. */
+  JobHost(
+      WorkerContext node,
+      Scope dry,
+      AttemptStart start,
+      Revisions.Revision code,
+      Consumer<Throwable> onDefect) {
+    this.onDefect = onDefect;
+    this.node = node;
+    spec = start.job().spec();
+    load = new Control.Load(start.fence().epoch(), spec, start.job().originMs(), false);
+    scope = dry.containing(this::broke);
+    early = new EarlyFrames(node.world());
+    puts = new PendingPuts(node.blocks());
+    revisions = new Revisions(node, scope, spec, code);
+    session = start.session();
+    openLanes();
+    scope.run(() -> start(start));
+  }
+
+  /** Takes part in the job's dry run, unless a true attempt has come here. */
+  public void dryRun(DryRounds order) {
+    if (localState != null && fence.equals(Fence.NONE) && order.first().session() == session) {
+      if (dryRun == null) {
+        dryRun = new DryHost(node, scope, localState);
+      }
+      dryRun.follow(order);
+    }
+  }
+
+  public void endDryRun() {
+    if (dryRun != null) {
+      dryRun.end();
+    }
+  }
+
+  /**
+   * Ends a round of a dry run, and calls back once its lanes are idle. They are not interrupted,
+   * since that could spoil what the job's code sets up only once.
+   */
+  void drain(Runnable idle) {
+    endAttempt();
+    fence = Fence.NONE;
+    if (localState == null) {
+      idle.run();
+    } else {
+      requireNonNull(watch).close();
+      localState.lanes().afterAll(idle);
+    }
+  }
+
+  /** The round of its dry run that is under way. */
+  public @Nullable JobHost dryRound() {
+    return dryRun == null ? null : dryRun.round();
+  }
+
+  /** See {@link Attempt#longestDelayMs}. */
+  long longestDelayMs() {
+    return attempt == null ? Long.MAX_VALUE : attempt.longestDelayMs();
   }
 
   /** Handles a message for the job, so that an exception ends the job and not the worker. */
@@ -375,7 +438,7 @@ public final class JobHost {
 
   /** For a member that cannot go on from its own state. It keeps its side. */
   private void joinAnew(Attempt astray, AttemptStart start) {
-    if (astray.equals(attempt)) {
+    if (astray.equals(attempt) && !spec.isDry()) {
       Members known = members;
       Control.Plan latest = plan;
       Scope its = scope.child();
@@ -651,6 +714,7 @@ public final class JobHost {
     }
     closedAtMs = scope.millis();
     long committed = confirmed();
+    closeDryRun();
     endAttempt();
     if (warmUp != null) {
       warmUp.close();
@@ -686,6 +750,13 @@ public final class JobHost {
         });
   }
 
+  private void closeDryRun() {
+    if (dryRun != null) {
+      dryRun.close();
+      dryRun = null;
+    }
+  }
+
   private void dropNext() {
     if (next != null) {
       next.close();
@@ -694,9 +765,14 @@ public final class JobHost {
   }
 
   private void loaded() {
+    LocalJobState held = openLanes();
+    maybeInherit(held, () -> node.clock().whenSet(scope.guard(() -> getReady(held))));
+  }
+
+  private LocalJobState openLanes() {
     LocalJobState held = new LocalJobState(node, scope, spec, revisions, this::fail);
     localState = held;
-    watch = new LaneWatch(scope, node.reasons(), spec.id(), held.lanes(), this::fail);
+    watch = new LaneWatch(scope.child(), node.reasons(), spec.id(), held.lanes(), this::fail);
     trouble = null;
     scope.every(
         Intervals.UPKEEP_MS,
@@ -708,7 +784,7 @@ public final class JobHost {
     SourceAccess its = new SourceAccess(node, scope, spec.id(), held.code().source());
     access = its;
     scope.every(Intervals.SLOW_LOOK_MS, () -> reviewReads(its));
-    maybeInherit(held, () -> node.clock().whenSet(scope.guard(() -> getReady(held))));
+    return held;
   }
 
   /**
@@ -827,6 +903,10 @@ public final class JobHost {
   }
 
   private void endAttempt() {
+    if (attempt != null) {
+      closeDryRun(); // A call that is stuck there is interrupted when the job's own are.
+    }
+    endDryRun();
     hold = null;
     members = null;
     plan = null;

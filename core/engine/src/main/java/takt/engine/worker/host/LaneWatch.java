@@ -63,6 +63,10 @@ final class LaneWatch {
             2 * FailureTuning.HELD_LONGEST_PAUSE_MS, () -> reasons.clear(job, OUTAGE_TOPIC));
   }
 
+  void close() {
+    scope.close();
+  }
+
   private void look() {
     String stuck = "";
     String heldUp = "";

@@ -57,6 +57,17 @@ public final class Revisions {
     loadFrom(0, ready);
   }
 
+  /** Borrows code, which it leaves open. */
+  Revisions(WorkerContext node, Scope scope, JobSpec spec, Revision lent) {
+    this.node = node;
+    this.scope = scope;
+    this.spec = spec;
+    onLoaded = () -> {};
+    onFailure = why -> {};
+    first = lent;
+    running.add(lent);
+  }
+
   /** The job whose source and sink are in use. */
   LoadedJob connected() {
     return requireNonNull(first).job();

@@ -45,8 +45,9 @@ import takt.runtime.input.PartitionSet;
  * batch has its own number, parameters and skips. Only stage 0 runs, since the others need state
  * that is not here.
  *
- * <p>It takes place only where it delays no record: while others run the job, or before a new job's
- * clock is started.
+ * <p>It takes place only where it delays no record: while others run the job. A new job has no
+ * samples. Its workers only wait for their rehearsals, and say whether it needs a {@linkplain
+ * takt.engine.protocol.DryRounds dry run}.
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -65,7 +66,6 @@ final class WarmUp {
   private final long manyRecordsABatch;
   private final long originMs;
   private final boolean isNew;
-  private final long begunAtMs;
   private List<Parameter> parameters = List.of();
   private boolean needed;
   private boolean awaitsRehearsal;
@@ -97,7 +97,6 @@ final class WarmUp {
     this.lanes = lanes;
     allocator = scope.world().allocator();
     isNew = isNew(load);
-    begunAtMs = scope.millis();
     originMs = isNew ? node.clock().millis() : load.originMs();
     context = new ReaderContext(originMs, node.clock()::millis, () -> {});
     int allLanes = members().mapToInt(Roster.Member::lanes).sum();
@@ -113,7 +112,7 @@ final class WarmUp {
       needed = true;
       scope.execute(node.coordinators()::report);
     }
-    afterOwnRehearsal(load.warmUp() ? this::sampleCommitted : this::sampleAhead);
+    afterOwnRehearsal(load.warmUp() ? this::sampleCommitted : this::judgeNewJob);
   }
 
   /**
@@ -154,30 +153,9 @@ final class WarmUp {
   private void finish() {
     if (awaitsRehearsal && scope.world().isRehearsing()) {
       scope.after(Intervals.QUICK_LOOK_MS, this::finish);
-    } else if (needed && isNew && cores == 1) {
-      scope.after(
-          Math.max(0, begunAtMs + WarmUpTuning.COMPILING_LIMIT_MS - scope.millis()), this::end);
-      onceCompilersRest();
     } else {
       end();
     }
-  }
-
-  /** What they have queued gets the whole core now, and later only what the job leaves. */
-  private void onceCompilersRest() {
-    lanes.run(
-        0,
-        scope,
-        List.of(),
-        unused -> scope.world().isCompiling(),
-        isBusy -> {
-          if (isBusy) {
-            scope.after(Intervals.QUICK_LOOK_MS, this::onceCompilersRest);
-          } else {
-            end();
-          }
-        },
-        isBusy -> {});
   }
 
   private void end() {
@@ -186,7 +164,8 @@ final class WarmUp {
   }
 
   private void sampleCommitted() {
-    Scope sampling = limited(WarmUpTuning.LATE_LIMIT_MS);
+    Scope sampling = scope.child();
+    sampling.after(WarmUpTuning.LATE_LIMIT_MS, this::finish);
     LogReader log = new LogReader(sampling, node.blocks(), spec.id());
     log.read(
         Long.MAX_VALUE,
@@ -205,26 +184,13 @@ final class WarmUp {
                             begin(
                                 WarmUpSamples.committed(manifests, oldestRevision)
                                     .withLatestValuesOf(parameters),
-                                isDispensable(),
-                                WarmUpTuning.LATE_LIMIT_MS)));
+                                isDispensable())));
           }
         });
   }
 
-  private void sampleAhead() {
-    if (!code.source().bounded() && code.source().expectedRate().isEmpty()) {
-      finish();
-      return;
-    }
-    Scope sampling = limited(WarmUpTuning.FIRST_LIMIT_MS);
-    lanes.run(
-        0,
-        sampling,
-        List.of(),
-        unused -> tryToReadAhead(),
-        samples ->
-            withParameters(sampling, () -> begin(samples, true, WarmUpTuning.FIRST_LIMIT_MS)),
-        samples -> {});
+  private void judgeNewJob() {
+    begin(WarmUpSamples.NONE, true);
   }
 
   /**
@@ -246,23 +212,6 @@ final class WarmUp {
             });
   }
 
-  private WarmUpSamples tryToReadAhead() {
-    try {
-      byte[] carry = code.program().firstCarry();
-      return WarmUpSamples.ahead(code.source(), context, carry, manyRecordsABatch);
-    } catch (IOException | RuntimeException e) {
-      LOG.info("Job {} starts here without warming up: {}", spec.name(), e.toString());
-      return WarmUpSamples.NONE;
-    }
-  }
-
-  /** A scope that ends the warm-up unless it is closed in time. */
-  private Scope limited(long limitMs) {
-    Scope part = scope.child();
-    part.after(limitMs, this::finish);
-    return part;
-  }
-
   /**
    * Whether this worker may finish a rehearsal before it joins. The job must have many others, and
    * none on this machine, whose cores the rehearsal would take.
@@ -280,7 +229,7 @@ final class WarmUp {
         .filter(member -> member.standing().answers());
   }
 
-  private void begin(WarmUpSamples samples, boolean afterRehearsal, long limitMs) {
+  private void begin(WarmUpSamples samples, boolean afterRehearsal) {
     long expected =
         isNew ? code.source().expectedRate().orElse(0) * spec.settings().intervalMs() / 1000 : 0;
     if (!needed && Math.max(expected, samples.recordsABatch()) >= Math.max(1, manyRecordsABatch)) {
@@ -294,9 +243,9 @@ final class WarmUp {
     if (samples.batches().isEmpty()) {
       finish();
     } else if (awaitsRehearsal && cores == 1 && scope.world().isRehearsing()) {
-      scope.after(Intervals.QUICK_LOOK_MS, () -> begin(samples, true, limitMs));
+      scope.after(Intervals.QUICK_LOOK_MS, () -> begin(samples, true));
     } else {
-      scope.after(limitMs, this::finish);
+      scope.after(WarmUpTuning.LATE_LIMIT_MS, this::finish);
       run(samples, needed, 0);
     }
   }

@@ -1,19 +1,13 @@
 package takt.engine.worker.host;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import takt.api.connector.Cut;
 import takt.api.connector.Position;
-import takt.api.connector.ReaderContext;
-import takt.api.connector.Source;
-import takt.api.connector.SourceReader;
 import takt.engine.job.Parameter;
 import takt.engine.log.Manifest;
 import takt.engine.policy.WarmUpTuning;
 import takt.runtime.Skip;
-import takt.runtime.input.CombinedSource;
 import takt.runtime.input.PartitionSet;
 
 /**
@@ -61,58 +55,6 @@ record WarmUpSamples(List<Batch> batches, long recordsABatch) {
             .orElse(0);
     return new WarmUpSamples(
         batches.stream().filter(one -> one.number() >= first).toList(), recordsABatch);
-  }
-
-  /**
-   * The first batches of a paced log that is all there already. Blocks.
-   *
-   * @param leastRecords with fewer than these in its first batch, it is not worth reading
-   */
-  static WarmUpSamples ahead(Source source, ReaderContext context, byte[] carry, long leastRecords)
-      throws IOException {
-    if (!source.paced() || !source.bounded()) {
-      return NONE;
-    }
-    int all = source.partitions();
-    int probed = Math.min(all, WarmUpTuning.PROBED_PARTITIONS);
-    long[] seen = {0};
-    cut(source, context, probed, 1, carry, seen);
-    long records = seen[0] * all / Math.max(1, probed);
-    return records < leastRecords
-        ? NONE
-        : new WarmUpSamples(
-            cut(
-                source,
-                context,
-                partitionsToTake(all, records),
-                WarmUpTuning.SAMPLE_BATCHES,
-                carry,
-                seen),
-            records);
-  }
-
-  private static List<Batch> cut(
-      Source source, ReaderContext context, int partitions, int most, byte[] carry, long[] seen)
-      throws IOException {
-    List<Batch> batches = new ArrayList<>();
-    List<Position> from =
-        firstOf(
-            CombinedSource.partitionsOf(source).numbers().mapToObj(source::start).toList(),
-            partitions);
-    try (SourceReader reader = source.open(from, context)) {
-      boolean more = reader.isAlwaysReady();
-      for (int batch = 0; batch < most && more; batch++) {
-        List<Position> to = new ArrayList<>();
-        for (Position start : from) {
-          Cut cut = reader.read(batch, start, (offset, bytes, at, length) -> seen[0]++);
-          more &= cut.nextBatch() != Cut.ENDED;
-          to.add(cut.end());
-        }
-        batches.add(new Batch(batch, from, to, carry));
-        from = to;
-      }
-    }
-    return batches;
   }
 
   private static int partitionsToTake(int all, long recordsABatch) {
