@@ -110,6 +110,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [A warm start with no input to read ahead](decisions/warm-start.md)
 - [Compiling on one core](decisions/compiling-on-one-core.md)
 - [A job's start among many workers of one machine](decisions/a-crowded-start.md)
+- [A dry run before the clock](decisions/dry-run.md)
 - [When a job gives up its second copy](decisions/protection.md)
 - [Trying a change on all stages](decisions/trials.md)
 - [Watermarks, timers and windows](decisions/watermarks.md)

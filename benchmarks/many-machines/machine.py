@@ -23,6 +23,7 @@ from nodes import Nodes
 from setting import BATCH_S, COORDINATORS, JOB, SERVERS, Setting, parse
 
 FIRST_COMMIT_WAIT_S = 120
+ASKS_AFTER_S = 50  # The readers' rehearsal and the dry run are over by then.
 BENCH_WARM_UP_S = 10
 LOG_BYTES = {"w": 30_000, "": 2_000_000}
 
@@ -97,7 +98,7 @@ class Machine:
 
     def find_first_close(self) -> None:
         """A worker that computes has it from its trace, by the cluster's clock. The others ask, one by one."""
-        asks_from = time.monotonic() + (20 + 10 * self.setting.index / self.setting.machines if self.workers else 5)
+        asks_from = time.monotonic() + (ASKS_AFTER_S + 10 * self.setting.index / self.setting.machines if self.workers else 5)
         while time.monotonic() < asks_from + FIRST_COMMIT_WAIT_S:
             for number in self.workers:
                 if standing := traces.standing(self.setting.work / f"w{number}" / "trace"):

@@ -20,6 +20,10 @@ class Standing:
     has_partner: bool
 
 
+def is_dry(job: int) -> bool:
+    return job < 0
+
+
 def standing(trace: Path) -> Standing | None:
     if not trace.exists():
         return None
@@ -27,7 +31,7 @@ def standing(trace: Path) -> Standing | None:
         file.seek(max(0, file.seek(0, os.SEEK_END) - TAIL_BYTES))
         lines = file.read().split(b"\n")[1:-1]
     for words in map(bytes.split, reversed(lines)):
-        if words[2] == b"COMMITTED":
+        if words[2] == b"COMMITTED" and not is_dry(int(words[0])):
             first, _, since, now, _, rank, places, side, partner = map(int, words[3:])
             return Standing(now / 1e6, (now - since - first * BATCH_MICROS) / 1e6, rank, places, side, partner >= 0)
     return None
@@ -38,6 +42,8 @@ def by_batch(trace: Path, batches: int) -> dict[str, list[int | None]]:
     columns: dict[str, list[int | None]] = {}
     for line in (trace.read_text() if trace.exists() else "").split("\n")[:-1]:
         words = line.split()
+        if is_dry(int(words[0])):
+            continue
         step, first, last, since, details = words[2], int(words[3]), int(words[4]), int(words[5]), words[7:]
         times, facts = {}, {}
         if step == "RAN":

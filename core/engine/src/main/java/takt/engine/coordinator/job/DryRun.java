@@ -7,6 +7,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.recovery.CheckpointFallback;
@@ -36,6 +38,8 @@ final class DryRun {
    * @param lastsMs about how long the job's input lasts. No job waits for longer than that.
    */
   record Input(PartitionSet partitions, long lastsMs) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(DryRun.class);
 
   private final LeaderTerm term;
   private final Scope scope;
@@ -192,6 +196,13 @@ final class DryRun {
     long delayMs = rank(reports.values().stream().mapToLong(DryRounds.Report::delayMs), 50);
     long compilingMs = rank(reports.values().stream().mapToLong(DryRounds.Report::compilingMs), 90);
     round++;
+    LOG.info(
+        "Job {}, dry round {}: {} reports, a delay of {} ms, and {} ms of compiling",
+        job.spec().name(),
+        round,
+        reports.size(),
+        delayMs,
+        compilingMs);
     if (reports.values().stream().anyMatch(DryRounds.Report::hasFailed)) {
       end("a batch has failed");
     } else if (placement() == null) {
