@@ -1,5 +1,6 @@
 package takt.sim.drill;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -87,6 +88,8 @@ public final class Drill {
     TEN_RESTART,
     /** Both members of a place are killed. */
     KILL_PAIR,
+    /** The same for the place whose stages have taken longest: the owner of the hottest key. */
+    KILL_BUSIEST_PAIR,
     /** One host loses power with the leading coordinator, and the metastore elects for 1 s. */
     ZONE,
     /** One host loses power. */
@@ -300,12 +303,9 @@ public final class Drill {
         sim.runFor(20_000);
         struck.clear();
       }
-      case KILL_PAIR -> {
-        List<String> pair = remedies.pairs().get(random.nextInt(remedies.pairs().size()));
-        cluster.workers().stream()
-            .filter(node -> pair.contains(node.id()))
-            .forEach(node -> strike(node, SimMachine::kill));
-      }
+      case KILL_PAIR -> kill(remedies.pairs().get(random.nextInt(remedies.pairs().size())));
+      case KILL_BUSIEST_PAIR ->
+          kill(Collections.max(remedies.pairs(), Comparator.comparingLong(this::stagesNanos)));
       case HOST -> {
         String host = sound().host();
         cluster.workers().stream()
@@ -378,6 +378,21 @@ public final class Drill {
   private void strike(SimNode worker, Consumer<SimMachine> fault) {
     struck.add(worker);
     fault.accept(worker.machine());
+  }
+
+  private void kill(List<String> pair) {
+    membersOf(pair).forEach(node -> strike(node, SimMachine::kill));
+  }
+
+  private long stagesNanos(List<String> pair) {
+    return membersOf(pair).stream()
+        .mapToLong(node -> requireNonNull(node.machine().process()).busyNanos(Work.STAGES))
+        .min()
+        .orElse(0);
+  }
+
+  private List<SimNode> membersOf(List<String> pair) {
+    return soundWorkers().stream().filter(node -> pair.contains(node.id())).toList();
   }
 
   private boolean wasStruck(String worker) {
