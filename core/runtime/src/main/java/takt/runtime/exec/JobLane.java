@@ -199,6 +199,10 @@ public final class JobLane implements Lane {
     alsoEarlier(lane -> lane.allow(how));
     splitting = how;
     helpers = new Helpers(how, Ranges.of(how, plan.semantics()));
+    // Such batches are replayed by their sums alone.
+    if (plan.splitsOnlyLast() && !state.isReplaying()) {
+      helpers = helpers.withFewestRanges(how);
+    }
     BitSet groups = state.groups();
     long partitions =
         how.partitions()

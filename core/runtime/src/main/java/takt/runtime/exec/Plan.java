@@ -55,4 +55,10 @@ public record Plan(
     return feedback.equals(Feedback.NONE)
         || (!feedback.iterates() && Rule.STAGE_ZERO_NEEDS_NO_WATERMARK.holdsIn(semantics));
   }
+
+  /** See {@link takt.runtime.Program#splitsOnlyLast}. */
+  public boolean splitsOnlyLast() {
+    int last = phases.get(Feedback.SOURCE_PHASE).size() - 1;
+    return splittable.stream().allMatch(each -> each.scan().edge().stage() == last);
+  }
 }

@@ -118,8 +118,7 @@ final class PlannedProgram implements Program {
 
   @Override
   public boolean splitsOnlyLast() {
-    int last = plan.phases().get(Feedback.SOURCE_PHASE).size() - 1;
-    return plan.splittable().stream().allMatch(each -> each.scan().edge().stage() == last);
+    return plan.splitsOnlyLast();
   }
 
   @Override

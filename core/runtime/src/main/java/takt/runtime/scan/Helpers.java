@@ -24,6 +24,17 @@ public final class Helpers {
     teams = splitting.teams();
   }
 
+  /**
+   * The same helpers with the {@linkplain Ranges#widestFor fewest ranges}, if they are in teams.
+   */
+  public Helpers withFewestRanges(Splitting splitting) {
+    if (teams.spans().length == 0 || !splitting.seeksHotKeys()) {
+      return this;
+    }
+    int team = teamOf(teams.cellOfHelper()[0]).length;
+    return new Helpers(splitting, ranges.widestFor(team, splitting.partitions().count(0)));
+  }
+
   int laneFor(long keyHash, long range) {
     int cell = teams.cellOfGroup()[Hashes.group(keyHash, teams.cellOfGroup().length)];
     if (cell != lastCell) {

@@ -43,6 +43,22 @@ public record Ranges(int leastShift) {
   }
 
   /**
+   * The widest cuts that give none of so many helpers more than these do. They depend on the
+   * layout, so no later attempt may need the records of their sums.
+   */
+  Ranges widestFor(int helpers, int partitions) {
+    Ranges wider = new Ranges(leastShift + 1);
+    return leastShift > 0
+            && 2 * wider.mostOfOne(helpers, partitions) <= mostOfOne(helpers, partitions)
+        ? wider.widestFor(helpers, partitions)
+        : this;
+  }
+
+  private int mostOfOne(int helpers, int partitions) {
+    return (count(partitions) - 1) / helpers + 1;
+  }
+
+  /**
    * Stands among a batch's {@linkplain takt.runtime.StageResult#splitKeys split keys} for any cuts
    * but the finest, so that each helper's rows can be made again.
    */

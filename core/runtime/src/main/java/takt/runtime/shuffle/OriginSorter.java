@@ -32,14 +32,38 @@ final class OriginSorter {
     spare.clearAndTrim();
     keys.extend(count);
     spare.extend(count);
-    if (count < MIN_FOR_RADIX || !radixSort(records)) {
+    if (count < MIN_FOR_RADIX || !(radixSort(records, count) || sortAfterLeast(records))) {
       mergeSort(records.words(), records.starts, 0, count);
     }
   }
 
+  /**
+   * The notices of split keys have the least origin of all, which is too far from the others for a
+   * radix sort. This sorts the others without them, and returns false if that does not help.
+   */
+  private boolean sortAfterLeast(Arrivals records) {
+    long[] words = records.words();
+    int[] starts = records.starts;
+    Words least = new Words();
+    int others = 0;
+    for (int i = 0; i < records.count; i++) {
+      if (words[starts[i]] == Long.MIN_VALUE && Envelope.partition(words[starts[i] + 1]) == 0) {
+        least.add(starts[i]);
+      } else {
+        starts[others++] = starts[i];
+      }
+    }
+    boolean isSorted = least.size > 0 && others >= MIN_FOR_RADIX && radixSort(records, others);
+    System.arraycopy(starts, 0, starts, least.size, others);
+    for (int i = 0; i < least.size; i++) {
+      starts[i] = (int) least.array[i];
+    }
+    mergeSort(words, starts, 0, least.size);
+    return isSorted;
+  }
+
   /** Returns false if a key and a start do not fit in one word. */
-  private boolean radixSort(Arrivals records) {
-    int count = records.count;
+  private boolean radixSort(Arrivals records, int count) {
     long[] words = records.words();
     int[] starts = records.starts;
     int partitionBits = tightLeastOffsets(words, starts, count);
@@ -71,7 +95,7 @@ final class OriginSorter {
       from = filled;
     }
     if (tightUnpack(from, starts, count, startBits)) {
-      sortTies(records, from, startBits);
+      sortTies(records, count, from, startBits);
     }
     return true;
   }
@@ -147,10 +171,10 @@ final class OriginSorter {
     return ties;
   }
 
-  private void sortTies(Arrivals records, long[] sorted, int startBits) {
+  private void sortTies(Arrivals records, int count, long[] sorted, int startBits) {
     int first = 0;
-    for (int i = 1; i <= records.count; i++) {
-      if (i == records.count || sorted[i] >>> startBits != sorted[first] >>> startBits) {
+    for (int i = 1; i <= count; i++) {
+      if (i == count || sorted[i] >>> startBits != sorted[first] >>> startBits) {
         mergeSort(records.words(), records.starts, first, i);
         first = i;
       }
