@@ -27,6 +27,9 @@ final class SimCpuMeter {
       idleNanos = cpu.idleNanos();
     }
     return new CpuUse(
-        usedMillicores, leftMillicores, machine.stolenPercent(), machine.compilingPercent());
+        usedMillicores,
+        Math.min(leftMillicores, machine.leftMillicores()),
+        machine.stolenPercent(),
+        machine.compilingPercent());
   }
 }

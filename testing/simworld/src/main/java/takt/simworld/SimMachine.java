@@ -16,6 +16,7 @@ public final class SimMachine {
   private double slowdown = 1;
   private long slowUntilNanos;
   private int stolenPercent;
+  private int leftMillicores = Integer.MAX_VALUE;
   private int compilingPercent;
   private String refusal = "";
 
@@ -182,6 +183,15 @@ public final class SimMachine {
   public void runCold(double factor) {
     compilingPercent = factor > 1 ? 50 : 0;
     slowDown(factor);
+  }
+
+  /** Has its processes tell that they have so much CPU time left, where work has no cost. */
+  public void leave(int millicores) {
+    leftMillicores = millicores;
+  }
+
+  int leftMillicores() {
+    return leftMillicores;
   }
 
   int compilingPercent() {

@@ -83,6 +83,9 @@ public final class BalanceTuning {
   /** A copy that may have only a share of its pace gets about that share of this, for each lane. */
   public static final long COPY_BYTES_A_MS = 80_000;
 
+  /** A copy for a partner does at a time what takes this long at the full pace. */
+  public static final long COPY_TASK_MS = 8;
+
   /** That share grows by this factor with each round. */
   public static final double ROUND_QUICKENING = 1.5;
 

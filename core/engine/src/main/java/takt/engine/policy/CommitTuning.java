@@ -172,6 +172,21 @@ public final class CommitTuning {
   /** That is 2 MB a second of blocks, and 4 of state. */
   public static final double LEAST_REPAIR_SHARE = 0.05;
 
+  /** Repair counts as held back while batches leave it less than this share. */
+  public static final double HELD_BACK_SHARE = 0.5;
+
+  /** From half of this time on, the pace of repair that is held back rises, until all of it. */
+  public static final long REPAIR_PATIENCE_MS = 30_000;
+
+  /** It then has this share on full cores too. That is 6 MB a second of blocks, and 12 of state. */
+  public static final double ASSURED_REPAIR_SHARE = 0.15;
+
+  /** Of the CPU time that a worker has left, repair never counts on this much. */
+  public static final int KEPT_MILLICORES = 300;
+
+  /** About what repair takes of a rented core at its full pace. */
+  public static final int REPAIR_MILLICORES = 600;
+
   /** A member with no partner in step leaves most of the blocks' repair to their other holders. */
   public static final double LONE_REPAIR_SHARE = 0.25;
 

@@ -29,7 +29,13 @@ public final class PairTuning {
   /** One that stays late for this long makes way for a spare, if there is one. */
   public static final long LATE_MEMBER_MS = 10_000;
 
-  /** It then takes no place for this long. */
+  /** A member's share of late batches is a moving average over about this time. */
+  public static final long LATE_BATCHES_MS = 3000;
+
+  /** A member counts as late while that is this many percent above its partner's. */
+  public static final int MORE_LATE_PERCENT = 15;
+
+  /** One that was replaced takes no place for this long. */
   public static final long REPLACED_MS = 60_000;
 
   /**
@@ -43,6 +49,21 @@ public final class PairTuning {
 
   /** A place is slow if the hosts of both members keep back this much of their CPU time. */
   public static final int SLOW_STOLEN_PERCENT = 15;
+
+  /** A lone member with less time left on a lane's core than this gets a partner before others. */
+  public static final int SHORT_MILLICORES = 300;
+
+  /** It must also have this much less than the median member. */
+  public static final int BELOW_MEDIAN = 50;
+
+  /** A pair gives it its second member if both have this much more. */
+  public static final int CLEARLY_MORE_MILLICORES = 150;
+
+  /** The pair's first member must have been heard within this time, which is over one review. */
+  public static final long JUST_HEARD_MS = 300;
+
+  /** Its checkpoint rests for this long at most while it copies its state to that partner. */
+  public static final long COPY_BEFORE_CHECKPOINT_MS = 5000;
 
   /** A worker that came up within this time joins only where no other can. */
   public static final long COLD_MS = 60_000;

@@ -115,8 +115,10 @@ public record Heartbeat(
    * @param slot its index in their seats
    * @param hasState false while it copies its partner's
    * @param inStep whether it could go on without its partner, with no batch late
+   * @param latePercent how many of the recent batches it has finished late
    */
-  public record Member(long epoch, long version, int slot, boolean hasState, boolean inStep) {
+  public record Member(
+      long epoch, long version, int slot, boolean hasState, boolean inStep, int latePercent) {
     public boolean knows(Members members) {
       return epoch == members.epoch() && version >= members.version();
     }

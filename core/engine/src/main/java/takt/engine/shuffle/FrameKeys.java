@@ -6,7 +6,7 @@ package takt.engine.shuffle;
  */
 public final class FrameKeys {
   /** The committer's latest news, of which only the newest matters. */
-  static final long NEWS = -1;
+  public static final long NEWS = -1;
 
   /** A message to a place's members, which is not kept. */
   static final long PARTNER = -2;

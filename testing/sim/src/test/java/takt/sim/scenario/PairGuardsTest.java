@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.base.MessageCodec;
 import takt.engine.job.Settings;
+import takt.engine.meta.Protection;
 import takt.engine.policy.LagTuning;
 import takt.engine.worker.move.JoinMessages;
 import takt.runtime.Splitting;
@@ -20,7 +22,6 @@ import takt.sim.workload.Fraud;
 import takt.sim.workload.Tallies;
 import takt.simworld.SimMachine;
 import takt.simworld.Simulation;
-import takt.testsupport.KnownBug;
 
 /** Rules of pairs that no storm is sure to put to the test. */
 class PairGuardsTest {
@@ -99,18 +100,38 @@ class PairGuardsTest {
 
   @Test
   void theLossOfAStutterersPartnerIsMadeUpForInTime() {
-    assertThat(latenessMsOnceAStutterersPartnerFreezes()).isLessThan(10_000);
+    assertThat(latenessMsOnceAStutterersPartnerFreezes(8)).isLessThan(10_000);
   }
 
   @Test
-  @KnownBug(id = "R6-V1", failsWith = "[lateness in ms]")
-  void aSpareReplacesAMemberThatStuttersAndThenHidesThatLoss() {
-    assertThat(latenessMsOnceAStutterersPartnerFreezes()).as("lateness in ms").isZero();
+  void aJobIsNotProtectedWhileAMemberStuttersAndNoSpareIsLeft() {
+    Trial trial = new Trial(sim, Shape.of(8));
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(8, 500, 4), PAIRED);
+    Runnable end = run.until(20).paired(5000).members(1).get(0).machine().stutter(400, 100);
+    assertThat(run.until(220).view().twinInStep()).isFalse();
+    assertThat(run.view().protection()).isNotEqualTo(Protection.WHOLE);
+    end.run();
+    assertThat(run.paired(5000).view().protection()).isEqualTo(Protection.WHOLE);
   }
 
-  /** A spare has had 20 s to replace the one that stutters. */
-  private long latenessMsOnceAStutterersPartnerFreezes() {
+  @ParameterizedTest
+  @CsvSource({"350, 1650", "2500, 9000"})
+  void aMemberThatStallsOnceInAWhileStays(long stallMs, long runMs) {
     Trial trial = new Trial(sim, Shape.of(9));
+    Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(8, 500, 4), PAIRED);
+    SimNode member = run.until(20).paired(5000).members(1).get(1);
+    member.machine().stutter(stallMs, runMs);
+    assertThat(run.until(400).members(1)).contains(member);
+  }
+
+  @Test
+  void aSpareReplacesAMemberThatStuttersAndThenHidesThatLoss() {
+    assertThat(latenessMsOnceAStutterersPartnerFreezes(9)).as("lateness in ms").isZero();
+  }
+
+  /** A ninth worker has had 20 s to replace the one that stutters. */
+  private long latenessMsOnceAStutterersPartnerFreezes(int workers) {
+    Trial trial = new Trial(sim, Shape.of(workers));
     Run run = Runs.paced(trial, new Fraud(500), Traffic.steady(8, 500, 4), PAIRED);
     List<SimNode> pair = run.until(20).paired(5000).members(1);
     pair.get(0).machine().stutter(400, 100);

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Job;
 import takt.api.StateSpec;
 import takt.base.Fence;
@@ -137,6 +142,106 @@ class PairRepairTest {
     assertThat(bytes.values().stream().mapToLong(each -> each).sum()).isGreaterThan(8_000_000);
     assertThat(bytes.values()).allMatch(each -> each < 6_500_000);
     isInItsFirstAttempt();
+  }
+
+  /** With nothing left of its core a worker has 6 MB a second, where batches alone leave it 2. */
+  @ParameterizedTest
+  @CsvSource({"900, 12000000", "0, 5000000"})
+  void blocksAreRepairedThoughBatchesNeverHaveTimeToSpare(int leftMillicores, long leastBytes) {
+    start(4, new Hoarding(20_000), 900);
+    run.until(100);
+    trial.cluster().workers().forEach(worker -> worker.machine().leave(leftMillicores));
+    sim.network().setLatency(60_000, 60_000);
+    sim.runFor(32_000);
+    Map<Long, Long> bytes = bytesBySecond((from, message) -> is(Copies.class, message));
+    SimMachine emptied = member(1, 1);
+    emptied.kill();
+    emptied.disk().wipe();
+    trial.cluster().workers().forEach(SimNode::start);
+    sim.runFor(10_000);
+    assertThat(bytes.values()).anyMatch(each -> each > leastBytes);
+  }
+
+  @Test
+  void aCopyWaitsForABusyLaneOnlyAFewTimes() {
+    start(5, new Fraud(500), 300);
+    Set<Long> times = new HashSet<>();
+    List<Long> pieces =
+        sent(
+            (from, message) -> {
+              boolean isPiece = is(CopyAhead.Piece.class, message);
+              times.add(isPiece ? sim.nanos() : 0);
+              return isPiece;
+            });
+    member(1, 0).kill();
+    sim.runFor(1000);
+    awaitPairs();
+    assertThat(pieces).hasSizeGreaterThan(4 * times.size());
+  }
+
+  @Test
+  void aMemberThatIsShortOfCpuCopiesItsStateBeforeItWritesOn() {
+    start(5, new Hoarding(20_000), 600);
+    SimMachine first = member(1, 0);
+    first.leave(100);
+    run.until(100);
+    List<Long> chunks = sent((from, message) -> from.equals(first) && isChunk(message));
+    trial.await(() -> !chunks.isEmpty(), 20_000, () -> "it wrote no checkpoint");
+    sim.network().setLost(message -> is(CopyAhead.Piece.class, message));
+    member(1, 1).kill();
+    sim.runFor(1000);
+    chunks.clear();
+    sim.runFor(3000);
+    assertThat(chunks).isEmpty();
+    sim.runFor(3000);
+    assertThat(chunks).as("though the copy has not ended").isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void theOnlySpareJoinsTheLoneMemberWithTheLeastCpuTimeLeft(int rank) {
+    start(9, new Fraud(500), 300);
+    trial.cluster().workers().forEach(worker -> worker.machine().leave(400));
+    member(rank, 0).leave(280);
+    sim.runFor(1000);
+    IntStream.of(1, 2, 3).mapToObj(each -> member(each, 1)).toList().forEach(SimMachine::kill);
+    sim.runFor(3000);
+    assertThat(job().pairs().get(rank)).hasSize(2);
+  }
+
+  @Test
+  void withoutSparesItGetsTheSecondOfThePairThatHasTheMostLeft() {
+    String second = startWithAMemberThatIsShortOfCpu();
+    member(1, 1).kill();
+    sim.runFor(3000);
+    assertThat(job().pairs().get(1)).contains(second);
+    assertThat(job().pairs().get(2)).hasSize(1);
+    member(1, 0).kill();
+    sim.runFor(2000);
+    isInItsFirstAttempt();
+    assertThat(run.finish().catchUpMs(0)).isZero();
+  }
+
+  @Test
+  void butNotOfOneWhoseFirstHasJustFallenSilent() {
+    String second = startWithAMemberThatIsShortOfCpu();
+    SimMachine lost = member(1, 1);
+    member(2, 0).freeze();
+    sim.runFor(400);
+    lost.kill();
+    sim.runFor(8000);
+    assertThat(job().pairs().get(1)).hasSize(2).doesNotContain(second);
+    isInItsFirstAttempt();
+  }
+
+  /** That is the first of place 1. Returns the second of place 2, whose first has the most left. */
+  private String startWithAMemberThatIsShortOfCpu() {
+    start(8, new Fraud(500), 150);
+    trial.cluster().workers().forEach(worker -> worker.machine().leave(500));
+    member(1, 0).leave(100);
+    member(2, 0).leave(700);
+    sim.runFor(1000);
+    return job().pairs().get(2).get(1);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import takt.base.Roster;
 import takt.engine.coordinator.membership.HeartbeatTable;
+import takt.engine.coordinator.membership.Machines;
 
 /**
  * Finds partners for workers, on other hosts unless the cluster has only one. A batch waits for the
@@ -44,6 +45,21 @@ public final class Partners {
   /** The higher, the slower. */
   public int stolenPercent(int seat) {
     return heartbeats.stolenPercent(roster.member(seat));
+  }
+
+  /** The CPU time that a worker has left for each lane. Of a member, it tells the most. */
+  public int leftMillicores(int seat) {
+    Roster.Member member = roster.member(seat);
+    return heartbeats.leftMillicores(member) / Math.max(1, member.lanes());
+  }
+
+  boolean shareCores(int seat, int other) {
+    Machines machines = heartbeats.machines(roster);
+    return machines.of(seat).equals(machines.of(other)) && coresOf(seat).intersects(coresOf(other));
+  }
+
+  private BitSet coresOf(int seat) {
+    return heartbeats.machineOf(roster.member(seat)).cores();
   }
 
   /** So many of the quickest of these workers. */

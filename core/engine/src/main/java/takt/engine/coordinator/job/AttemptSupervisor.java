@@ -248,7 +248,7 @@ public final class AttemptSupervisor {
       return new ClusterView.Job(
           now, waitingFor, "", sessions.size(), 0, 0, -1, 0, false, List.of(), null);
     }
-    return underWay.started().clusterView(term, now, waitingFor, isInStep());
+    return underWay.started().clusterView(term, now, waitingFor, isWhole() && isInStep());
   }
 
   void allowMore() {
@@ -341,9 +341,9 @@ public final class AttemptSupervisor {
     return keeper != null;
   }
 
-  /** Whether each place has two members that have its state. */
+  /** Whether each place has two members that have its state, and keep up. */
   boolean isWhole() {
-    return isPaired() && requireNonNull(crew).isWhole();
+    return keeper != null && keeper.isWhole();
   }
 
   /** Whether each place has a member in step beside these workers. */

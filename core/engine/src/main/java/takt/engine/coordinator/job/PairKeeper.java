@@ -19,6 +19,7 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.balance.PairTeam;
 import takt.engine.coordinator.balance.Partners;
 import takt.engine.coordinator.balance.Remedy;
+import takt.engine.coordinator.balance.ShortOfCpu;
 import takt.engine.coordinator.recovery.Recovery;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PairTuning;
@@ -54,7 +55,7 @@ final class PairKeeper {
   /** When each worker was first heard of again that was dropped, and still runs the attempt. */
   private final Map<Integer, Long> outsideSinceMs = new HashMap<>();
 
-  /** Since when each member has said that it is not in step, though its partner is. */
+  /** Since when each member has been late, though its partner is in step. */
   private final Map<Integer, Long> lateSinceMs = new HashMap<>();
 
   private long invitedAtMs;
@@ -88,6 +89,13 @@ final class PairKeeper {
   boolean isBusy() {
     return !crew.members().joining().isEmpty()
         && scope.millis() - invitedAtMs < PairTuning.JOINING_MS;
+  }
+
+  /** Whether each place has two members, either of which could go on alone. */
+  boolean isWhole() {
+    return crew.isWhole()
+        && lateSinceMs.values().stream()
+            .allMatch(sinceMs -> scope.millis() - sinceMs < PairTuning.LATE_MEMBER_MS);
   }
 
   /** Drops a member if its place can go on without it, and returns whether it can. */
@@ -143,7 +151,12 @@ final class PairKeeper {
       return;
     }
     invitations.remove(seat);
-    if (state.inStep()) {
+    Heartbeat.Member partner = partnerInStep(seat);
+    boolean isLate =
+        !state.inStep()
+            || (partner != null
+                && state.latePercent() >= partner.latePercent() + PairTuning.MORE_LATE_PERCENT);
+    if (!isLate) {
       lateSinceMs.remove(seat);
     }
     if (!members.isLive(seat) && state.inStep()) {
@@ -151,13 +164,14 @@ final class PairKeeper {
       change(members.with(state.slot(), seat, false));
     } else if (members.isLive(seat) && !state.hasState()) {
       lostState(seat, state.slot());
-    } else if (state.hasState() && !state.inStep() && isInStep(members.partnerOf(seat))) {
+    } else if (state.hasState() && isLate && partner != null) {
       long lateMs = scope.millis() - lateSinceMs.computeIfAbsent(seat, unused -> scope.millis());
       boolean isReplaced =
           lateMs >= PairTuning.LATE_MEMBER_MS
               && !readyWorkers.cold().has(seat)
               && replace(seat, partners().stolenPercent(seat), "does not keep up");
-      if (!isReplaced && lateMs >= PairTuning.LATE_FIRST_MS) {
+      if (!isReplaced
+          && lateMs >= (state.inStep() ? PairTuning.LATE_MEMBER_MS : PairTuning.LATE_FIRST_MS)) {
         letPartnerLead(seat);
       }
     }
@@ -267,15 +281,16 @@ final class PairKeeper {
 
   private void invite() {
     BitSet free = spares();
-    if (free.isEmpty()) {
-      return;
-    }
     for (int seat : free.stream().toArray()) {
       Heartbeat.Member former = stateOf(seat);
       if (former != null && crew.members().seats()[former.slot()] == Members.NONE) {
         free.clear(seat);
         admit(seat, former.slot());
       }
+    }
+    relieveLoneMembers(free);
+    if (free.isEmpty()) {
+      return;
     }
     Members members = crew.members();
     Map<Integer, Integer> lanesOfSingles = new TreeMap<>();
@@ -293,14 +308,59 @@ final class PairKeeper {
     chosen.values().forEach(free::clear);
     chosen.putAll(partners.match(lanesOfSingles, free));
     chosen.entrySet().stream()
+        .sorted(Comparator.comparingInt(pair -> partners.leftMillicores(pair.getKey())))
         .limit(Math.max(0, mostJoining() - members.joining().cardinality()))
         .forEach(pair -> admit(pair.getValue(), members.slotOf(pair.getKey()) ^ 1));
+  }
+
+  /**
+   * They may be why the job is late, so no lag puts that off. Takes those who join from the free.
+   */
+  private void relieveLoneMembers(BitSet free) {
+    ShortOfCpu shortOfCpu = new ShortOfCpu(partners(), crew.members());
+    for (int lone : shortOfCpu.loneMembers()) {
+      if (crew.members().joining().cardinality() >= manyJoining()) {
+        return;
+      }
+      int slot = crew.members().slotOf(lone) ^ 1;
+      int lanes = lanesOf(slot / Members.SIDES);
+      shortOfCpu
+          .spareFor(lone, lanes, free)
+          .or(() -> takeSecond(shortOfCpu.giversFor(lone, lanes, crew.members()), lone))
+          .ifPresent(
+              seat -> {
+                free.clear(seat);
+                admit(seat, slot);
+              });
+    }
+  }
+
+  /**
+   * Takes the partner of one of these. That one must have just been heard, since it may be lost
+   * without a verdict so far. If none has, some are asked.
+   */
+  private Optional<Integer> takeSecond(List<Integer> firsts, int lone) {
+    for (int first : firsts) {
+      int second = crew.members().partnerOf(first);
+      if (term.context().heartbeatTable().silentMs(idOf(first)) <= PairTuning.JUST_HEARD_MS
+          && partnerInStep(second) != null
+          && !lateSinceMs.containsKey(first)) {
+        goOnWithout(second, idOf(lone) + " needs " + idOf(second) + " more");
+        return Optional.of(second);
+      }
+    }
+    firsts.stream().limit(PairTuning.FEW_JOINING).forEach(term.membership()::inquire);
+    return Optional.empty();
+  }
+
+  private int manyJoining() {
+    return Math.max(PairTuning.FEW_JOINING, crew.members().places() / PairTuning.PLACES_A_JOINER);
   }
 
   /** A copy takes time from a member that has no partner to make up for it. */
   private int mostJoining() {
     if (readyWorkers.lag().allows(Remedy.JOIN_MANY)) {
-      return Math.max(PairTuning.FEW_JOINING, crew.members().places() / PairTuning.PLACES_A_JOINER);
+      return manyJoining();
     }
     return readyWorkers.lag().allows(Remedy.JOIN_FEW) ? PairTuning.FEW_JOINING : 0;
   }
@@ -358,9 +418,10 @@ final class PairKeeper {
     return scope.millis() < troubledUntilMs.getOrDefault(seat, Long.MIN_VALUE);
   }
 
-  private boolean isInStep(int seat) {
-    Heartbeat.Member state = seat == Members.NONE ? null : stateOf(seat);
-    return state != null && state.inStep();
+  private Heartbeat.@Nullable Member partnerInStep(int seat) {
+    int partner = crew.members().partnerOf(seat);
+    Heartbeat.Member state = partner == Members.NONE ? null : stateOf(partner);
+    return state != null && state.inStep() ? state : null;
   }
 
   private Heartbeat.@Nullable Member stateOf(int seat) {

@@ -58,7 +58,7 @@ record StartedAttempt(
         planner.groupSize(),
         planner.plan().throughBatch(),
         crew.seats().cardinality() - layout().places().length,
-        crew.now().isPaired() && crew.isWhole() && inStep,
+        inStep,
         crew.pairs(term.roster()),
         null);
   }

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import takt.base.CpuUse;
 import takt.base.Roster;
 import takt.engine.meta.Scope;
 import takt.engine.policy.FailureTuning;
@@ -75,6 +76,11 @@ public final class HeartbeatTable {
   public int stolenPercent(Roster.Member member) {
     Heartbeat heartbeat = of(member);
     return heartbeat == null ? 0 : heartbeat.cpu().stolenPercent();
+  }
+
+  public int leftMillicores(Roster.Member member) {
+    Heartbeat heartbeat = of(member);
+    return (heartbeat == null ? CpuUse.UNKNOWN : heartbeat.cpu()).leftMillicores();
   }
 
   public long silentMs(String worker) {

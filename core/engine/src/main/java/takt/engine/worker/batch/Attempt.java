@@ -25,7 +25,6 @@ import takt.engine.commit.PossibleLoss;
 import takt.engine.meta.Countdown;
 import takt.engine.meta.Scope;
 import takt.engine.policy.CheckpointTuning;
-import takt.engine.policy.CommitTuning;
 import takt.engine.policy.Intervals;
 import takt.engine.policy.LagTuning;
 import takt.engine.policy.ShuffleTuning;
@@ -67,6 +66,7 @@ public final class Attempt implements Committer.Host {
   private final CopySender copies;
   private final PartnerCopy partnerCopy;
   private final Headroom headroom;
+  private final LateBatches lateBatches;
   private final Verification verification;
   private final Consumer<Attempt> onAstray;
   private final @Nullable Committer committer;
@@ -140,7 +140,8 @@ public final class Attempt implements Committer.Host {
             ? new Committer(failing, node.clock(), puts, start, layout, context.program, this)
             : null;
     schedule = new BatchSchedule(context, committer, verification, this::maybeVerify);
-    headroom = new Headroom(context.job);
+    headroom = new Headroom(context.job, () -> node.world().cpuUse().leftMillicores());
+    lateBatches = new LateBatches(context.job);
     partnerCopy = new PartnerCopy(context, this::done, schedule::atRest, headroom);
     batchGroupEnd = start.plan().batchGroupEnd();
     done = start.firstDone();
@@ -217,6 +218,10 @@ public final class Attempt implements Committer.Host {
         && (verification.committed() <= done + 1 || behindMs <= ShuffleTuning.IN_STEP_MS);
   }
 
+  public int latePercent() {
+    return lateBatches.percent();
+  }
+
   public Heartbeat.@Nullable Commits commits() {
     return committer == null ? null : committer.state().with(schedule.milestones());
   }
@@ -243,6 +248,10 @@ public final class Attempt implements Committer.Host {
   }
 
   public void receive(PartnerNews news) {
+    int rank = context.members.rankOf(news.seat());
+    if (rank >= 0 && rank != context.members.rank()) {
+      return; // One of the two has changed places, and the other has not heard of that.
+    }
     context.scope.run(
         () -> {
           context.partner.heard(news);
@@ -641,6 +650,9 @@ public final class Attempt implements Committer.Host {
     }
     if (verification.verified() > done) {
       longestDelayMs = Math.max(longestDelayMs, context.sinceCloseMs(done + 1));
+      if (context.layout.isPaired() && verification.verified() > base) {
+        lateBatches.done(done(), verification.verified(), context.node.clock().millis());
+      }
       done = verification.verified();
       headroom.done(done, context.node.clock().millis());
       context.transport.forgetThrough(FrameKeys.receipt(done));
@@ -689,10 +701,7 @@ public final class Attempt implements Committer.Host {
     } else {
       boolean isLone =
           context.layout.isPaired() && !context.members.latest().isLive(context.members.partner());
-      context
-          .node
-          .store()
-          .allowRepair(headroom.share() * (isLone ? CommitTuning.LONE_REPAIR_SHARE : 1));
+      context.node.store().allowRepair(headroom.shareOfBlocks(isLone));
     }
   }
 

@@ -6,6 +6,7 @@ import takt.base.Messenger;
 import takt.base.Roster;
 import takt.engine.commit.CommitNews;
 import takt.engine.commit.PartnerNews;
+import takt.engine.policy.PairTuning;
 import takt.engine.protocol.Members;
 
 /** Sends this worker's partner, if it has one, its {@link PartnerNews}. */
@@ -14,8 +15,31 @@ public final class PartnerLink {
   private long copiedThrough = PartnerNews.NONE;
   private int copiedBy = Members.NONE;
 
+  /** Since when a partner has been joining. */
+  private long joinsSinceMs = Long.MAX_VALUE;
+
   PartnerLink(AttemptContext context) {
     this.context = context;
+    context.members.onChange(this::noteJoin);
+  }
+
+  private void noteJoin() {
+    int partner = context.members.partner();
+    boolean joins = partner != Members.NONE && context.members.isJoining(partner);
+    joinsSinceMs = joins ? Math.min(joinsSinceMs, context.scope.millis()) : Long.MAX_VALUE;
+  }
+
+  /**
+   * Whether this member is short of CPU time, and has just begun to copy its state to a partner.
+   * Its checkpoint then rests, which costs more than the copy, and delays no batch once that is
+   * done.
+   */
+  public boolean copyComesFirst() {
+    long forMs = context.scope.millis() - joinsSinceMs;
+    return forMs >= 0
+        && forMs < PairTuning.COPY_BEFORE_CHECKPOINT_MS
+        && context.node.world().cpuUse().leftMillicores() / context.lanes.count()
+            < PairTuning.SHORT_MILLICORES;
   }
 
   void stored(PartnerNews.Stored stored) {

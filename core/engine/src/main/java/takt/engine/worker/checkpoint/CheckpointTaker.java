@@ -207,6 +207,11 @@ public final class CheckpointTaker {
       sliceIdleLanes(now, CheckpointTuning.MAX_STEPS, true);
       return;
     }
+    if (now.context().partner.copyComesFirst()) {
+      dueMs = Math.max(dueMs, (double) scope.millis());
+      restFor(CheckpointTuning.POLL_MS);
+      return;
+    }
     boolean isBehind = now.behind().getAsBoolean();
     slowdown.look(scope.millis(), isBehind, (double) slowestSpreadMs / order.spreadMs());
     dueMs = isBehind ? Math.max(dueMs, (double) scope.millis()) : dueMs;

@@ -3,7 +3,9 @@ package takt.engine.worker.host;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import takt.base.World;
+import takt.engine.shuffle.FrameKeys;
 import takt.engine.shuffle.FrameTransport;
 import takt.engine.shuffle.ShuffleBuffers;
 import takt.engine.shuffle.ShuffleFrame;
@@ -14,6 +16,9 @@ final class EarlyFrames {
   private final Deque<ShuffleFrame> frames = new ArrayDeque<>();
   private long sizeBytes;
 
+  /** A member that joins keeps only the last, or it would pass all of them on. */
+  private @Nullable ShuffleFrame news;
+
   EarlyFrames(World world) {
     mostBytes = FrameTransport.ringBytes(world);
   }
@@ -23,6 +28,10 @@ final class EarlyFrames {
    *     without end. The oldest frames then go, and can be asked for again.
    */
   void add(ShuffleFrame frame, boolean goesOnWithout) {
+    if (goesOnWithout && frame.key() == FrameKeys.NEWS) {
+      news = frame;
+      return;
+    }
     ShuffleBuffers.retain(frame.shuffleBuffers());
     frames.add(frame);
     sizeBytes += frame.keptBytes();
@@ -35,6 +44,11 @@ final class EarlyFrames {
   void handTo(Consumer<ShuffleFrame> receiver) {
     while (!frames.isEmpty()) {
       takeOldest(receiver);
+    }
+    ShuffleFrame last = news;
+    news = null;
+    if (last != null) {
+      receiver.accept(last);
     }
   }
 

@@ -515,7 +515,8 @@ public final class JobHost {
             members.version(),
             members.slotOf(node.coordinators().seat()),
             attempt != null,
-            attempt != null && attempt.isInStep());
+            attempt != null && attempt.isInStep(),
+            attempt == null ? 0 : attempt.latePercent());
   }
 
   public void tellLayout() {

@@ -59,7 +59,7 @@ public final class CopySender {
                         targets,
                         committed,
                         checkpoint,
-                        () -> 1,
+                        LaneCopier.Pace.FULL,
                         this::maybeReportReady)));
     proceed();
     maybeReportReady();

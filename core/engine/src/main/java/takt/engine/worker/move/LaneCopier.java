@@ -2,6 +2,7 @@ package takt.engine.worker.move;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -30,12 +31,21 @@ import takt.runtime.ShuffleBuffer;
 final class LaneCopier {
   private record Made(int seat, CopyAhead.Piece piece, long newestBatch, long tookNanos) {}
 
+  /**
+   * @param share the part of the full pace that it may have
+   * @param bundles whether a lane's task goes on to further key groups while it is short. On a full
+   *     core each task waits far longer than one key group takes.
+   */
+  record Pace(DoubleSupplier share, boolean bundles) {
+    static final Pace FULL = new Pace(() -> 1, false);
+  }
+
   private final AttemptContext context;
   private final Scope scope;
   private final List<CopyAhead.Target> targets;
   private final LongSupplier committed;
   private final OpenCheckpoint checkpoint;
-  private final DoubleSupplier share;
+  private final Pace pace;
   private final Runnable roundEnded;
   private final Map<Integer, Long> reachedByGroup = new HashMap<>();
   private final Deque<Made> heldBack = new ArrayDeque<>();
@@ -64,18 +74,15 @@ final class LaneCopier {
   private long lastRoundMs = Long.MAX_VALUE;
   private long movedAtMs;
 
-  /**
-   * @param share the part of the full pace that it may have
-   */
   LaneCopier(
       AttemptContext context,
       Scope scope,
       List<CopyAhead.Target> targets,
       LongSupplier committed,
       OpenCheckpoint checkpoint,
-      DoubleSupplier share,
+      Pace pace,
       Runnable roundEnded) {
-    this.share = share;
+    this.pace = pace;
     this.context = context;
     this.scope = scope;
     this.targets = targets;
@@ -136,7 +143,7 @@ final class LaneCopier {
         roundSinceMs = scope.millis();
         savedFor = checkpoint.checkpointBatch();
       }
-      copy(targets.get(next));
+      copyNext();
     }
   }
 
@@ -151,7 +158,7 @@ final class LaneCopier {
 
   /** For when its scope has ended. */
   void release() {
-    heldBack.forEach(made -> ShuffleBuffers.release(made.piece().chunks()));
+    release(heldBack);
   }
 
   int lane() {
@@ -172,44 +179,58 @@ final class LaneCopier {
         lane(),
         scope,
         List.of(),
-        lane -> {
-          List<CopyAhead.Piece> pieces = new ArrayList<>();
-          try {
-            for (CopyAhead.Target target : targets) {
-              long sinceBatch = since.getOrDefault(target.group(), -1L);
-              pieces.add(copy(lane, target, sinceBatch, batch).piece());
-            }
-          } catch (RuntimeException e) {
-            release(pieces);
-            throw e;
-          }
-          return pieces;
-        },
-        done,
+        lane -> copy(lane, targets, since, batch, Double.POSITIVE_INFINITY),
+        made -> done.accept(made.stream().map(Made::piece).toList()),
         LaneCopier::release);
   }
 
-  private static void release(List<CopyAhead.Piece> pieces) {
-    pieces.forEach(piece -> ShuffleBuffers.release(piece.chunks()));
+  private static void release(Collection<Made> made) {
+    made.forEach(each -> ShuffleBuffers.release(each.piece().chunks()));
   }
 
   boolean isRoundOver() {
     return next == targets.size() && open.isEmpty();
   }
 
-  private void copy(CopyAhead.Target target) {
+  private void copyNext() {
     isCopying = true;
-    int group = target.group();
-    long sinceBatch = reachedByGroup.getOrDefault(group, -1L);
+    List<CopyAhead.Target> some = targets.subList(next, pace.bundles() ? targets.size() : next + 1);
+    Map<Integer, Long> since = new HashMap<>();
+    for (CopyAhead.Target target : some) {
+      since.put(target.group(), reachedByGroup.getOrDefault(target.group(), -1L));
+      checkpoint.finishCheckpointOf(target.group());
+    }
     long throughBatch = committed.getAsLong();
-    checkpoint.finishCheckpointOf(group);
+    long askedAtMs = scope.millis();
     context.lanes.run(
-        context.laneOfGroup(group),
+        lane(),
         scope,
         List.of(),
-        lane -> copy(lane, target, sinceBatch, throughBatch),
-        this::made,
-        made -> ShuffleBuffers.release(made.piece().chunks()));
+        lane -> copy(lane, some, since, throughBatch, BalanceTuning.COPY_TASK_MS),
+        made -> made(made, askedAtMs),
+        LaneCopier::release);
+  }
+
+  /** Copies key groups until they have cost so much, on the lane's thread. */
+  private List<Made> copy(
+      Lane lane,
+      List<CopyAhead.Target> some,
+      Map<Integer, Long> since,
+      long throughBatch,
+      double mostMs) {
+    List<Made> made = new ArrayList<>();
+    double costMs = 0;
+    try {
+      for (int i = 0; i < some.size() && costMs < mostMs; i++) {
+        CopyAhead.Target target = some.get(i);
+        made.add(copy(lane, target, since.getOrDefault(target.group(), -1L), throughBatch));
+        costMs += fullMs(made.get(i));
+      }
+    } catch (RuntimeException e) {
+      release(made);
+      throw e;
+    }
+    return made;
   }
 
   /** Runs on the lane's thread. */
@@ -227,14 +248,16 @@ final class LaneCopier {
         target.seat(), piece, copied.newestBatch(), scope.world().loop().nanos() - sinceNanos);
   }
 
-  private void made(Made made) {
-    long sizeBytes = ShuffleBuffers.sizeBytes(made.piece().chunks());
-    open.put(made.piece().reached(), sizeBytes);
-    openBytes += sizeBytes;
-    heldBack.add(made);
-    next++;
+  private void made(List<Made> some, long askedAtMs) {
+    for (Made made : some) {
+      long sizeBytes = ShuffleBuffers.sizeBytes(made.piece().chunks());
+      open.put(made.piece().reached(), sizeBytes);
+      openBytes += sizeBytes;
+    }
+    heldBack.addAll(some);
+    next += some.size();
     scope.after(
-        restMs(made.tookNanos() / 1e6, sizeBytes * scope.world().recordScale()),
+        restMs(some, askedAtMs),
         () -> {
           isCopying = false;
           proceed();
@@ -244,12 +267,21 @@ final class LaneCopier {
   /**
    * At the full pace a copy takes half of a lane's time. At a lower one its bytes count too, since
    * sending them costs more than making them. Each round is quicker than the last, so that rounds
-   * shrink however fast the state changes.
+   * shrink however fast the state changes. A task's wait for its lane counts as a rest.
    */
-  private long restMs(double tookMs, long sizeBytes) {
-    double pace = share.getAsDouble() * StrictMath.pow(BalanceTuning.ROUND_QUICKENING, rounds);
-    double fullMs = Math.max(2 * tookMs, (double) sizeBytes / BalanceTuning.COPY_BYTES_A_MS);
-    double moreMs = fullMs * Math.max(0, 1 / pace - 1);
+  private long restMs(List<Made> some, long askedAtMs) {
+    double share =
+        pace.share().getAsDouble() * StrictMath.pow(BalanceTuning.ROUND_QUICKENING, rounds);
+    double tookMs = some.stream().mapToLong(Made::tookNanos).sum() / 1e6;
+    double waitedMs = Math.max(0, scope.millis() - askedAtMs - tookMs);
+    double fullMs = some.stream().mapToDouble(this::fullMs).sum();
+    double moreMs = Math.max(0, fullMs * (1 / share - 1) - waitedMs);
     return (long) (tookMs + Math.min(moreMs, BalanceTuning.LONGEST_COPY_REST_MS));
+  }
+
+  /** What a piece takes at the full pace, with its rest. */
+  private double fullMs(Made made) {
+    long sizeBytes = ShuffleBuffers.sizeBytes(made.piece().chunks()) * scope.world().recordScale();
+    return Math.max(2 * made.tookNanos() / 1e6, (double) sizeBytes / BalanceTuning.COPY_BYTES_A_MS);
   }
 }

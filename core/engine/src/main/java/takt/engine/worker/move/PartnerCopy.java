@@ -125,7 +125,7 @@ public final class PartnerCopy {
                 targets,
                 verified,
                 OpenCheckpoint.NONE,
-                headroom::share,
+                new LaneCopier.Pace(headroom::shareOfState, true),
                 this::maybeEndRounds));
       }
     }

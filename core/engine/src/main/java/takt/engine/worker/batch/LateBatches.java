@@ -1,0 +1,33 @@
+package takt.engine.worker.batch;
+
+import takt.engine.job.JobRecord;
+import takt.engine.policy.CommitTuning;
+import takt.engine.policy.PairTuning;
+
+/**
+ * How many of its recent batches a member has finished late. One that stutters is in step whenever
+ * it can say so, and only this tells it from its partner.
+ */
+final class LateBatches {
+  private final JobRecord job;
+  private final long intervalMs;
+  private double share;
+
+  LateBatches(JobRecord job) {
+    this.job = job;
+    intervalMs = job.spec().settings().intervalMs();
+  }
+
+  /** Hears that this worker has the batches after one and through another as they are committed. */
+  void done(long after, long through, long nowMs) {
+    double weight = (double) Math.min(intervalMs, 100) / PairTuning.LATE_BATCHES_MS;
+    long allowedMs = CommitTuning.ALLOWED_DELAY_MS + Math.max(0, intervalMs - 100);
+    for (long batch = after + 1; batch <= through; batch++) {
+      share += weight * ((nowMs - job.closesAtMs(batch) > allowedMs ? 1 : 0) - share);
+    }
+  }
+
+  int percent() {
+    return (int) (100 * share);
+  }
+}
