@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.engine.coordinator.ClusterView;
 import takt.engine.job.JobRecord;
@@ -149,6 +150,22 @@ class DryRunTest {
     leader.start();
 
     assertThat(run.finish().catchUpMs(0)).isZero();
+    trial.cleanUp();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STOP", "CANCEL"})
+  void theJobIsEndedInIt(Owner.Wish wish) {
+    Run run = submit(Settings.DEFAULT);
+    runCold(20);
+    run.sim().runFor(1500);
+    run.owner().request(wish);
+    trial.finish(2000);
+    run.sim().runFor(1000);
+    batches.clear();
+    run.sim().runFor(2 * WarmUpTuning.ROUND_MS);
+
+    assertThat(batches).isEmpty();
     trial.cleanUp();
   }
 

@@ -130,7 +130,8 @@ final class DryRun {
   }
 
   private boolean isLost(int seat) {
-    return !Long.valueOf(readyWorkers.sessionOn(seat)).equals(sessions.get(seat));
+    return !Long.valueOf(readyWorkers.sessionOn(seat)).equals(sessions.get(seat))
+        || term.membership().isLeaving(seat);
   }
 
   private void place(PartitionSet partitions) {
