@@ -23,8 +23,8 @@ class RecomputeRoomTest {
     trial.sim().setHeapBytes(4 << 20);
     Settings settings = Runs.settings(50, 1_000, Settings.Shuffling.DIRECT);
     Run run =
-        Runs.paced(trial, new Fraud(1_000_000), Traffic.steady(2, 10_000, 50), settings).until(60);
-    List<BlockRef> blocks = run.manifests().get(55).blocks();
+        Runs.paced(trial, new Fraud(1_000_000), Traffic.steady(2, 10_000, 50), settings).until(90);
+    List<BlockRef> blocks = run.manifests().get(85).blocks();
     Map<BlockRef, byte[]> before = FirstReleaseOutputTest.fetch(trial, "before", blocks);
 
     LostCopiesTest.restartLosing(trial, name -> name.contains("OUTPUT"));
