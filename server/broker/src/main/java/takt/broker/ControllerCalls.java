@@ -2,10 +2,12 @@ package takt.broker;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -13,13 +15,17 @@ import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeQuorumRequest;
 import org.apache.kafka.common.requests.DescribeQuorumResponse;
 import org.apache.kafka.common.requests.ElectLeadersRequest;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
 import org.apache.kafka.server.common.ControllerRequestCompletionHandler;
 import org.apache.kafka.server.common.NodeToControllerChannelManager;
@@ -32,6 +38,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControllerCalls {
   private static final int TIMEOUT_MS = 2_000;
+
+  /**
+   * @param end the offset after what is committed, or -1 if a new controller does not know it yet
+   */
+  record Progress(int epoch, long end) {}
 
   private final NodeToControllerChannelManager channel;
   private final AtomicBoolean isBusy = new AtomicBoolean();
@@ -62,26 +73,53 @@ final class ControllerCalls {
     }
   }
 
-  /** The offset after all metadata that is committed, or -1 if that is not learnt. */
-  CompletableFuture<Long> committedEnd() {
-    var end = new CompletableFuture<Long>();
-    send(
+  /** How far the metadata is committed, as far as the controller knows. */
+  CompletableFuture<Optional<Progress>> progress() {
+    return ask(
         new DescribeQuorumRequest.Builder(
             DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION)),
-        answer -> end.complete(endIn(answer)));
-    return end;
+        DescribeQuorumResponse.class,
+        answer ->
+            answer.data().topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(log -> log.errorCode() == Errors.NONE.code())
+                .map(log -> new Progress(log.leaderEpoch(), log.highWatermark())));
   }
 
-  private static long endIn(@Nullable AbstractResponse answer) {
-    if (!(answer instanceof DescribeQuorumResponse quorum)) {
-      return -1;
-    }
-    return quorum.data().topics().stream()
-        .flatMap(topic -> topic.partitions().stream())
-        .filter(log -> log.errorCode() == Errors.NONE.code())
-        .mapToLong(log -> log.highWatermark())
-        .findAny()
-        .orElse(-1);
+  /** The epoch of any voter. It tells that as it refuses a fetch in the first, which is over. */
+  CompletableFuture<Optional<Integer>> epoch() {
+    var log =
+        new FetchRequestData.FetchTopic()
+            .setTopicId(Uuid.METADATA_TOPIC_ID)
+            .setTopic(Topic.CLUSTER_METADATA_TOPIC_NAME)
+            .setPartitions(
+                List.of(
+                    new FetchRequestData.FetchPartition()
+                        .setCurrentLeaderEpoch(0)
+                        .setLastFetchedEpoch(0)));
+    return ask(
+        new FetchRequest.SimpleBuilder(new FetchRequestData().setTopics(List.of(log))),
+        FetchResponse.class,
+        answer ->
+            answer.data().responses().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .filter(refusal -> refusal.errorCode() == Errors.FENCED_LEADER_EPOCH.code())
+                .map(refusal -> refusal.currentLeader().leaderEpoch()));
+  }
+
+  private <A, T> CompletableFuture<Optional<T>> ask(
+      AbstractRequest.Builder<? extends AbstractRequest> request,
+      Class<A> kind,
+      Function<A, Stream<T>> reading) {
+    var read = new CompletableFuture<Optional<T>>();
+    send(
+        request,
+        answer ->
+            read.complete(
+                kind.isInstance(answer)
+                    ? reading.apply(kind.cast(answer)).findAny()
+                    : Optional.empty()));
+    return read;
   }
 
   private void send(AbstractRequest.Builder<? extends AbstractRequest> request) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +20,7 @@ import org.apache.kafka.network.Request;
  * successor would name an end that lacks acknowledged rows, and a broker that {@linkplain
  * SittingOut sits out} is just that. See journal/bugs/R6-former-leader-names-an-old-end.md.
  *
- * <p>Questions that come together share one round to the controller. Thread-safe.
+ * <p>Questions that come together share one round to the quorum. Thread-safe.
  */
 public final class CurrentEnds implements AutoCloseable {
   /** After this the consumer is told to look for the leader, and to ask again. */
@@ -34,7 +33,7 @@ public final class CurrentEnds implements AutoCloseable {
 
   private final BrokerServer broker;
   private final KafkaApis requests;
-  private final ControllerCalls controller;
+  private final CommittedMetadata committed;
   private final Thread thread = Daemons.of("current-ends", this::run);
 
   /** Has at most one for each connection, since Kafka reads no further until it has answered. */
@@ -42,10 +41,10 @@ public final class CurrentEnds implements AutoCloseable {
 
   private volatile boolean closed;
 
-  CurrentEnds(BrokerServer broker) {
+  CurrentEnds(BrokerServer broker, Ensemble ensemble) {
     this.broker = broker;
     requests = broker.dataPlaneRequestProcessor();
-    controller = new ControllerCalls(broker.clientToControllerChannelManager());
+    committed = new CommittedMetadata(broker, ensemble);
   }
 
   /** Called with each ListOffsets. False if Kafka is to answer it now. */
@@ -80,7 +79,7 @@ public final class CurrentEnds implements AutoCloseable {
   }
 
   private void run() {
-    try {
+    try (committed) {
       while (!closed) {
         Request first = waiting.poll(LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         if (first != null) {
@@ -97,8 +96,11 @@ public final class CurrentEnds implements AutoCloseable {
 
   private boolean catchUp() throws InterruptedException {
     long untilNanos = System.nanoTime() + PATIENCE.toNanos();
-    CompletableFuture<Long> asked = controller.committedEnd();
-    long end = asked.completeOnTimeout(-1L, PATIENCE.toNanos(), TimeUnit.NANOSECONDS).join();
+    long end =
+        committed
+            .end()
+            .completeOnTimeout(CommittedMetadata.UNKNOWN, PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
+            .join();
     while (end > 0 && System.nanoTime() - untilNanos < 0) {
       if (broker.sharedServer().loader().lastAppliedOffset() >= end - 1) {
         return true;

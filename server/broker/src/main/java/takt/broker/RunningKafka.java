@@ -108,7 +108,7 @@ final class RunningKafka implements AutoCloseable {
                     .filter(any -> quorum.leaderAndEpoch().isLeader(options.index())));
     slowCopies = new SlowCopies(options.index(), settings.getProperty("log.dirs"), broker);
     Openings.started(broker.dataPlaneRequestProcessor());
-    ends = new CurrentEnds(broker);
+    ends = new CurrentEnds(broker, options.ensemble());
     ends.start();
     slowCopies.start();
     growth.start();
