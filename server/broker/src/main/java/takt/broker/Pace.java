@@ -41,6 +41,8 @@ final class Pace {
   private long racesInLateRounds;
   private boolean isSlow;
   private int doublings;
+  private long trailsInRoundNanos;
+  private long trailNanos;
 
   /** Since it was last slow. */
   private long goodRounds;
@@ -63,10 +65,21 @@ final class Pace {
         };
   }
 
+  /** Says by how much it was second in a race. */
+  synchronized void addTrail(long nanos) {
+    trailsInRoundNanos += nanos;
+  }
+
+  /** How far it was behind in a race of the last few rounds, on average. */
+  synchronized long trailNanos() {
+    return trailNanos;
+  }
+
   /** A round without races counts toward a return, and neither for nor against a verdict. */
   synchronized void endRound() {
     goodRounds++;
     if (races > 0) {
+      trailNanos += (trailsInRoundNanos / races - trailNanos) / SLOW_ROUNDS;
       boolean isLate = lateRaces >= (isSlow ? STILL_SLOW_SHARE : SLOW_SHARE) * races;
       lateRounds = isLate ? lateRounds + 1 : 0;
       racesInLateRounds = isLate ? racesInLateRounds + races : 0;
@@ -87,6 +100,7 @@ final class Pace {
     }
     races = 0;
     lateRaces = 0;
+    trailsInRoundNanos = 0;
   }
 
   synchronized boolean isSlow() {

@@ -73,17 +73,18 @@ public final class SittingOut {
     }
     UnifiedLog log = partition.log().get();
     SlowCopies copies = SlowCopies.BY_FOLDER.get(log.parentDir());
-    Set<Integer> sitters = copies == null ? Set.of() : copies.sitters();
-    if (!sitters.contains(follower)) {
+    Sitters sitters = copies == null ? Sitters.NONE : copies.sitters();
+    if (!sitters.has(follower)) {
       return false;
     }
+    Set<Integer> inSync = partition.partitionState().isr();
     long nowMs = Time.SYSTEM.milliseconds();
     int staying = 0;
-    for (int broker : partition.partitionState().isr()) {
+    for (int broker : inSync) {
       var replica = partition.getReplica(broker);
       boolean isLeader = replica.isEmpty();
       if (isLeader
-          || (!sitters.contains(broker)
+          || (sitters.standsIn(broker, follower, inSync.contains(follower))
               && replica
                   .get()
                   .stateSnapshot()

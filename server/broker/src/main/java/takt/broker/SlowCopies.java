@@ -1,6 +1,7 @@
 package takt.broker;
 
 import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ final class SlowCopies implements AutoCloseable {
   private final ControllerCalls controller;
   private final Map<Integer, Follower> followers = new ConcurrentHashMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
-  private volatile Set<Integer> sitters = Set.of();
+  private volatile Sitters sitters = Sitters.NONE;
   private volatile long lateNanos = TimeUnit.MILLISECONDS.toNanos(USUAL_LATE_MS);
 
   SlowCopies(int self, String folder, BrokerServer broker) {
@@ -70,7 +71,7 @@ final class SlowCopies implements AutoCloseable {
     closed.countDown();
   }
 
-  Set<Integer> sitters() {
+  Sitters sitters() {
     return sitters;
   }
 
@@ -93,7 +94,7 @@ final class SlowCopies implements AutoCloseable {
     runners.removeIf(
         each ->
             each == self
-                || !(partition.partitionState().isr().contains(each) || sitters.contains(each)));
+                || !(partition.partitionState().isr().contains(each) || sitters.has(each)));
     return runners;
   }
 
@@ -104,6 +105,7 @@ final class SlowCopies implements AutoCloseable {
       boolean isClear = behindNanos >= lateNanos;
       winner.pace.addRace(isClear ? Pace.Race.WON : Pace.Race.CLOSE);
       loser.pace.addRace(isClear ? Pace.Race.LOST : Pace.Race.CLOSE);
+      loser.pace.addTrail(behindNanos);
     }
   }
 
@@ -128,10 +130,12 @@ final class SlowCopies implements AutoCloseable {
     ClusterFacts facts = ClusterFacts.of(metadata);
     Verdicts verdicts = Verdicts.of(facts);
     Set<Integer> now = verdicts.sitters(metadata.cluster()::broker);
-    if (!now.equals(sitters)) {
+    if (!now.equals(sitters.trailsNanos().keySet())) {
       LOG.warn("The brokers that are slow, and sit out: {}", now.isEmpty() ? "none" : now);
-      sitters = now;
     }
+    sitters =
+        new Sitters(
+            now.stream().collect(toUnmodifiableMap(each -> each, this::trailNanos)), lateNanos);
     if (endsRound) {
       long lateMs = facts.number(LATE_SETTING).orElse(USUAL_LATE_MS);
       lateNanos = TimeUnit.MILLISECONDS.toNanos(lateMs);
@@ -147,6 +151,11 @@ final class SlowCopies implements AutoCloseable {
       ledPartitions().forEach(Partition::maybeShrinkIsr);
       controller.elect(leadsToTake(metadata));
     }
+  }
+
+  private long trailNanos(int broker) {
+    Follower follower = followers.get(broker);
+    return follower == null ? 0 : follower.pace.trailNanos();
   }
 
   private Set<Verdict> judge(MetadataImage metadata, Set<Verdict> stored) {
@@ -198,7 +207,7 @@ final class SlowCopies implements AutoCloseable {
           .partitions()
           .forEach(
               (index, state) -> {
-                if (sitters.contains(state.leader) && nextInLine(state) == self) {
+                if (sitters.has(state.leader) && nextInLine(state) == self) {
                   leads.add(new TopicPartition(topic.name(), index));
                 }
               });
@@ -208,7 +217,7 @@ final class SlowCopies implements AutoCloseable {
 
   private int nextInLine(PartitionRegistration state) {
     return IntStream.of(state.replicas)
-        .filter(each -> !sitters.contains(each) && IntStream.of(state.isr).anyMatch(i -> i == each))
+        .filter(each -> !sitters.has(each) && IntStream.of(state.isr).anyMatch(i -> i == each))
         .findFirst()
         .orElse(-1);
   }
