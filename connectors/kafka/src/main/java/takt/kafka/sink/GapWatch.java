@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -40,6 +42,12 @@ final class GapWatch implements AutoCloseable {
 
   /** After each fetch of about a mebibyte. */
   private static final long PAUSE_MS = 50;
+
+  /**
+   * The same while nothing casts doubt on the partitions. At the usual pace, the readings after one
+   * move of its leads doubled what a broker sent.
+   */
+  private static final long LEISURELY_PAUSE_MS = 400;
 
   private static final long RETRY_MS = 1_000;
   private static final int FAILURES_A_WARNING = 60;
@@ -76,6 +84,11 @@ final class GapWatch implements AutoCloseable {
 
   /** By partition, when a look last ended with the word that rows may be written. */
   private final Map<Integer, LetIn> letIn = new ConcurrentHashMap<>();
+
+  /**
+   * Partitions whose leader may have started since rows were let in, until somebody has read them.
+   */
+  private final Set<Integer> doubted = new HashSet<>();
 
   private final ReadingPace pace = new ReadingPace();
 
@@ -149,6 +162,8 @@ final class GapWatch implements AutoCloseable {
       begin(partition, extent, tip);
       if (rowsWait && isUnread(partition)) {
         pace.hold(partition);
+        doubted.add(partition);
+        notifyAll();
       }
       noteIfRead(partition);
     }
@@ -167,6 +182,7 @@ final class GapWatch implements AutoCloseable {
       sound.put(partition, term);
     }
     if (!isUnread(partition)) {
+      doubted.remove(partition);
       pace.release(partition);
     }
   }
@@ -175,6 +191,7 @@ final class GapWatch implements AutoCloseable {
   synchronized void requireRead(SinkPartition partition) throws LogException {
     if (isUnread(partition.index())) {
       pace.hurry();
+      notifyAll();
       throw new LogException(
           LogException.Kind.REFUSED,
           "%s to be read for lost rows%s".formatted(partition, trouble),
@@ -201,6 +218,7 @@ final class GapWatch implements AutoCloseable {
         waiting.remove(new Task(partition, part));
       }
       sound.put(partition, requireNonNull(terms.get(partition)));
+      doubted.remove(partition);
       pace.release(partition);
     }
   }
@@ -273,7 +291,7 @@ final class GapWatch implements AutoCloseable {
         try {
           endTurn(task, turn.getValue(), step(partition, task.part(), turn.getValue()));
           trouble = "";
-          Thread.sleep(isAwaited() ? 0 : PAUSE_MS);
+          pause();
         } catch (ExecutionException e) {
           trouble =
               ", which fails for now (" + requireNonNullElse(e.getCause(), e).getMessage() + ")";
@@ -299,6 +317,14 @@ final class GapWatch implements AutoCloseable {
             .filter(turn -> !pace.holdsAny() || pace.holds(turn.getKey().partition()))
             .findFirst()
             .orElseThrow());
+  }
+
+  /** Ends early if somebody begins to wait. */
+  @SuppressWarnings("WaitNotInLoop") // A pause that is too short does no harm.
+  private synchronized void pause() throws InterruptedException {
+    if (!pace.isAwaited()) {
+      wait(doubted.isEmpty() ? LEISURELY_PAUSE_MS : PAUSE_MS);
+    }
   }
 
   private synchronized boolean isAwaited() {
