@@ -26,15 +26,15 @@ import takt.server.job.LentProgram;
 final class KafkaPlay implements Play {
   private static final String NAME = "practice";
 
-  /** Few, since the compiler gets only the time that they leave. */
-  private static final int WORKERS = 2;
+  /** Two pairs. No more, since the compiler gets only the time that they leave. */
+  private static final int WORKERS = 4;
 
   private static final int INPUTS = 4;
   private static final int OUTPUTS = 2;
   private static final long INTERVAL_MS = 100;
 
   /** How many record batches are fed at each look in an interval. These are taken in turn. */
-  private static final int[] FEED = {1, 0, 0, 0, 1, 0, 4, 0, 0, 0};
+  private static final int[] FEED = {1, 0, 0, 0, 1, 0, 6, 0, 0, 0};
 
   /** So many come at once, one time. A partition's rows then take several writes. */
   private static final int BURST = 100;
@@ -126,7 +126,8 @@ final class KafkaPlay implements Play {
                 Settings.DAY_MS,
                 Settings.Shuffling.GRID,
                 true)
-            .withTwin(Settings.Twin.OFF);
+            .withTwin(Settings.Twin.ON)
+            .withSpread(Settings.ALL_WORKERS);
     return new Submission(
         NAME,
         NAME,
