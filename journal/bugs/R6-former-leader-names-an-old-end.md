@@ -17,6 +17,22 @@ A job's own questions are not put off: its source has [proofs of its own](../dec
 
 **What it costs.** A consumer's `endOffsets` takes a round trip to the controller more, and waits while a controller is elected. Fetches and writes are untouched.
 
-**What is left.** A controller that has itself been replaced, and does not know it, can still vouch for old metadata. That needs a broker that was frozen while it was the controller, and ends within about a second of its waking.
-
 **Test.** `CurrentEndsTest` holds up one broker's metadata, elects the other, and asks the first.
+
+## A controller that was frozen
+
+That fix trusted the controller. One that is replaced while it is frozen goes on as the quorum's leader for about a second after it wakes, and Kafka's `DescribeQuorum` answers from its memory.
+If the same broker led the partition, it vouched for itself. With three real brokers and six freezes, 10 of 960 answers then named an end that lacked an acknowledged record.
+
+**Fix.** `CommittedMetadata` asks every voter for its epoch while it asks the controller. If a majority has none later than the controller's, no successor had been elected when the question came. That needs no clock.
+A voter tells its epoch as it refuses a fetch in epoch 0, which changes nothing there, and which brokers of earlier releases do too. The calls go out together, so a question still takes one round trip, and a dead voter holds nothing up.
+
+| option | why not |
+| --- | --- |
+| Wait until a record that was appended after the question is committed | An idle quorum appends one only every 500 ms. |
+| Trust the times of the voters' last fetches, which `DescribeQuorum` has | A woken controller first reads the fetches that waited in its sockets, and takes them for new. |
+| Refuse for a while after a stall of this process | It guesses at a time, and misses a controller that was cut off. |
+
+**Unchanged Kafka** has neither check. Its former leader answers from its own log until its metadata says otherwise, which for a broker that is cut off from the controller has no bound. That is by its code, and was not run.
+
+**Test.** `WokenControllerTest` is that run, and has no such answer now. `CommittedMetadataTest` has the counting.

@@ -43,8 +43,23 @@ In two runs without a fault on the 4 full cores, the only broker to sit out was 
 **With all nodes lost.** At 3,000 records a second on 4 cores, a broker sat out and the workers froze for 4 s. Every node was killed while copies ended in held rows, and each broker's logs were cut back to the ends in its ledger.
 All 135,000 acknowledged records were answered once, and none of the witness's 95 looks lacked a row. The answers came within 45 s of the restart. An earlier run on cores that others used too had the same answers, but took 160 s, and its 19 looks were too few for a verdict.
 
+## Two slow followers of one partition
+
+At first both stayed in its set, since neither counted as a copy that stays. [On 16 brokers](../measurements/kafka-on-57-machines.md#5-pairs-with-room-on-81-machines-missed), hosts kept back a third of two brokers' time, and those sat out rightly.
+A third was then starved, and records were 6.4 s late while commits were at most 1.4. The loads' counts show why: one producer was 5 s behind with its acknowledgements. That fits a partition that had the starved broker and one of the other two. The sets were not recorded.
+
+Now the quicker of the two stands in for the other (`Sitters`). The leader alone changes the set, so its own times decide: how far each has trailed in the races of the last second.
+One that is out comes back only for a member that trails twice as far, and 20 ms more. Two steady copies stay, as before.
+
+| option | why not |
+| --- | --- |
+| Let only one broker sit out | The mildly slow one would keep the place that the starved one needs. |
+| Rank them by the number of verdicts | That counts a broker's neighbours, and not its delay. |
+
+`TwoSittersTest` starves two of five real brokers, one after the other.
+
 ## What is left
 
 - A broker is timed only as one of two followers. One that leads the only busy partitions, and follows none, is not found.
-- Of two slow brokers in one partition, both stay in its set.
+- A slow leader keeps a partition whose followers both sit out too.
 - Clients still ask a broker that sits out for metadata, and it may be the controller.
