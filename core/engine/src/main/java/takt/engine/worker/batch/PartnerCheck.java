@@ -59,8 +59,10 @@ final class PartnerCheck {
   void add(Report report) {
     if (context.members.partner() != Members.NONE) {
       context.transport.toPartner(report);
-      quietSinceMs = Math.min(quietSinceMs, context.scope.millis());
       keep(own, report);
+      if (!own.isEmpty()) {
+        quietSinceMs = Math.min(quietSinceMs, context.scope.millis());
+      }
     }
   }
 
