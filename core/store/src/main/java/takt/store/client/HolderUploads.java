@@ -61,6 +61,7 @@ final class HolderUploads {
   private EventLoop.Timer timer = EventLoop.Timer.NONE;
   private long timerMs = Long.MAX_VALUE;
   private int unanswered;
+  private int lastTry;
   private long firstUnansweredMs;
   private boolean isClosed;
 
@@ -119,10 +120,12 @@ final class HolderUploads {
       late.add(copy);
     }
     if (!late.isEmpty()) {
+      // Unanswered asks take all ways in turn, even if each is about other copies.
+      lastTry = unanswered == 0 ? tries : lastTry + 1;
       firstUnansweredMs = unanswered++ == 0 ? loop.millis() : firstUnansweredMs;
       long[] tickets = late.stream().mapToLong(copy -> copy.ticket).toArray();
       List<BlockRef> refs = late.stream().map(copy -> copy.upload.awaited()).toList();
-      messenger.send(routes.to(seat, tries), new Ask(holder.id(), tickets, refs));
+      messenger.send(routes.to(seat, lastTry), new Ask(holder.id(), tickets, refs));
     }
     if (!toAsk.isEmpty()) {
       wake(toAsk.first().askMs);
