@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.connector.Semantics;
 import takt.runtime.Splitting;
@@ -40,6 +41,13 @@ class RangesTest {
             .isEqualTo(range);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600, 12, 10", "600, 19, 19", "600, 6, 5", "600, 1, 19", "168, 10, 21", "64, 2, 64"})
+  void theWidestRangesGiveNoHelperMore(int partitions, int helpers, int count) {
+    Ranges widest = of(partitions, Semantics.LATEST).widestFor(helpers, partitions);
+    assertThat(widest.count(partitions)).isEqualTo(count);
   }
 
   @Test

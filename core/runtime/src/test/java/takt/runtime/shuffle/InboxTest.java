@@ -35,16 +35,37 @@ class InboxTest {
       List<long[]> got = new ArrayList<>();
       int turns = 0;
       for (; arrivals.next(); turns++) {
-        for (int i = 0; i < arrivals.count(); i++) {
-          int start = arrivals.start(i);
-          int end = start + Envelope.words(arrivals.words()[start + 1]);
-          got.add(Arrays.copyOfRange(arrivals.words(), start, end));
-        }
+        addRecords(arrivals, got);
       }
       assertThat(Arrays.deepEquals(got.toArray(), records.toArray())).as("seed " + seed).isTrue();
       inOriginRanges += turns > 1 ? 1 : 0;
     }
     assertThat(inOriginRanges).isGreaterThan(20);
+  }
+
+  @Test
+  void thoseWithTheLeastOfAllOriginsComeFirst() {
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(seed);
+      List<long[]> records = records(random, random.nextInt(400));
+      long[] notice = {Long.MIN_VALUE, Envelope.header(0, 0, 0, 4), 7, 7};
+      records.addAll(0, Collections.nCopies(1 + random.nextInt(100), notice));
+      inbox.load(shuffleBuffers(random, records), 1, 1);
+      Arrivals arrivals = inbox.arrivals(0);
+      List<long[]> got = new ArrayList<>();
+      while (arrivals.next()) {
+        addRecords(arrivals, got);
+      }
+      assertThat(Arrays.deepEquals(got.toArray(), records.toArray())).as("seed " + seed).isTrue();
+    }
+  }
+
+  private static void addRecords(Arrivals arrivals, List<long[]> into) {
+    for (int i = 0; i < arrivals.count(); i++) {
+      int start = arrivals.start(i);
+      int end = start + Envelope.words(arrivals.words()[start + 1]);
+      into.add(Arrays.copyOfRange(arrivals.words(), start, end));
+    }
   }
 
   @Test
