@@ -101,6 +101,9 @@ public final class CheckpointTuning {
    */
   public static final long GRACE_MS = 8000;
 
+  /** A member that has just lost its partner has at least this much of that grace left. */
+  public static final long LONE_GRACE_MS = GRACE_MS / 2;
+
   /** How often an overdue checkpoint makes sure that the output which it waits for still exists. */
   public static final long SEEK_OUTPUT_MS = 2000;
 

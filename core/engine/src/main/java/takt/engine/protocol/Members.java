@@ -50,6 +50,11 @@ public record Members(long epoch, long version, int[] seats, BitSet joining, Bit
     return seat != NONE && !joining.get(seat);
   }
 
+  /** Whether two members compute each place. */
+  public boolean areAllPaired() {
+    return IntStream.of(seats).allMatch(this::isLive);
+  }
+
   /** The member of a place on one side if that computes, and otherwise the other. */
   public int preferred(int rank, int side) {
     return isLive(seatAt(rank, side)) ? seatAt(rank, side) : seatAt(rank, 1 - side);

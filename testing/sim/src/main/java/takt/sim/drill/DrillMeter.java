@@ -40,6 +40,7 @@ final class DrillMeter {
   private long lastOutputMs;
   private long records;
   private int late;
+  private long mostUnsaved;
   private long messagesBefore;
   private long bytesBefore;
 
@@ -73,6 +74,7 @@ final class DrillMeter {
     lastLateMs = sinceMs;
     records = 0;
     late = 0;
+    mostUnsaved = 0;
     messagesBefore = sim.network().messagesSent();
     bytesBefore = sim.network().bytesSent();
   }
@@ -95,6 +97,7 @@ final class DrillMeter {
             caughtUp,
             lastLateMs - sinceMs,
             late,
+            mostUnsaved,
             List.copyOf(lagsMs),
             Period.Quantiles.of(latenciesMs),
             Period.Quantiles.of(closeToCommitMs),
@@ -120,6 +123,7 @@ final class DrillMeter {
       closeToCommitMs.add(commit.unixMs() - job.closesAtMs(batch));
     }
     records += manifest.totals().records();
+    mostUnsaved = Math.max(mostUnsaved, manifest.lastBatch() - ledger.head().checkpoint().batch());
     long tookMs = commit.unixMs() - manifest.closedAtMs();
     if (tookMs > 150) {
       sim.log("batch " + manifest.batch() + " took " + tookMs + " ms: " + manifest.holdup());

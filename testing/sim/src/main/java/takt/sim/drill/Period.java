@@ -13,6 +13,7 @@ import takt.simworld.Work;
  *
  * @param catchUpMs until the last late batch
  * @param late how many batches were
+ * @param mostUnsaved the most batches that a loss would have replayed
  * @param lagsMs at the end of each second, how long ago the first batch closed that is not output
  * @param latency from a record's arrival to its output, for those that were output
  * @param commit from a batch's close to its commit
@@ -26,6 +27,7 @@ public record Period(
     boolean caughtUp,
     long catchUpMs,
     int late,
+    long mostUnsaved,
     List<Long> lagsMs,
     Quantiles latency,
     Quantiles commit,
@@ -98,7 +100,7 @@ public record Period(
     lines.add(text("%d workers computed; all used %.1f cores", volume.workers(), volume.cores()));
     lines.add("the median worker " + median);
     lines.add("the busiest worker " + busiest);
-    lines.add(remedies.toString());
+    lines.add(remedies + "; up to " + mostUnsaved + " batches since a checkpoint");
     events.stream().limit(MOST_EVENTS_SHOWN).forEach(event -> lines.add("  " + event));
     if (events.size() > MOST_EVENTS_SHOWN) {
       lines.add("  and " + (events.size() - MOST_EVENTS_SHOWN) + " more events; see --log");

@@ -262,6 +262,19 @@ class PairRepairTest {
     assertThat(bytes).hasSizeGreaterThan(2);
   }
 
+  /** They are 5 s apart and planned to take 3.75 s. This state is larger stored than is guessed. */
+  @Test
+  void checkpointsKeepToTheirPlanWhileAllArePaired() {
+    start(4, new Hoarding(20_000), 600);
+    run.until(150);
+    long mostUnsaved = 0;
+    while (committed() < 400) {
+      sim.runFor(100);
+      mostUnsaved = Math.max(mostUnsaved, committed() - run.ledger().head().checkpoint().batch());
+    }
+    assertThat(mostUnsaved).isLessThan(120);
+  }
+
   @Test
   void aSpareReplacesAMemberThatDoesNotKeepUp() {
     start(9, new Fraud(500), 400);

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import takt.base.EventLoop;
@@ -69,9 +70,10 @@ public final class CheckpointTaker {
   private int beginnings;
 
   private long deltaBytes;
+  private long wholeBytes;
 
-  /** The key groups that have added to {@link #deltaBytes}. */
-  private final BitSet changedGroups = new BitSet();
+  /** The key groups that have added to either. */
+  private final BitSet begunGroups = new BitSet();
 
   /** When the pace allows the next slice. */
   private double dueMs;
@@ -149,8 +151,8 @@ public final class CheckpointTaker {
    * Writes until the checkpoint is done or the attempt ends. All its key groups must have run the
    * checkpoint's batch, and that must be committed.
    *
-   * @param stepsIn whether this was its partner's work until now. It then gets all the time that
-   *     the partner had, since each batch waits for it.
+   * @param stepsIn whether this was its partner's work until now. It then gets the planned time and
+   *     some grace however late it is, since each batch waits for it.
    */
   public void write(
       AttemptContext context,
@@ -163,7 +165,8 @@ public final class CheckpointTaker {
     long beganAtMs = Math.max(order.atMs(), context.job.dueAtMs(order.batch()));
     // That lies ahead only if the cluster's time has been set back.
     long spentMs = Math.max(0, context.node.clock().millis() - beganAtMs);
-    paceAfter(stepsIn ? 0 : spentMs);
+    long leftMs = order.spreadMs() + CheckpointTuning.GRACE_MS - spentMs;
+    paceFor(stepsIn ? Math.max(leftMs, order.spreadMs() + CheckpointTuning.LONE_GRACE_MS) : leftMs);
     lanesLeft = lanes.count();
     idleLanes.clear();
     IntStream.range(0, lanesLeft).forEach(idleLanes::add);
@@ -172,11 +175,11 @@ public final class CheckpointTaker {
 
   /** Makes up for no time that was lost so far. For a member that has just lost its partner. */
   void paceAnew() {
-    paceAfter(0);
+    dueMs = scope.millis();
+    overdueAtMs = Math.max(overdueAtMs, scope.millis() + CheckpointTuning.LONE_GRACE_MS);
   }
 
-  private void paceAfter(long spentMs) {
-    long leftMs = order.spreadMs() + CheckpointTuning.GRACE_MS - spentMs;
+  private void paceFor(long leftMs) {
     dueMs = scope.millis();
     slowestSpreadMs = Math.max(1, leftMs);
     overdueAtMs = scope.millis() + leftMs;
@@ -213,7 +216,12 @@ public final class CheckpointTaker {
       return;
     }
     boolean isBehind = now.behind().getAsBoolean();
-    slowdown.look(scope.millis(), isBehind, (double) slowestSpreadMs / order.spreadMs());
+    // Partners hide what it costs. So it keeps to its plan, and only rests while the job is behind.
+    double mostFactor =
+        now.context().members.latest().areAllPaired()
+            ? 1
+            : (double) slowestSpreadMs / order.spreadMs();
+    slowdown.look(scope.millis(), isBehind, mostFactor);
     dueMs = isBehind ? Math.max(dueMs, (double) scope.millis()) : dueMs;
     boolean awaitsLull =
         now.context().job.hasSchedule() && !isBehind && !now.context().lull.isNow();
@@ -294,19 +302,21 @@ public final class CheckpointTaker {
   private long expectedBytes(AttemptContext context) {
     // Stored state takes about a third of the room of its tables, and as much as it does on disk.
     double shrinking = (1 + 2 * context.node.stateRoom().shareOnDisk()) / 3;
-    long wholeBytes = (long) (shrinking * context.localState.sizeBytes(order.rewritten()::has));
-    long otherBytes = (long) (shrinking * context.localState.sizeBytes(group -> true)) - wholeBytes;
-    long guessedBytes = lastDeltaBytes > 0 ? Math.min(otherBytes, 2 * lastDeltaBytes) : otherBytes;
-    return wholeBytes + corrected(guessedBytes);
+    IntPredicate isWhole = order.rewritten()::has;
+    long whole = (long) (shrinking * context.localState.sizeBytes(isWhole));
+    long other = (long) (shrinking * context.localState.sizeBytes(group -> true)) - whole;
+    long delta = lastDeltaBytes > 0 ? Math.min(other, 2 * lastDeltaBytes) : other;
+    // A few large key groups that are only begun would make the whole ones seem too small.
+    return Math.max(whole, corrected(whole, wholeBytes, isWhole))
+        + corrected(delta, deltaBytes, isWhole.negate());
   }
 
-  /** A guess at the delta is high, to be safe. The key groups that are done soon show its size. */
-  private long corrected(long guessedBytes) {
-    double all =
-        Math.max(1, groups.stream().filter(group -> !order.rewritten().has(group)).count());
+  /** The key groups of a kind that are done soon show how far a guess at all of them is off. */
+  private long corrected(long guessedBytes, long writtenBytes, IntPredicate kind) {
+    double all = Math.max(1, groups.stream().filter(kind).count());
+    long begun = begunGroups.stream().filter(kind).count();
     double weight = CheckpointTuning.GUESS_WEIGHT;
-    return (long)
-        ((deltaBytes + weight * guessedBytes) / (changedGroups.cardinality() / all + weight));
+    return (long) ((writtenBytes + weight * guessedBytes) / (begun / all + weight));
   }
 
   private double bytesAMs(long expectedBytes, double spreadMs) {
@@ -320,9 +330,11 @@ public final class CheckpointTaker {
       chunk.bytes().release();
       return;
     }
-    if (!order.rewritten().has(group)) {
+    begunGroups.set(group);
+    if (order.rewritten().has(group)) {
+      wholeBytes += chunk.bytes().readableBytes();
+    } else {
       deltaBytes += chunk.bytes().readableBytes();
-      changedGroups.set(group);
     }
     // Partners may both save a key group, and cut it into other chunks.
     int number =
