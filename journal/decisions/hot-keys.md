@@ -141,7 +141,7 @@ Only the first and the last were built. The frames are counted, not measured.
 **On real machines** there was no run without the split to compare with. 170 one-core workers in 75 pairs had about three times a worker's load on 600, with a further merchant of 5% of 12 million, at 91bcb733. In that one run no backlog grew, and from 20 to 50 s the rows' p99 was about 400 ms.
 
 **What it costs.** The owner of a split key keeps no shuffle buffers, and the main job now always has some. So the loss of a whole pair rebuilt 384 key groups in place of 55 on those machines, in 4.0 s.
-With the helpers' share of the digests in the manifest, a last stage's second round would not have to be replayed. That is not built.
+[A last stage's second round is no longer replayed](a-lost-pair.md), which mends that.
 
 **The simulator did not give the limit.** It needs a scale near 1, since a sum is charged like the records that it stands for. With 600 workers at 12 and 24 million a second, scales of 4 and 8 ran out of a heap of 16 GB before the first commit.
 At a scale of 16, which overcharges the owners, `--drill calm --twin on --rate 12000000 --hot 0.05 --seconds 3 --patience 4 --cards 10000000` started 3.6 s behind on 256 pairs, and had caught up 6 s after its start. That is one short run.
