@@ -13,6 +13,8 @@ import takt.engine.policy.StragglerTuning;
 final class LoadExcuse {
   private final ReadyWorkers readyWorkers;
   private final Map<Integer, Long> heldAtMs = new HashMap<>();
+  private final Map<Integer, Long> askedAtMs = new HashMap<>();
+  private final Map<Integer, Long> askedSinceMs = new HashMap<>();
 
   LoadExcuse(ReadyWorkers readyWorkers) {
     this.readyWorkers = readyWorkers;
@@ -20,15 +22,21 @@ final class LoadExcuse {
 
   /**
    * In a backlog it lasts as long as the evidence. Loads are noisy, and sooner or later one sample
-   * would convict.
+   * would convict. For that reason too, it holds there for the first few samples of a charge.
    */
   boolean holds(int seat, boolean inBacklog, long nowMs) {
+    Long lastMs = askedAtMs.put(seat, nowMs);
+    if (lastMs == null || lastMs < nowMs - StragglerTuning.WINDOW_MS) {
+      askedSinceMs.put(seat, nowMs);
+    }
     if (holdsNow(seat, inBacklog)) {
       heldAtMs.put(seat, nowMs);
       return true;
     }
     return inBacklog
-        && heldAtMs.getOrDefault(seat, Long.MIN_VALUE) >= nowMs - StragglerTuning.WINDOW_MS;
+        && (heldAtMs.getOrDefault(seat, Long.MIN_VALUE) >= nowMs - StragglerTuning.WINDOW_MS
+            || askedSinceMs.getOrDefault(seat, nowMs)
+                > nowMs - 1000L * StragglerTuning.SLOW_SECONDS);
   }
 
   boolean holdsNow(int seat, boolean inBacklog) {

@@ -152,11 +152,13 @@ public final class SlowWorkers {
     boolean isOften =
         charge.seconds() >= StragglerTuning.DOUBTFUL_SECONDS
             || (!cold && charge.seconds() >= StragglerTuning.SLOW_SECONDS + heardSeconds);
+    // Asked from the first charge on, or a single sample would convict.
+    boolean isExcused = excuse.holds(charge.seat(), inBacklog, scope.millis());
     return isOften
         && !compiles
         && !onTrial
         && readyWorkers.lag().allows(Remedy.EVICT_SLOW_WORKER)
-        && !excuse.holds(charge.seat(), inBacklog, scope.millis());
+        && !isExcused;
   }
 
   /**
