@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+from outside.cluster import prepare_fast_starts
 from outside.network import APART
 from outside.record import Entry, entries
 
@@ -45,7 +46,8 @@ def parse() -> argparse.Namespace:
 
 def launcher(takt: str) -> str:
     """Has the command build itself and prepare for fast starts. That build is used even if the sources change."""
-    subprocess.run([takt, "cluster", "up", "--help"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([takt, "--version"], check=True, stdout=subprocess.DEVNULL)
+    prepare_fast_starts(takt)
     built = Path(takt).resolve().parent / ".build/current/bin/takt"
     return str((built if built.exists() else Path(takt)).resolve())
 

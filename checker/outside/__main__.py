@@ -121,7 +121,7 @@ def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, 
     status = faults.status()
     brokers = faults.stock.addresses if faults.stock else status["kafka"]
     cluster = Cluster(faults.takt, faults.folder, brokers, coordinators_of(status, faults.scheme), options.twin,
-                      is_first_release(faults.takt))
+                      is_first_release(faults.takt), keeps_connections=options.together)
     recorder = _recorder(cluster, record, options)
     ledger = Ledger(record / "faults")
     with ExitStack() as stack:

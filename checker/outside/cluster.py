@@ -2,20 +2,21 @@
 
 import http.client
 import json
-import ssl
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import cache
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
-from urllib.parse import urlsplit
+from typing import Callable, Iterable, NamedTuple
 
 from . import jars
+from .connections import Connections
 from .record import Entry
 
 WITHOUT_PAIRS = ("paced=false", "files:", "end=", "cuts=none")
+CONNECTIONS = Connections()
 
 
 class Answer(NamedTuple):
@@ -40,6 +41,7 @@ class Cluster:
     twin: str | None = None
     has_transactions: bool = False
     brokers_folder: Path | None = None
+    keeps_connections: bool = False
 
     def command(self, verb: str, *args: str) -> list[str]:
         paced = verb == "submit" and not any(word in arg for arg in args for word in WITHOUT_PAIRS)
@@ -49,6 +51,10 @@ class Cluster:
     def run(self, verb: str, *args: str) -> bytes:
         return subprocess.run(self.command(verb, *args), stdout=subprocess.PIPE, check=True,
                               timeout=300).stdout
+
+    def submit(self, jobs: dict[str, list[str]]) -> None:
+        """Each job's name and arguments."""
+        at_once(partial(self.run, "submit", "--name", name, *args) for name, args in jobs.items())
 
     def reader(self, job: str, view: str) -> list[str]:
         return self.command("read", "--name", job, *(["--batches"] if view == "batches" else ["--output", view]))
@@ -94,16 +100,16 @@ class Cluster:
         with tempfile.TemporaryDirectory() as folder:
             command, settings = jars.kafka_user(self.takt, Path(folder)), Path(folder, "user.properties")
             settings.write_text(f"{login}\nbootstrap.servers={self.brokers}\n")
-            for topic, count in partitions.items():
-                subprocess.run([*command, str(settings), "create", topic, str(count), str(copies),
-                                f"min.insync.replicas={min(2, copies)}", "flush.messages=1", "retention.ms=-1",
-                                "message.timestamp.type=LogAppendTime"], check=True, timeout=300)
+            at_once(partial(subprocess.run, [*command, str(settings), "create", topic, str(count), str(copies),
+                                             f"min.insync.replicas={min(2, copies)}", "flush.messages=1",
+                                             "retention.ms=-1", "message.timestamp.type=LogAppendTime"],
+                            check=True, timeout=300) for topic, count in partitions.items())
 
     def consumer(self, topic: str, *flags: str) -> list[str]:
         """A consumer that prints partition, offset, timestamp and value, or with the flag -J whole messages as JSON."""
         isolation = "read_committed" if self.has_transactions else "read_uncommitted"
         settings = self.kafka_settings() | {
-            "isolation.level": isolation, "auto.offset.reset": "error", "fetch.wait.max.ms": "20",
+            "isolation.level": isolation, "auto.offset.reset": "error", "fetch.wait.max.ms": "200",
             "fetch.error.backoff.ms": "50", "socket.timeout.ms": "3000"}
         options = [word for key, value in settings.items() for word in ("-X", f"{key}={value}")]
         form = [] if "-J" in flags else ["-f", "%p %o %T %s\n"]
@@ -112,29 +118,33 @@ class Cluster:
     def ask(self, url: str, method: str, path: str, body: bytes | None = None, key: str = "",
             headers: dict[str, str] | None = None, seconds: float = 30) -> Answer:
         """Waits long enough for a frozen coordinator to wake up and answer."""
-        place = urlsplit(url)
-        connection = http.client.HTTPConnection(place.netloc, timeout=seconds)
-        if place.scheme == "https":
-            connection = http.client.HTTPSConnection(place.netloc, timeout=seconds,
-                                                     context=_trusting((self.folder / "ca.pem").read_text()))
+        connection = CONNECTIONS.take(url, self.folder / "ca.pem", seconds)
         secret = (self.folder / "secret").read_text().strip()
         headers = {"Authorization": f"Bearer {secret}"} | ({"Idempotency-Key": key} if key else {}) | (headers or {})
         try:
             connection.request(method, path, body, headers)
             answer = connection.getresponse()
-            return Answer(answer.status, answer.read().decode(),
-                          {name.lower(): value for name, value in answer.getheaders()})
+            text = answer.read().decode()
         except (OSError, http.client.HTTPException) as error:
-            return Answer(0, repr(error), {})
-        finally:
             connection.close()
+            return Answer(0, repr(error), {})
+        if self.keeps_connections:
+            CONNECTIONS.keep(url, connection)
+        else:
+            connection.close()
+        return Answer(answer.status, text, {name.lower(): value for name, value in answer.getheaders()})
 
 
-@cache
-def _trusting(authority: str) -> ssl.SSLContext:
-    context = ssl.create_default_context(cadata=authority)
-    context.check_hostname = False
-    return context
+def at_once(steps: Iterable[Callable[[], object]]) -> None:
+    """For steps that mostly wait."""
+    with ThreadPoolExecutor(16) as pool:
+        for future in [pool.submit(step) for step in steps]:
+            future.result()
+
+
+def prepare_fast_starts(takt: str) -> None:
+    """The launcher archives its classes only at `cluster up`, which this wrong option then ends."""
+    subprocess.run([takt, "cluster", "up", "--no-such-option"], capture_output=True)
 
 
 def write_kafka_login(keys: Path) -> None:

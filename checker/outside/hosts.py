@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
 
-from .cluster import write_kafka_login
+from .cluster import prepare_fast_starts, write_kafka_login
 from .faults import ROLES, TIMED_OUTAGE_SECONDS, LocalFaults
 from .network import CLIENTS, Network
 from .record import Entry, Ledger, now_ms
@@ -41,8 +41,7 @@ class HostedFaults(LocalFaults):
         subprocess.run([takt, "cluster", "init", "--dir", folder, "--metastore", self._listed("metastore")],
                        check=True, capture_output=True)
         write_kafka_login(folder)
-        # The launcher prepares for fast starts only at this command.
-        subprocess.run([takt, "cluster", "up", "--help"], check=True, stdout=subprocess.DEVNULL)
+        prepare_fast_starts(takt)
 
     def up(self) -> None:
         missing = [name for name in self.roles if self._pid(name) is None]

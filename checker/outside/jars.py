@@ -38,7 +38,8 @@ def kafka_user(takt: str, folder: Path) -> list[str]:
     needed = [library(takt, name) for name in ("kafka-clients", "slf4j-api", "lz4-java")]
     classes = ":".join(map(str, [folder, *needed]))
     subprocess.run(["javac", *BRIEF, "-cp", classes, "-d", folder, HERE / "KafkaUser.java"], check=True)
-    return ["java", "-Xmx200m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classes, "KafkaUser"]
+    return ["java", "-Xmx200m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Dslf4j.internal.verbosity=ERROR",
+            "-cp", classes, "KafkaUser"]
 
 
 def build(takt: str, jar: Path, job: Path, fillings: dict[str, str]) -> None:

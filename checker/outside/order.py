@@ -26,6 +26,9 @@ def judge_order_of_arrival(verdict: Verdict, topics: list[Path], spread_ms: int)
 def judge_order_of_sight(verdict: Verdict, topics: list[Path], spread_ms: int) -> int:
     """With the gate it may be, but no consumer gets it that early. Returns how many were appended early."""
     appends = _appends(topics)
+    for path in topics:  # A consumer that got nothing would prove nothing.
+        if sorted(lines(path.with_suffix(".live"))) != sorted(lines(path)):
+            verdict.breach(1, f"{path.with_suffix('.live').name} has other records than a later consumer got")
     sights = [_event(line, ms) for path in topics for ms, line in timed_lines(path.with_suffix(".live"))]
     for event, early_ms in _early(sights, appends, spread_ms):
         verdict.breach(2, f"{topics[0].name}: a consumer had {_name(event)} {early_ms} ms before the append of a row"

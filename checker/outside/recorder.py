@@ -11,7 +11,7 @@ from itertools import count
 from pathlib import Path
 from typing import Callable
 
-from .cluster import Cluster
+from .cluster import Cluster, at_once
 from .producer import GATHERING, Producer
 from .record import (INPUT_TOPIC, JOBS, KAFKA_JOB, PARTITIONS, SHARDED_TOPICS, SHARDS, SINK_TOPICS, STORE_JOB, VIEWS,
                      Entry, Ledger, log_of, now_ms, times_of)
@@ -67,17 +67,17 @@ class Recorder:
         self.produced, self.renamed = Ledger(folder / "produced"), Ledger(folder / "renamed")
         self.side_jobs = SideJobs(cluster, folder, seed)
         self.retention = Retention(cluster, folder, seed)
+        cluster.create_sink_topics(dict.fromkeys([*SINK_TOPICS.values(), *SHARDED_TOPICS.values()], 1)
+                                   | {SHARDED_TOPICS["bursts"]: SHARDS})
 
     def start(self, backlog_s: int, timestamps: str | None) -> None:
         cluster = self.cluster
-        cluster.create_sink_topics(dict.fromkeys([*SINK_TOPICS.values(), *SHARDED_TOPICS.values()], 1)
-                                   | {SHARDED_TOPICS["bursts"]: SHARDS})
         stamped_by = {"timestamps": timestamps} if timestamps else {}
         self.source = cluster.address(INPUT_TOPIC, partitions=PARTITIONS, backlog=backlog_s * self.kafka_rate,
                                       accept="requests_without_key", **stamped_by)
-        cluster.run("submit", "--name", KAFKA_JOB, "fraud", "--source", self.source,
-                    "--sink", cluster.address(SINK_TOPICS["decisions"]))
-        cluster.run("submit", "--name", STORE_JOB, "fraud", "--source", log_of(self.folder, "profile"))
+        cluster.submit({KAFKA_JOB: ["fraud", "--source", self.source,
+                                    "--sink", cluster.address(SINK_TOPICS["decisions"])],
+                        STORE_JOB: ["fraud", "--source", log_of(self.folder, "profile")]})
         self._start_readers()
         self.consumers = [Tap(cluster.consumer(topic, "-u"), self.folder / f"{sink}.{name}.live")
                           for sink, topics in (("sink", SINK_TOPICS), ("shards", SHARDED_TOPICS))
@@ -91,8 +91,7 @@ class Recorder:
             self._start_keyed_clients()
 
     def start_side_jobs(self) -> None:
-        self.side_jobs.start()
-        self.retention.start()
+        at_once([self.side_jobs.start, self.retention.start])
 
     def change_build(self, cluster: Cluster) -> None:
         """The readers start again, since they may not understand another build's nodes.
@@ -113,8 +112,7 @@ class Recorder:
         """Stops sending, waits for the jobs to take it all in, and stops them, which ends their readers."""
         self.summary["ended_ms"] = now_ms()
         self.stopping.set()
-        self.side_jobs.finish()
-        self.retention.finish()
+        at_once([self.side_jobs.finish, self.retention.finish])
         for sender in self.senders:
             sender.join()
         log = subprocess.run(self.cluster.consumer(INPUT_TOPIC, "-e"), stdout=subprocess.PIPE,
@@ -122,11 +120,9 @@ class Recorder:
         deadline = time.monotonic() + DRAIN_SECONDS
         while self._records_taken() < log.count(b"\n") and time.monotonic() < deadline:
             time.sleep(1)
-        for job in JOBS:
-            self.cluster.run("stop", "--name", job)
+        at_once(partial(self.cluster.run, "stop", "--name", job) for job in JOBS)
         self.summary["exits"] = {tap.path.name: tap.end(DRAIN_SECONDS) for tap in self.readers}
-        for tap in self.consumers:
-            tap.end(5)
+        at_once(partial(tap.end, 5) for tap in self.consumers)
         (self.folder / "summary.json").write_text(json.dumps(self.summary))
 
     def abandon(self) -> None:

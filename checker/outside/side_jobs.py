@@ -5,12 +5,13 @@ import re
 import subprocess
 import threading
 import time
+from functools import partial
 from itertools import count, cycle
 from pathlib import Path
 from typing import Callable
 
 from . import jars
-from .cluster import Cluster
+from .cluster import Cluster, at_once
 from .record import (EXPORTED_JOBS, FIT_JOB, FIT_SLICES, INPUT_TOPIC, PAIR_JOB, PAIR_TOPICS, SHARDED_TOPICS, SHARDS,
                      SIDE_VIEWS, TALLY_JOB, TIMED_JOB, Ledger, log_of, now_ms)
 
@@ -39,24 +40,24 @@ class SideJobs:
         jars.timed_jar(cluster.takt, self.jar)
 
     def start(self) -> None:
-        self.cluster.run("submit", "--name", TIMED_JOB, str(self.jar), "--source", source_of(self.folder, TIMED_JOB),
-                         "--sink", self.cluster.address(SHARDED_TOPICS["bursts"], shards=SHARDS))
-        self.cluster.run("submit", "--name", FIT_JOB, *REFIT, "--source", source_of(self.folder, FIT_JOB))
-        self.cluster.run("submit", "--name", TALLY_JOB, self._tally_jar(0), "--source", log_of(self.folder, "small"))
-        self.followers = [_spawn(self._follow, job, view) for job, view in SIDE_VIEWS]
+        jobs = {TIMED_JOB: [str(self.jar), "--source", source_of(self.folder, TIMED_JOB),
+                            "--sink", self.cluster.address(SHARDED_TOPICS["bursts"], shards=SHARDS)],
+                FIT_JOB: [*REFIT, "--source", source_of(self.folder, FIT_JOB)],
+                TALLY_JOB: [self._tally_jar(0), "--source", log_of(self.folder, "small")]}
         if self.has_pair:
             pair = self.jar.with_name("pair.jar")
             jars.pair_jar(self.cluster.takt, pair)
-            self.cluster.run("submit", "--name", PAIR_JOB, str(pair), *self._pair_topics(),
-                             "--source", "log=" + log_of(self.folder, "small"))
+            jobs[PAIR_JOB] = [str(pair), *self._pair_topics(), "--source", "log=" + log_of(self.folder, "small")]
+        self.cluster.submit(jobs)
+        self.followers = [_spawn(self._follow, job, view) for job, view in SIDE_VIEWS]
         _spawn(self._steer)
         _spawn(self._grow_and_export)
 
     def finish(self) -> None:
         self.steady.set()
         with self.turn, self.tally_turn:
-            for job in (TIMED_JOB, FIT_JOB, TALLY_JOB, *[PAIR_JOB] * self.has_pair):
-                self.command(job, "stop")
+            at_once(partial(self.command, job, "stop")
+                    for job in (TIMED_JOB, FIT_JOB, TALLY_JOB, *[PAIR_JOB] * self.has_pair))
         self.ended.set()
         for follower in self.followers:
             follower.join(PATIENCE_SECONDS)

@@ -196,8 +196,8 @@ class DoctoredRecords(unittest.TestCase):
                 final, live = Path(folder, "sink.final"), Path(folder, "sink.live")
                 ahead = f"1 0 100 {json.dumps(follower)}\n"
                 final.write_text(ahead + '0 0 105 {"batch": 7}\n')
-                live.write_text(ahead)
-                times_of(live).write_text(f"{seen_ms} {len(ahead)}\n")
+                live.write_text(final.read_text())
+                times_of(live).write_text(f"{seen_ms} {len(ahead)}\n200 {live.stat().st_size}\n")
                 verdict = Verdict()
                 self.assertEqual(1, judge_order_of_sight(verdict, [final], 0))
                 return 2 in verdict.breaches

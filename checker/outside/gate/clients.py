@@ -43,12 +43,17 @@ class Clients:
         self._ids = count(1)
         self._begun: list[tuple[str, bytes]] = []
         self._answered: list[str] = []
-        works: list[Callable[[random.Random], None]] = [*[self._call_on] * CALLERS, self._watch, self._watch,
-                                                        self._send_pays, self._send_merchants]
-        self._threads = [threading.Thread(target=work, args=(random.Random(seed * 100 + index),), daemon=True)
-                         for index, work in enumerate(works)]
-        for thread in self._threads:
-            thread.start()
+        self._seeds, self._threads = count(seed * 100), list[threading.Thread]()
+        self._start(self._send_pays, self._send_merchants)
+
+    def start_callers(self) -> None:
+        """The producers run from the start."""
+        self._start(*[self._call_on] * CALLERS, self._watch, self._watch)
+
+    def _start(self, *works: Callable[[random.Random], None]) -> None:
+        for work in works:
+            self._threads.append(threading.Thread(target=work, args=(random.Random(next(self._seeds)),), daemon=True))
+            self._threads[-1].start()
 
     def finish(self) -> None:
         self.stopping.set()

@@ -23,6 +23,7 @@ STEERING_PAUSE_SECONDS = 10
 BACKLOG_SECONDS = 25
 UPGRADE_SECONDS = 600
 PROMOTION_SECONDS = 120
+LEVEL_MS = 1000
 
 
 class Gate:
@@ -40,10 +41,13 @@ class Gate:
         self._first_code, self._new_code = 0, threading.Lock()
         if shadow:  # It begins with the job, since the brokers trim what a later one would need.
             cluster.run("submit", "--name", SHADOW, self._jar(SHADOWS_CODE), "--shadow-of", JOB, "--twin", "off",
-                        *self._sources(cluster))
+                        "--spread", "2", *self._sources(cluster))
         self._taps = [Tap(_consumer(cluster, topic, "-u"), folder / f"sink.{view}.live")
                       for view, topic in SINK_TOPICS.items()]
         self.clients = Clients(self.first, folder, seed, size)
+        if shadow:  # One that is behind rests while its live job is late.
+            wait_until(self._shadow_is_level, PROMOTION_SECONDS)
+        self.clients.start_callers()
         self._threads = [threading.Thread(target=self._steer, daemon=True),
                          threading.Thread(target=tokens.revoke_again_and_again, daemon=True,
                                           args=(self.first, self.clients, self.steering, self._steady))]
@@ -65,6 +69,12 @@ class Gate:
                     return
                 time.sleep(1)
             subprocess.run(self.first.cluster.command("cancel", "--name", SHADOW), timeout=PATIENCE_SECONDS)
+
+    def _shadow_is_level(self) -> bool:
+        cluster = self.first.cluster
+        live, shadow = (json.loads(answer.body)["committed_batch"] if answer.status == 200 else -1 for answer in
+                        [cluster.ask(cluster.coordinators[0], "GET", f"/v1/jobs/{job}") for job in (JOB, SHADOW)])
+        return bool(shadow >= 0 and (live - shadow) * BATCH_MS <= LEVEL_MS)
 
     def _sources(self, cluster: Cluster) -> list[str]:
         pays = cluster.address(PAYS, partitions=PARTITIONS[PAYS], backlog=BACKLOG_SECONDS * self.size.rate)
