@@ -4,14 +4,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import takt.api.Job;
 import takt.api.Options;
+import takt.api.Parameter;
 import takt.api.Pipeline;
+import takt.api.RejectedException;
 import takt.api.StateSpec;
 import takt.api.Stream;
 import takt.api.Tally;
 
 /**
- * A job with a hot merchant. One output comes straight from the threads that scan, and the other
- * folds every record in its order. HotLoop.java is its plain loop.
+ * A job with a hot merchant. One output comes straight from the threads that scan. The other folds
+ * every record in its order, unless the scan is to be in the last stage. HotLoop.java is its loop.
  */
 public final class HotJob implements Job {
   private static final long SAMPLE = 251;
@@ -40,6 +42,8 @@ public final class HotJob implements Job {
   @Override
   public void define(Pipeline pipeline, Options options) {
     String witnesses = options.text("witnesses", "");
+    String outage = options.text("outage", "");
+    Parameter<Long> bonus = pipeline.parameter("bonus", Long.class, 0L);
     Stream<Sale> sales =
         pipeline
             .source(Txn.class)
@@ -49,8 +53,14 @@ public final class HotJob implements Job {
                 Pay.class,
                 (txn, payments, context) -> {
                   payments.set(payments.orElse(0L) + 1);
-                  return new Pay(
-                      txn.txnId(), txn.card(), txn.merchant(), txn.amountCents() * payments.get());
+                  if (txn.txnId() % 1009 == 0) {
+                    throw new RejectedException("an unlucky number");
+                  }
+                  if (txn.txnId() % 10007 == 1 && Files.exists(Path.of(outage))) {
+                    throw new IllegalStateException("an outage");
+                  }
+                  long weight = txn.amountCents() * payments.get() + context.get(bonus);
+                  return new Pay(txn.txnId(), txn.card(), txn.merchant(), weight);
                 })
             .keyBy(Long.class, Pay::merchant)
             .scan(
@@ -62,7 +72,15 @@ public final class HotJob implements Job {
                 Sale.class,
                 (pay, sum) -> sell(pay, sum, witnesses));
     sales.filter(sale -> sale.id() % SAMPLE == 0).outputWithOrigin("sales");
-    sales
+    Stream<Fold> folds =
+        options.text("scan", "last").equals("last")
+            ? sales.map(Fold.class, sale -> new Fold(sale.id(), sale.count() ^ sale.weight()))
+            : fold(sales);
+    folds.filter(fold -> fold.id() % SAMPLE == 0).outputWithOrigin("folds");
+  }
+
+  private static Stream<Fold> fold(Stream<Sale> sales) {
+    return sales
         .keyBy(Long.class, sale -> sale.card() % 4099)
         .map(
             StateSpec.of("folds", Long.class),
@@ -70,9 +88,7 @@ public final class HotJob implements Job {
             (sale, fold, context) -> {
               fold.set(fold.orElse(0L) * 31 + (sale.count() ^ sale.weight()));
               return new Fold(sale.id(), fold.get());
-            })
-        .filter(fold -> fold.id() % SAMPLE == 0)
-        .outputWithOrigin("folds");
+            });
   }
 
   /** It is slow, so that a key is split sooner. A process that scans the hot key leaves a file. */

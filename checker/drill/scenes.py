@@ -4,8 +4,8 @@ import signal
 import time
 from typing import Callable, NamedTuple
 
-from . import (access, archives, changes, disks, folders, guards, holds, hot, ingest, limits, links, order, pauses,
-               releases, stamps, topics)
+from . import (access, archives, changes, disks, dry, folders, guards, holds, hot, ingest, limits, links, order,
+               pauses, releases, stamps, topics)
 from .findings import Findings
 from .site import Site
 
@@ -36,7 +36,10 @@ SCENES = {
                      brokers=1),
     "neighbors": Scene((topics.start_at_a_group, stamps.brokers_clock, stamps.claim_before_rows), brokers=1),
     "pauses": Scene((pauses.upgrade_without_a_pause, pauses.pairs_hide_a_failure), workers=6, brokers=1),
-    "hot-keys": Scene((hot.split_key_loses_pairs, hot.split_key_changes_members), workers=8, brokers=1),
+    "hot-keys": Scene((hot.split_key_loses_pairs, hot.split_key_changes_members, hot.split_key_before_a_stage),
+                      workers=8, brokers=1),
+    "dry-run": Scene((dry.commands_in_a_dry_run, dry.throw_in_a_dry_run, dry.faults_in_a_dry_run), workers=8,
+                     brokers=1),
     "access": Scene((access.without_the_secret, access.without_a_certificate, access.local_cluster), own_brokers=True),
     "links": Scene((ingest.request_without_a_key, links.source_leader_cut_off, links.sink_leader_cut_off)),
     "reach": Scene((links.worker_without_brokers, links.broker_without_workers, links.fewest_nodes), workers=4),
