@@ -18,7 +18,7 @@ import takt.api.Tally;
 public final class HotJob implements Job {
   private static final long SAMPLE = 251;
   private static final long HOT_SALES = 50_000;
-  private static final long SCAN_NANOS = 2_000;
+  private static final long SCAN_NANOS = 1_000;
 
   public record Txn(
       long txnId,

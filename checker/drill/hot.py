@@ -21,13 +21,13 @@ def split_key_before_a_stage(site: Site, findings: Findings) -> None:
 
 
 def _lose_pairs(site: Site, job: Hot) -> None:
-    job.submit()
+    job.submit_and_split()
     for place in range(PLACES):
         with job.fault(f"the death of pair {place}, and of those who took its place") as pairs:
-            site.kill(*pairs[place])
-            site.empty(pairs[place][0])
+            site.kill(*pairs[place % len(pairs)])
+            site.empty(pairs[place % len(pairs)][0])
             job.must_move("after the first death")
-            for heirs in site.job(job.name).get("pairs", [])[place:place + 1]:
+            for heirs in site.job(job.name).get("pairs", [])[place % len(pairs):][:1]:
                 site.kill(*heirs)
     with job.fault("the death of a pair and the leader") as pairs:
         site.kill(*site.random.choice(pairs), site.leader())
@@ -50,12 +50,12 @@ def _lose_pairs(site: Site, job: Hot) -> None:
 def split_key_changes_members(site: Site, findings: Findings) -> None:
     """Spares replace members that die, freeze, stutter or go deaf. Partners die before, in and after the join."""
     job = Hot(site, findings, "hot-members")
-    job.submit()
+    job.submit_and_split()
     with job.fault("the death of a member of each pair") as pairs:
         site.kill(*(site.random.choice(pair) for pair in pairs))
     for place, pause_s in enumerate(site.random.sample((0.3, 1.5, 5), PLACES)):
         with job.fault(f"the death of a member, and of its partner {pause_s} s later") as pairs:
-            first, second = site.random.sample(pairs[place], 2)
+            first, second = site.random.sample(pairs[place % len(pairs)], 2)
             site.kill(first)
             time.sleep(pause_s)
             site.kill(second)

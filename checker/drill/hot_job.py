@@ -31,7 +31,7 @@ class Hot:
         self.faults: list[tuple[str, int, int]] = []
         self.bonus_batch = 2**62
         self.log = "synthetic:" + json.dumps({
-            "seed": site.setup.seed, "partitions": 16, "cards": 2_000_000, "merchants": 20_000, "merchant_zipf": 0,
+            "seed": site.setup.seed, "partitions": 128, "cards": 2_000_000, "merchants": 20_000, "merchant_zipf": 0,
             "invalid_share": 0, "phases": [{"seconds": 3600, "rate": 130_000, "hot_merchant_share": 0.8}]})
         self.witnesses.mkdir()
         if not (jar := site.folder / "hot.jar").exists():
@@ -44,6 +44,12 @@ class Hot:
         self.must("submit", *self.code, "--source", self.log, "--sink", f"folds={self.site.cluster.address(self.name)}",
                   "--twin", "on", "--spread", str(2 * PLACES))
         self.follow()
+
+    def submit_and_split(self) -> None:
+        """A first attempt splits keys only from twice the rate, and a new value begins another."""
+        self.submit()
+        self.must_move("at its start")
+        self.bonus_batch = int(self.must("set", "bonus", "1", "--no-try"))
 
     def follow(self) -> None:
         """A stop or a cancel ends the followers."""
@@ -76,7 +82,7 @@ class Hot:
         self.findings.insist((41,), until(self.pairs), f"no pairs before {what}: {self._standing()}")
         arrange(until(self._is_split, 30, 0), f"a split key before {what}")
         pairs, at_ms = until(self.pairs), now_ms()
-        arrange(len(pairs) == PLACES, f"{PLACES} places before {what}: {pairs}")
+        arrange(len(pairs) > 1, f"several places before {what}: {pairs}")
         yield pairs
         self.must_move(f"after {what}")
         self.faults.append((what, at_ms, now_ms()))

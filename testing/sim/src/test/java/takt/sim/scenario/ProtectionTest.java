@@ -70,6 +70,27 @@ class ProtectionTest {
   }
 
   @Test
+  void protectionReturnsSoonIfOnlyOneWorkerMustGiveItsKeyGroupsAway() {
+    Settings paired = Settings.DEFAULT.withTwin(Settings.Twin.ON);
+    Run run = Runs.paced(Runs.cluster(1, 8), new Fraud(500), Traffic.steady(8, 1000, 4), paired);
+    var away = run.until(60).trial().cluster().workers().subList(5, 8);
+    away.forEach(worker -> worker.machine().kill());
+    // The move in the surge teaches the job that its pauses are long.
+    for (long costNanos : new long[] {20_000_000, 9_000_000}) {
+      run.owner().job().log().setCost(costNanos);
+      run.sim().runFor(20_000);
+    }
+    away.forEach(worker -> worker.start());
+    run.sim().runFor(5000);
+    assertThat(job(run).workers()).isEqualTo(5);
+
+    run.owner().job().log().setCost(5_000_000);
+    run.sim().runFor(30_000);
+    assertThat(job(run).workers()).isEqualTo(4);
+    assertThat(protection(run)).isEqualTo(Protection.WHOLE);
+  }
+
+  @Test
   void theStatusTellsAChoiceFromALack() {
     assertThat(protection(submit(8, Runs.ONE_ATTEMPT).until(20)))
         .isEqualTo(Protection.off("it was submitted with --twin off"));

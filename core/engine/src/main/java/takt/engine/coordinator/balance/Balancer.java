@@ -297,7 +297,7 @@ public final class Balancer {
     // Without its second copy any fault makes batches late, so that is worth a few late ones now.
     boolean freesHalf =
         !starved
-            && 3 * seats.length >= layout.places().length
+            && (layout.pairing() == null || 3 * seats.length >= layout.places().length)
             && readyWorkers.obstacle(holders).isEmpty();
     long lastedMs = moment.lastedMs(starvedSinceMs);
     if (starved && lastedMs < BalanceTuning.LASTING_MS) {
