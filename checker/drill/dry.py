@@ -43,10 +43,11 @@ def throw_in_a_dry_run(site: Site, findings: Findings) -> None:
 
 def faults_in_a_dry_run(site: Site, findings: Findings) -> None:
     """The leader, one worker, half of the workers and then all die in a dry run. The leader also freezes in one."""
-    for name, choose in (("leader", lambda: [site.leader()]), ("one", lambda: site.random.sample(site.workers, 1)),
-                         ("half", lambda: site.random.sample(site.workers, 4))):
+    with _dry_run(site, findings, "leader"):
+        site.kill(site.leader())
+    for name, workers in (("one", 1), ("half", len(site.workers) // 2)):
         with _dry_run(site, findings, name):
-            site.kill(*choose())
+            site.kill(*site.random.sample(site.workers, workers))
     with _dry_run(site, findings, "frozen") as job:
         site.send(signal.SIGSTOP, site.leader())
         time.sleep(site.random.uniform(3, 8))

@@ -73,7 +73,7 @@ class Hot:
 
     def must_move(self, when: str) -> None:
         goal = self.status()["committed_batch"] + 30
-        moves = until(lambda: self.site.job(self.name).get("committed_batch", -1) > goal, pause_s=0.3)
+        moves = until(lambda: bool(self.site.job(self.name).get("committed_batch", -1) > goal), pause_s=0.3)
         self.findings.insist((44,), moves, f"{self.name} stands still {when}: {self._standing()}")
 
     @contextmanager
