@@ -5,6 +5,7 @@ With pairs it stays, though a spare is free, and the job is called protected. Wh
 
 **Cause.** A member says itself whether it is in step. One that stutters reports only while it is awake, and then it is. So it is never late for 10 s without a break.
 
-**State.** Open. Its partner sees how late its digests come, and could report that. Such a rule must leave members alone that stall once in a while, and needs a run on many machines.
+**Fix.** Its heartbeat also says how many of the last three seconds' batches it finished over 250 ms after their close. One whose share is 15 points above its partner's counts as late, and after 10 s of that a spare replaces it.
+Without one the job is not called protected. A stutter of 400 ms in 500 gives about 30 points, and one of 350 ms in 2 s about 6. We first thought that the partner would have to report it, but a member that wakes can see by the clock how late it is.
 
-**Tests.** `PairGuardsTest.aSpareReplacesAMemberThatStuttersAndThenHidesThatLoss` is expected to fail. `theLossOfAStutterersPartnerIsMadeUpForInTime` holds the job to its 10 s.
+**Tests.** In `PairGuardsTest`: `aSpareReplacesAMemberThatStuttersAndThenHidesThatLoss`, `aJobIsNotProtectedWhileAMemberStuttersAndNoSpareIsLeft` and `aMemberThatStallsOnceInAWhileStays`.

@@ -109,7 +109,7 @@ Spares go by stolen time, which is a poor guide here. Of 50 lone members, the te
 | It sends to both members. | At seed 2, 57 late batches for 13, and then a median of 211 ms for 177. |
 | Scarce spares go to those with the least CPU time left. | Seed 3 still failed. We suspect that the spares are gone before all losses are known. |
 
-Next to try: take a second member from the quickest pair, and give it to the slowest lone one.
+What helped later was [to take a second member from the quickest pair](slow-lone-members.md), and give it to the slowest lone one.
 
 ## On one machine
 

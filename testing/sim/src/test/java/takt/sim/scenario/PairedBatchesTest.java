@@ -11,10 +11,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Job;
 import takt.api.StateSpec;
@@ -156,6 +158,26 @@ class PairedBatchesTest {
   void andOnAGridOfFourHops() {
     assertThat(storm(5, 33)).isGreaterThan(200);
   }
+
+  /** Two places lack a partner, and which members are short of CPU time keeps changing. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void membersThatChangePlacesHaveTheRightState(long seed) {
+    start(seed, Shape.of(12).splittingEagerly(), new Tallies(3), 12, 100);
+    RandomGenerator random = sim.newRandom();
+    List.of(member(0, random.nextInt(2)), member(3, random.nextInt(2))).forEach(SimMachine::kill);
+    Hiccups.begin(trial);
+    sim.network().setStraggling(0.02);
+    for (int turn = 0; turn < 20; turn++) {
+      trial.cluster().workers().forEach(worker -> worker.machine().leave(random.nextInt(600)));
+      sim.runFor(400);
+    }
+    run.finish();
+    assertThat(logged).filteredOn(line -> line.contains(" more; ")).hasSizeGreaterThan(2);
+    assertThat(judge.agreements()).isPositive();
+  }
+
+  static LongStream seeds() { return LongStream.range(1, 41); }
 
   @Test
   void hotKeysAreSplitAlikeWhileFramesMixOverFourHops() {
