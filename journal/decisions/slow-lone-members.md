@@ -43,7 +43,15 @@ One run each, in the simulator. `--drill calm,kill_ten,calm --slowness 3.5 --wor
 
 **So the gate of no late batch is still missed where a survivor's core is full.** It is late for under 3 s, in place of 12.
 
-ZONE
+The loss of one of three zones, with both leaders, is `--drill zone,calm,calm --per-host 56 --slowness 3 --workers 168 --rate 1125000 --cards 56000000 --twin ON`:
+
+| | a7a42d6d | all rules |
+| --- | --- | --- |
+| seed 3 | Late for over 55 s. The slowest member never got a partner, and another was left out, with a rebuild. | Caught up in 8.2 s, and none late in the next 20 s. Four second members changed places. |
+| seed 1 | not run | Caught up in 2.8 s, and two more were late at 8.4 s. |
+| seed 1, with half of the workers and the load | not run | Caught up in 5.0 s, and none late in the next 70 s, which include the move to fewer places. |
+
+With `--slowness 3.5` on 84 workers, and without rule 2, two seeds were still late after 35 and 26 s, where they had been for 28 and 24. Checkpoints then filled the cores of many lone members, and no pair had time to give.
 
 ## What was not built
 

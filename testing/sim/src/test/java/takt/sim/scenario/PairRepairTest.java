@@ -146,7 +146,7 @@ class PairRepairTest {
 
   /** With nothing left of its core a worker has 6 MB a second, where batches alone leave it 2. */
   @ParameterizedTest
-  @CsvSource({"900, 12000000", "0, 5000000"})
+  @CsvSource({"900, 20000000", "0, 9000000"})
   void blocksAreRepairedThoughBatchesNeverHaveTimeToSpare(int leftMillicores, long leastBytes) {
     start(4, new Hoarding(20_000), 900);
     run.until(100);

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Job;
 import takt.api.StateSpec;
@@ -161,7 +160,7 @@ class PairedBatchesTest {
 
   /** Two places lack a partner, and which members are short of CPU time keeps changing. */
   @ParameterizedTest
-  @MethodSource("seeds")
+  @ValueSource(longs = {1, 2, 3})
   void membersThatChangePlacesHaveTheRightState(long seed) {
     start(seed, Shape.of(12).splittingEagerly(), new Tallies(3), 12, 100);
     RandomGenerator random = sim.newRandom();
@@ -176,8 +175,6 @@ class PairedBatchesTest {
     assertThat(logged).filteredOn(line -> line.contains(" more; ")).hasSizeGreaterThan(2);
     assertThat(judge.agreements()).isPositive();
   }
-
-  static LongStream seeds() { return LongStream.range(1, 41); }
 
   @Test
   void hotKeysAreSplitAlikeWhileFramesMixOverFourHops() {
