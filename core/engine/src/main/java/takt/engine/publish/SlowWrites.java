@@ -1,5 +1,6 @@
 package takt.engine.publish;
 
+import org.jspecify.annotations.Nullable;
 import takt.engine.job.JobRecord;
 import takt.engine.meta.Scope;
 import takt.engine.policy.PublishTuning;
@@ -14,6 +15,7 @@ final class SlowWrites {
   private final String topic;
   private long askAtMs = Long.MIN_VALUE;
   private boolean isSlow;
+  private @Nullable Runnable tellLast;
 
   SlowWrites(Scope scope, WaitReasons reasons, JobRecord job, OpenLogs openLogs) {
     this.scope = scope;
@@ -39,6 +41,9 @@ final class SlowWrites {
       close();
       return;
     }
+    if (!isSlow && tellLast != null) {
+      tellLast.run(); // A sink at the edge is often not behind for a moment, and is seldom asked.
+    }
     isSlow = true;
     if (scope.millis() >= askAtMs) {
       askAtMs = scope.millis() + PublishTuning.SLOW_WRITES_LOOK_MS;
@@ -46,9 +51,10 @@ final class SlowWrites {
           scope,
           () -> openLogs.logs.whySlow(log),
           why -> {
+            String what = openLogs.route.about("" + why.getMessage());
+            tellLast = () -> reasons.waitsFor(job.id(), topic, what, why.remedy());
             if (isSlow) {
-              String what = openLogs.route.about("" + why.getMessage());
-              reasons.waitsFor(job.id(), topic, what, why.remedy());
+              tellLast.run();
             }
           },
           failure -> {});
