@@ -35,11 +35,17 @@ public final class WarmUpTuning {
   /** Added to the first round's lead for each worker, since each is sent its own start. */
   public static final long FIRST_ROUND_MS_A_WORKER = 1;
 
-  /** A dry run ends with a round all of whose batches were done this soon after their close. */
+  /**
+   * A round is on time if all its batches were done this soon after their close. Such a round ends
+   * the dry run, unless compilers still took over {@link #ROUND_COMPILING_MS}.
+   */
   public static final long ROUND_ON_TIME_MS = 150;
 
-  /** It also ends with a round in which the compilers wanted only this, on nine workers in ten. */
-  public static final long ROUND_COMPILING_MS = 150;
+  /** What nine workers in ten must stay under. A core that compiles more has nothing to spare. */
+  public static final long ROUND_COMPILING_MS = 1000;
+
+  /** Likewise for a round that is late. Further rounds would not make it quicker. */
+  public static final long IDLE_COMPILING_MS = 150;
 
   /** The limit for a worker that joins a running job, which may be short of it. */
   public static final long LATE_LIMIT_MS = 3000;

@@ -57,17 +57,18 @@ class DryRunTest {
     runCold(20);
     run.sim().runFor(2 * WarmUpTuning.ROUND_MS);
     assertThat(run.ledger().record().originMs()).isEqualTo(JobRecord.NO_ORIGIN);
-    runCold(1.01);
+    runCold(1);
 
     assertThat(untilClock(run).originMs() - run.ledger().record().traits().submittedAtMs())
         .isLessThan(5 * WarmUpTuning.ROUND_MS);
     assertThat(run.finish().catchUpMs(0)).isZero();
   }
 
-  @Test
-  void itEndsInTimeForTheFirstOutput() {
+  @ParameterizedTest
+  @ValueSource(doubles = {1.01, 20})
+  void whileCompilersAreBusyItEndsOnlyInTimeForTheFirstOutput(double slowness) {
     Run run = submit(Settings.DEFAULT);
-    runCold(20);
+    runCold(slowness);
     JobRecord job = untilClock(run);
 
     assertThat(job.originMs() - job.traits().submittedAtMs()).isBetween(20_000L, 27_000L);

@@ -196,6 +196,10 @@ final class DryRun {
   private void judge() {
     long delayMs = rank(reports.values().stream().mapToLong(DryRounds.Report::delayMs), 50);
     long compilingMs = rank(reports.values().stream().mapToLong(DryRounds.Report::compilingMs), 90);
+    long mostCompilingMs =
+        delayMs <= WarmUpTuning.ROUND_ON_TIME_MS
+            ? WarmUpTuning.ROUND_COMPILING_MS
+            : WarmUpTuning.IDLE_COMPILING_MS;
     round++;
     LOG.info(
         "Job {}, dry round {}: {} reports, a delay of {} ms, and {} ms of compiling",
@@ -208,10 +212,8 @@ final class DryRun {
       end("a batch has failed");
     } else if (placement() == null) {
       end("a worker is lost");
-    } else if (delayMs <= WarmUpTuning.ROUND_ON_TIME_MS) {
-      end("its slowest batch took " + delayMs + " ms");
-    } else if (compilingMs <= WarmUpTuning.ROUND_COMPILING_MS || round == rounds) {
-      end("its slowest batch still took " + Math.min(delayMs, WarmUpTuning.ROUND_MS) + " ms");
+    } else if (compilingMs <= mostCompilingMs || round == rounds) {
+      end("its slowest batch took " + Math.min(delayMs, WarmUpTuning.ROUND_MS) + " ms");
     } else {
       nextRound();
     }
