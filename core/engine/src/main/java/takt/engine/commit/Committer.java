@@ -509,6 +509,10 @@ public final class Committer {
     if (sealer == null || head.ended() || head.checkpoint().batch() >= done || job.spec().isDry()) {
       return;
     }
+    // The partner has let workers go further than is known here, so they would hear it too late.
+    if (isPaired && done > Math.max(window.frontier(), partnersLimit)) {
+      return;
+    }
     // Empty batches get their manifests even beyond the window.
     long earliest = Math.max(window.frontier(), Math.max(head.committed(), maker.next() - 1));
     if (isPaired) {
