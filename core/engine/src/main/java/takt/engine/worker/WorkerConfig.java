@@ -41,6 +41,14 @@ public record WorkerConfig(
     this(id, host, lanes, keptBytes, Machine.UNKNOWN);
   }
 
+  /**
+   * For an attempt that cannot lower it later, until the code is warm. Half is what rented machines
+   * of one core were seen to take.
+   */
+  public int coldHotRecordsPerMs() {
+    return (hotRecordsPerMs + 1) / 2;
+  }
+
   public WorkerConfig after(long incarnation) {
     return new WorkerConfig(
         id, host, lanes, keptBytes, machine, hotRecordsPerMs, wholeFrameBytes, incarnation);

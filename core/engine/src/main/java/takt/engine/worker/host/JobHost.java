@@ -215,7 +215,7 @@ public final class JobHost {
         localState == null ? Heartbeat.Load.NONE : localState.load(),
         node.followers().milestones(spec.id()),
         memberState(),
-        node.config().hotRecordsPerMs());
+        node.config().coldHotRecordsPerMs());
   }
 
   public void preload(Preload order) {

@@ -18,6 +18,7 @@ import takt.engine.protocol.CheckpointOrder;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
+import takt.engine.worker.WorkerConfig;
 import takt.engine.worker.WorkerContext;
 import takt.engine.worker.checkpoint.CheckpointTaker;
 import takt.engine.worker.move.StateCopies;
@@ -36,7 +37,7 @@ public final class LocalJobState {
   private final Revisions revisions;
   private final Lanes lanes;
   private final StateRoom room;
-  private final int mostHotRecordsPerMs;
+  private final WorkerConfig config;
   private final ShuffleBackup shuffleBackup;
   private final LoadMeter meter;
   private final StateCopies copies;
@@ -63,7 +64,7 @@ public final class LocalJobState {
     this.revisions = revisions;
     lanes = new Lanes(node, spec, code(), node.config().lanes(), onFailure);
     room = node.stateRoom();
-    mostHotRecordsPerMs = node.config().hotRecordsPerMs();
+    config = node.config();
     revisions.all().stream().skip(1).forEach(lanes::switchTo);
     shuffleBackup =
         new ShuffleBackup(
@@ -117,15 +118,12 @@ public final class LocalJobState {
   /** The rate from which a key is split. It is lower where the job's scans have been slow here. */
   public int hotRecordsPerMs() {
     double taken = Math.max(1, ShuffleTuning.HOT_SHARE_OF_A_LANE * meter.scannedPerMs());
-    return (int) Math.min(mostHotRecordsPerMs, taken);
+    return (int) Math.min(config.hotRecordsPerMs(), taken);
   }
 
-  /**
-   * The same for an attempt that cannot lower it later. Until the code is warm it is half of the
-   * most, which is what rented machines of one core were seen to take.
-   */
+  /** The same for an attempt that cannot lower it later. */
   private int lastingHotRecordsPerMs() {
-    return meter.isWarm() ? hotRecordsPerMs() : (mostHotRecordsPerMs + 1) / 2;
+    return meter.isWarm() ? hotRecordsPerMs() : config.coldHotRecordsPerMs();
   }
 
   /** The state of some key groups, as last measured. */
