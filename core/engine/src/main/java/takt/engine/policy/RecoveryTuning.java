@@ -47,6 +47,12 @@ public final class RecoveryTuning {
    */
   public static final int BATCH_RANGE_BATCHES = 64;
 
+  /**
+   * If no larger share of the key groups is rebuilt, all of those are spread, also from workers
+   * that are up. It is also what the others' load may grow by.
+   */
+  public static final double SPREAD_SHARE = 1.0 / 16;
+
   /** Batch ranges that may be under way, unless they take too much memory. */
   public static final int BATCH_RANGES_OPEN = 8;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -13,7 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import takt.api.Job;
+import takt.api.Pipeline;
 import takt.api.StateSpec;
+import takt.api.Stream;
 import takt.api.Tally;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
@@ -39,17 +42,18 @@ class SplitKeysTest {
   private record OneKey(LongSupplier step) implements Mute {
     @Override
     public Job job() {
-      return (pipeline, options) ->
-          pipeline
-              .source(Key.class)
-              .keyBy(key -> 0)
-              .scan(
-                  StateSpec.of("count", Long.class),
-                  new Tally<Key, Long>(0L, (key, context) -> step.getAsLong(), Long::sum),
-                  Key.class,
-                  (key, count) -> key)
-              .filter(key -> false)
-              .output("nothing");
+      return (pipeline, options) -> counted(pipeline).filter(key -> false).output("nothing");
+    }
+
+    Stream<Key> counted(Pipeline pipeline) {
+      return pipeline
+          .source(Key.class)
+          .keyBy(key -> 0)
+          .scan(
+              StateSpec.of("count", Long.class),
+              new Tally<Key, Long>(0L, (key, context) -> step.getAsLong(), Long::sum),
+              Key.class,
+              (key, count) -> key);
     }
   }
 
@@ -92,6 +96,46 @@ class SplitKeysTest {
     step.set(2);
     trial.cluster().workers().forEach(SimNode::start);
     assertThatThrownBy(run::finish).hasMessageContainingAll("stage 1", "is not deterministic");
+  }
+
+  /** Its scan is not in the last stage, so the key's owner keeps no shuffle buffers. */
+  private record OneKeyAndOn() implements Mute {
+    @Override
+    public Job job() {
+      return (pipeline, options) ->
+          new OneKey(() -> 1)
+              .counted(pipeline)
+              .keyBy(Key::value)
+              .flatMap(
+                  StateSpec.of("seen", Long.class), Key.class, (key, state, out) -> state.set(1L))
+              .output("nothing");
+    }
+  }
+
+  @Test
+  void inALargeClusterAnOwnerThatIsRebuiltTooDoesNotReplayItsKeyGroupsAlone() {
+    Trial trial = eagerCluster(40);
+    List<Integer> live = new ArrayList<>();
+    List<Integer> replayed = new ArrayList<>();
+    Spy.onLanes(
+        trial,
+        (call, args) -> {
+          if (call.equals("assign")) {
+            ((Boolean) args[2] ? replayed : live).add(((BitSet) args[0]).cardinality());
+          }
+          return true;
+        });
+    Settings settings =
+        Runs.settings(50, 3_000, Shuffling.GRID)
+            .withSpread(Settings.ALL_WORKERS)
+            .withTwin(Settings.Twin.OFF);
+    Run run = Runs.paced(trial, new OneKeyAndOn(), Traffic.steady(40, 20, 4), settings).until(10);
+    int ofOne = Collections.min(live);
+    replayed.clear();
+    trial.cluster().workers().get(3).machine().kill();
+    run.finish();
+    assertThat(replayed.stream().mapToInt(each -> each).sum()).isGreaterThanOrEqualTo(2 * ofOne);
+    assertThat(Collections.max(replayed)).isLessThan(ofOne / 4);
   }
 
   @Test

@@ -20,6 +20,7 @@ import takt.engine.coordinator.LeaderTerm;
 import takt.engine.coordinator.job.RestartRequest;
 import takt.engine.job.JobRecord;
 import takt.engine.policy.BalanceTuning;
+import takt.engine.policy.RecoveryTuning;
 import takt.engine.protocol.AttemptLayout;
 import takt.engine.protocol.AttemptStart;
 import takt.engine.protocol.Control;
@@ -33,7 +34,8 @@ import takt.store.placement.Shelves;
 /**
  * Makes an attempt's layout. A key group stays where it is unless it is to be moved. Those that
  * nobody holds are spread over all lanes by their load, where possible on workers that have a copy
- * of their checkpoint, or a link to one.
+ * of their checkpoint, or a link to one. So are those that are rebuilt although they are held, if
+ * they are few: their place would load and replay them all by itself, while all others wait.
  */
 final class KeyGroupPlacement {
   private final Roster roster;
@@ -69,9 +71,11 @@ final class KeyGroupPlacement {
             Arrays.stream(answering).filter(seat -> isUp(seat) && !sidelined.get(seat)).toArray(),
             answering);
     List<Integer> homeless = new ArrayList<>();
+    BitSet rebuilt = rebuildPlanner.rebuilt();
+    boolean areFew = rebuilt.cardinality() <= RecoveryTuning.SPREAD_SHARE * laneOfGroup.length;
     for (int group = 0; group < laneOfGroup.length; group++) {
       RebuildPlanner.Holder holder = rebuildPlanner.holderOf(group);
-      if (holder == null) {
+      if (holder == null || (areFew && rebuilt.get(group))) {
         homeless.add(group);
       } else {
         laneOfGroup[group] = holder.seat() * laneStride + holder.lane();
