@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +24,9 @@ import takt.engine.coordinator.ClusterView;
 import takt.engine.job.Settings;
 import takt.engine.protocol.Control;
 import takt.engine.protocol.CopyAhead;
+import takt.engine.protocol.Heartbeat;
 import takt.engine.shuffle.ShuffleFrame;
+import takt.engine.worker.move.JoinMessages;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
@@ -160,6 +163,35 @@ class PairRepairTest {
     trial.cluster().workers().forEach(SimNode::start);
     sim.runFor(10_000);
     assertThat(bytes.values()).anyMatch(each -> each > leastBytes);
+  }
+
+  @Test
+  void theBatchesThatANewMemberCatchesUpOnAreNotHeldAgainstIt() {
+    start(5, new Fraud(500), 300);
+    List<String> members = members();
+    SimMachine spare =
+        trial.cluster().workers().stream()
+            .filter(worker -> !members.contains(worker.id()))
+            .findAny()
+            .orElseThrow()
+            .machine();
+    Set<Integer> percents = new HashSet<>();
+    sim.network()
+        .tap(
+            (from, to, message) -> {
+              if (is(JoinMessages.Snapshot.class, message)) {
+                sim.after(0, spare::freeze);
+                sim.after(1000, spare::thaw);
+              } else if (from.equals(spare) && is(Heartbeat.class, message)) {
+                MessageCodec.decode(Heartbeat.class, message).jobs().stream()
+                    .flatMap(job -> Stream.ofNullable(job.member()))
+                    .forEach(member -> percents.add(member.latePercent()));
+              }
+            });
+    member(1, 0).kill();
+    sim.runFor(3000);
+    awaitPairs();
+    assertThat(percents).containsExactly(0);
   }
 
   @Test

@@ -650,7 +650,7 @@ public final class Attempt implements Committer.Host {
     }
     if (verification.verified() > done) {
       longestDelayMs = Math.max(longestDelayMs, context.sinceCloseMs(done + 1));
-      if (context.layout.isPaired() && verification.verified() > base) {
+      if (context.layout.isPaired() && !context.members.isJoining(context.seat)) {
         lateBatches.done(done(), verification.verified(), context.node.clock().millis());
       }
       done = verification.verified();
