@@ -141,6 +141,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [Crowds and large jars at the HTTP API](measurements/http-load.md)
 - [Early cuts, early decoding and rehearsals on real nodes](measurements/kafka-rounds-tested.md)
 - [Every operator's cost](measurements/operators.md)
+- [The figures of 0.6.0 on one machine](measurements/figures-of-0.6.0.md)
 - [Figures of earlier commits](measurements/earlier-figures.md)
 - [Hundreds of one-core machines](measurements/hundreds-of-machines.md)
 - [The remedies, on 170 machines](measurements/pairs-on-170-machines.md)

@@ -296,3 +296,88 @@ cores of a busy machine, so the spread is wider than any difference.
 | the same with 10 kB of text that the job does not read | 0.25 µs | 2.0 µs | 9.8 µs |
 
 These are medians of three rounds that decode one record again and again, on Java 17 and one core of a shared x86-64 machine.
+
+## The page as it was for 0.4.0 and 0.5.0
+
+These are of ded1228e unless a row names another commit, beside 0.3.0. [How the runs went](one-machine-figures.md) and [what the next fixes cost](R4-costs.md) are told apart.
+All nodes shared one virtual machine of 32 AMD EPYC vCPUs, on Java 25 and without TLS. Each number is one run.
+
+### The built-in jobs
+
+On 16 cores, with the synthetic log and 20 million cards, in turn with the release. The first of three runs is of ded1228e, and all others are of 74a2b946, on a second such machine.
+
+| `benchmarks/figure` | Measured | ded1228e | 0.3.0 | Goal |
+| --- | --- | --- | --- | --- |
+| `steady`: 4 million events a second, 8 workers, all defaults | p50, p99, p99.9 and worst to the rows, over 180 s | 107, 179, 237, 284 ms | 106, 185, 246, 293 ms | p99 under 400 ms |
+| | the same in the first minute | 109, 344, 493, 524 ms | 108, 314, 478, 521 ms | |
+| | first output after the submit | 8.0 s | 8.0 s | |
+| `unpaced`, with `LENGTH=70`: 4 workers, one copy, no rows kept | million events a second, over about 25 s | 23.0, 23.1, 22.3 | 20.9, 27.3, 25.5 | no slower: **missed** |
+| | the median over Flink 2.3's, of 7.7, 8.0 and 9.4 | 2.9 | 3.2 | 3.5: **missed** |
+| `takt bench --workers 4 --job refit`: a million records | ms an iteration, over the last 1,700 of 2,000 | 2.07, 2.18, 2.01 | 3.27, 3.21, 3.19 | no slower |
+
+Flink ran in turn on the same cores, with 4 processes, heap state, a hand-written serializer and the same checkpoint interval of 10 s. It takes records in arrival order, and makes no rows or digests. Its job is not in this repository.
+
+A job's later stages now [start cold](../../docs/warm-up.md), which makes [0.5 to 0.9 s more of its first minute late](R4-costs.md).
+
+**The misses.** The median rate is a tenth below the release's, though within its range. The cause is not known.
+An event takes 640 ns of the workers' CPU time, and 3.5 times Flink allows 520. A plain loop with no shuffle, undo or digest takes about 140. Fetching state is 16% of the profile, and writing it with its undo copy and digest 23%.
+The two shuffles are 27% with their sockets, the source 13% and the job's steps 11%.
+
+Since then, [three runs in turn with 0.5.0](../decisions/record-cost.md#a-fourth-time) gave 24.7 to 27.4 million against its 22.4 to 26.4, or about 570 ns an event. From Kafka to Kafka at 2 million a second,
+the engine took 5.5 and 5.8 cores against 6.4 and 6.6, with a p99 of 200 and 211 ms against 204 and 223. The goals of a fifth are **missed** in both.
+
+### Jobs as users write them
+
+Each job has a stage by card, one by merchant and a row for each record. They ran unpaced on 2 workers of 2 lanes, four clusters side by side, for 10 s after 20 s.
+Answers were not checked. These jobs are not in this repository, but `benchmarks/operators` times [each operator alone](operators.md).
+
+| Workers' CPU time a record, µs | ded1228e | 0.3.0 | Goal |
+| --- | --- | --- | --- |
+| 100,000 cards, each with a list of 50 that every record reads | 2.3 | 23.3 | 1.5: **missed** |
+| the same with text ids, decimals and a window | 7.7 | 36.2 | 3: **missed** |
+| 2 million cards and a sliding window | 1.7 | 2.5 | 1: **missed** |
+| 2 million cards and a timer for each record | 1.9 | 2.3 | 1: **missed** |
+
+**The misses.** The job without any of these takes about 0.5 µs, and a bare loop over such lists as much again. The profiles are from a busier machine.
+
+- Fetching a list is 13% of its job's profile, changing it 10%, and the user's function with its loop 27%.
+- With text and decimals, the loop alone is 30%, since each element becomes new objects. [An earlier commit](../decisions/elements-together.md#beside-flink) was level with Flink's heap state, where the goal is twice its rate, and four to six times as fast as its RocksDB.
+- Each timer and each pane is a hash entry with an undo copy. Timers are 41% of their job's profile, and the window's owner 36% of its own.
+
+### State beyond memory
+
+`STEADY=90 AFTER=30 benchmarks/large-state 5000000` keeps 8 GB on four workers that stay under 880 MiB each. Each of 20,000 records a second reads a whole history.
+Files are dropped from the page cache five times a second, though the host may still cache them. 0.3.0 fails beyond its heap.
+
+| | ded1228e | Goal |
+| --- | --- | --- |
+| state over the workers' memory | 2.2 times | 8 times: **not run,** since it needs about 300 GB of disk |
+| p50, p99, p99.9 and worst, over 90 s | 91, 149, 1,693, 1,784 ms | p99 under 400 ms |
+| catch-up after a worker is killed | 2.6 s | 10 s |
+
+### Kafka, crowds and faults
+
+Kafka jobs have JSON in and out, keyed rows and three of Takt's brokers, which sync to the one disk. A *crowd* is 64 workers of one lane, each a host of its own; with Kafka it has 28 cores, and 48 partitions in and 24 out.
+These scripts are not in this repository, and 0.3.0's figures are from an earlier day.
+
+| Load | Measured | ded1228e | 0.3.0 | Goal |
+| --- | --- | --- | --- | --- |
+| a crowd, Kafka, 500,000 a second | p99 over 40 s | 453 ms | 63 s | 400 ms: **missed** |
+| the same at 300,000, with `--spread all --twin off` | p99 over 40 s | 47 s | | 400 ms: **missed** |
+| a crowd on 16 cores, synthetic: a surge from 1 to 12 million for 20 s, while workers freeze | behind at worst | 8.6 s | 36 s | 10 s |
+| 8 workers with `--twin on`, Kafka, 500,000 a second | a worker is killed; one freezes | nothing late | | 10 s |
+| | a broker is killed | late for 3.5 s | 28 s | 5 s |
+
+**The misses.** By default 8 of the crowd compute, and use under 5 cores. That run was not profiled. With such partitions on one disk, [three rounds of replication](broker-rounds.md) in series take about 150 ms at the median, on top of the wait for the batch to close.
+With `--spread all`, [64 JVMs compile the same code](../decisions/need-and-room.md), and take 23 cores where the records need one.
+
+### Calls and restores
+
+These were last measured on earlier commits, and a restore of 20 GB not at all. 0.3.0 has neither feature.
+The calls had their keys in memory. With the keys on disk, only 1,000 a second were timed: p99 was 72 to 117 ms in three runs, against 66 to 87 on 0.4.0.
+
+| Command | Measured | Result | Goal |
+| --- | --- | --- | --- |
+| `benchmarks/decide`: 20,000 calls a second, 10 ms batches | p99 beside 100,000 records a second | 80 to 104 ms | |
+| | beside a million | 190 to 483 ms | 100 ms: **missed** |
+| `benchmarks/restore` | from the command until the sink has caught up, with 2 and 4 GB | 18 and 25 s | 60 s for 2 GB |
