@@ -173,3 +173,7 @@ class ThirdRelease(FirstRelease):
 
 class FourthRelease(ThirdRelease):
     commit = "c9991584"
+
+
+class FifthRelease(ThirdRelease):
+    commit = "2b5a7ad3"
