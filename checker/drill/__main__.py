@@ -18,7 +18,7 @@ from outside.record import Entry, entries
 from .scenes import SCENES
 from .site import Setup
 
-SCENE_S = 1800
+SCENE_S = 2400
 SHOWN = 6
 
 

@@ -14,7 +14,7 @@ from outside.record import Entry
 from .feeder import Feeder
 from .findings import PATIENCE_S, Findings, arrange, until
 from .site import Site
-from .story import Revision, Row, Setting, Story, View, judge
+from .story import Revision, Row, Setting, Story, View, judge, row_of
 
 Result = subprocess.CompletedProcess[str]
 # Each batch costs the brokers a round, and a scene has several jobs on few cores.
@@ -31,14 +31,14 @@ class Account:
         self.topic, self.sink_topic = f"{name}-in", f"{name}-out"
         self.feeder = Feeder(site, self.topic, partitions, self.story.sent)
         self.options: dict[str, object] = {}
-        self.batch_ms = batch_ms
+        self.batch_ms, self.sink_cluster = batch_ms, site.cluster
         site.create(self.topic, partitions)
 
     def source(self, **options: object) -> tuple[str, str]:
         return "--source", self.site.cluster.address(self.topic, **options)
 
     def sink(self, output: str = "") -> tuple[str, str]:
-        return "--sink", f"{output}={self.site.cluster.address(self.sink_topic)}".removeprefix("=")
+        return "--sink", f"{output}={self.sink_cluster.address(self.sink_topic)}".removeprefix("=")
 
     def submit(self, *args: str, **options: object) -> None:
         """The keywords are the job's options."""
@@ -115,6 +115,20 @@ class Account:
         self.findings.tried.add(33)
         return from_batch
 
+    def overview(self) -> Entry:
+        """The job as the leader's status page has it. Empty if there is no answer."""
+        answer = self.site.ask_leader("GET", "/v1/overview")
+        jobs = json.loads(answer.body)["jobs"] if answer.status == 200 else []
+        return next((each for each in jobs if each["status"]["name"] == self.name), {})
+
+    def has_second_copy(self) -> bool:
+        """A twin that is in step, or pairs that all are."""
+        return bool(self.overview().get("twin_in_step"))
+
+    def has_pairs(self) -> bool:
+        pairs = self.status().get("pairs") or []
+        return bool(pairs) and all(len(pair) == 2 for pair in pairs) and self.has_second_copy()
+
     def moves(self, records: int = 200, name: str = "", seconds: float = PATIENCE_S) -> bool:
         """Whether the job takes so many more records."""
         return self.reaches("records", self.status(name).get("records", 0) + records, name, seconds)
@@ -158,7 +172,7 @@ class Account:
                 for cells in self.table("--output", "rejects", *args, name=name)]
 
     def published(self) -> list[Row]:
-        return [row_of(json.loads(value)) for _, _, value in self.consume(self.sink_topic)]
+        return [row_of(json.loads(value)) for _, _, value in self.consume(self.sink_topic, self.sink_cluster)]
 
     def read_store(self, name: str = "", *args: str) -> None:
         """Adds to the first view, so that a job may go on where another ended."""
@@ -181,7 +195,3 @@ class Account:
         if self.sink_topic in self.site.topics():
             views = (View("the sink", self.published(), (1, 17)), *views)
         return self.judge(promises, *views)
-
-
-def row_of(cells: Entry) -> Row:
-    return Row._make((cells[name] or "") if name == "ref" else int(cells[name]) for name in Row._fields)

@@ -1,10 +1,13 @@
 """Judges of what a drill saw beside a job's rows. They need no cluster."""
 
+import json
 import re
 from typing import NamedTuple
 
+from outside.record import Entry
+
 from .findings import Findings
-from .story import Place, Row
+from .story import Place, Row, row_of
 
 
 class Stamp(NamedTuple):
@@ -24,6 +27,35 @@ class Submit(NamedTuple):
 
     def is_refused(self) -> bool:
         return self.status == 1 and not self.left_a_job
+
+
+class Call(NamedTuple):
+    """A final answer to a request with a key, for the payment `id`. `body` is that of /v1/decide or /v1/ingest."""
+
+    id: int
+    stage: str
+    gateway: str
+    status: int
+    body: str
+
+
+def judge_calls(findings: Findings, calls: list[Call], due: list[Row], rejects: list[tuple[int, int, int]]) -> None:
+    """Each key has one answer, and a decision is the loop's row. The story judges where a receipt puts its record."""
+    refused = [call for call in calls if call.status != 200]
+    findings.require((23, 64), calls and not refused, f"{len(refused)} sound requests were refused: {refused[:1]}")
+    answers = [(call, json.loads(call.body)) for call in calls if call.status == 200]
+    first = {call.id: answer for call, answer in reversed(answers)}
+    changed = [(call, first[call.id]) for call, answer in answers if answer != first[call.id]]
+    findings.require((23, 64), not changed, f"{len(changed)} repeats got another answer: {changed[:1]}")
+    rows = {row.id: row for row in due}
+
+    def is_right(id: int, answer: Entry) -> bool:
+        rejected = [(each["batch"], each["partition"], each["offset"]) in rejects for each in answer["rejects"]]
+        got = [row_of(each) for each in answer["totals"]]
+        return (got, rejected) == (([rows[id]], []) if id in rows else ([], [True]))
+
+    wrong = [(id, answer) for id, answer in first.items() if "totals" in answer and not is_right(id, answer)]
+    findings.require((63,), not wrong, f"{len(wrong)} decisions are not the loop's: {wrong[:1]}")
 
 
 def judge_hold(findings: Findings, name: str, waiting_for: str, place: Place | None) -> None:

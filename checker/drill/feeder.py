@@ -27,6 +27,7 @@ class Feeder:
         self.waiting: dict[int, tuple[Pay, str]] = {}
         self.settings = {"allow.auto.create.topics": "false"}
         self.further_fields: dict[str, int] = {}
+        self.pause_s = 0.25
         self.producer: Producer | None = None
         self.thread: threading.Thread | None = None
         self.enough = threading.Event()
@@ -100,8 +101,8 @@ class Feeder:
                            answer.status in NOTHING_STORED) for index, pay in enumerate(pays)]
 
     def _feed(self) -> None:
-        while not self.enough.wait(0.25):
-            self.produce([self.pay() for _ in range(self.random.randrange(RATE // 2))])
+        while not self.enough.wait(self.pause_s):
+            self.produce([self.pay() for _ in range(self.random.randrange(int(2 * RATE * self.pause_s)))])
         self.flush()
 
     def _answered(self, ticket: int, error: int, partition: int, offset: int) -> None:

@@ -9,10 +9,10 @@ from typing import Callable
 from outside.record import now_ms
 from outside.recorder import Tap
 
-from .account import Account, row_of
+from .account import Account
 from .findings import Findings, arrange, until
 from .site import Site
-from .story import View
+from .story import View, row_of
 
 CUT_S = 60
 

@@ -2,16 +2,12 @@
 
 import json
 import signal
-import subprocess
 import time
 import zlib
-from dataclasses import replace
-from functools import partial
 
 from .account import Account
-from .answers import judge_refusal
 from .disks import HEADER
-from .findings import PATIENCE_S, Findings, arrange, until
+from .findings import Findings, arrange, until
 from .site import Site
 from .story import View
 
@@ -50,31 +46,6 @@ def take_over(site: Site, findings: Findings) -> None:
     stopped.finish((54,), View("the job from the last release's export", stopped.rows("restored"), (37,), first))
 
 
-def one_node_at_a_time(site: Site, findings: Findings) -> None:
-    """Under load, each node in turn goes from the last release to this build, as far as the others let it."""
-    job = Account(site, findings, "rolling")
-    job.submit(*job.source(), *job.sink())
-    with job.feeder.feeding():
-        job.moves()
-        earlier, site.takt = site.takt, site.setup.takt
-        site.kill("w0")
-        site.start("w0")
-        if not until(lambda: site.healthy("w0"), 45):
-            judge_refusal(findings, "a worker", False, site.log("w0"))
-            findings.known((55,), "the two releases share no protocol, so all nodes must stop at once")
-            job.must_move((55,), "beside a node that is refused")
-            site.kill(*site.nodes)
-            site.up()
-            read = subprocess.run(replace(site.cluster, takt=earlier).reader(job.name, "totals"), capture_output=True,
-                                  text=True, timeout=PATIENCE_S)
-            judge_refusal(findings, "the last release's reader", not read.returncode, read.stderr)
-        for node in site.random.sample(site.nodes, len(site.nodes)):
-            site.kill(node)
-            findings.insist((55,), not (unready := site.revive()), f"after {node} restarted, {unready} are not ready")
-        job.must_move((55,), "after all nodes were restarted")
-    job.finish((55,))
-
-
 def twins_under_an_old_leader(site: Site, findings: Findings) -> None:
     """An old leader still orders twins while the workers are upgraded, one half first. Pairs form at the end."""
     # Those twins' halves take seats in turn, so a new job's first twin is then on this build, and its second is not.
@@ -103,7 +74,7 @@ def _replace_twins(site: Site, findings: Findings, first: list[str], rest: list[
 
     with early.feeder.feeding():
         early.moves()
-        arrange(until(lambda: _twin_is_in_step(early)), "a twin in step")
+        arrange(until(early.has_second_copy), "a twin in step")
         site.takt = site.setup.takt
         upgrade(first, early)
         late.submit(*late.source(), *late.sink(), "--twin", "on")
@@ -112,23 +83,13 @@ def _replace_twins(site: Site, findings: Findings, first: list[str], rest: list[
             time.sleep(TWIN_RACE_S)
             upgrade(rest, early, late)
             for job in (early, late):
-                findings.require((46, 55), until(partial(_has_pairs, job)), f"{job.name} has no pairs: {job.status()}")
+                findings.require((46, 55), until(job.has_pairs), f"{job.name} has no pairs: {job.status()}")
                 job.must_move((55,), "with pairs")
     logs = "".join(site.log(node) for node in site.workers)
     findings.notes.append(f"{logs.count('has pairs in place of twins')} second twins were refused, and "
                           f"{logs.count('the twin that an earlier release started')} committers were overtaken")
     early.finish((55,))
     late.finish((55,))
-
-
-def _twin_is_in_step(job: Account) -> bool:
-    jobs = json.loads(job.site.ask_leader("GET", "/v1/overview").body)["jobs"]
-    return any(each["status"]["name"] == job.name and each["twin_in_step"] for each in jobs)
-
-
-def _has_pairs(job: Account) -> bool:
-    pairs = job.status().get("pairs") or []
-    return bool(pairs) and all(len(pair) == 2 for pair in pairs) and _twin_is_in_step(job)
 
 
 def unknown_version(site: Site, findings: Findings) -> None:

@@ -4,8 +4,8 @@ import signal
 import time
 from typing import Callable, NamedTuple
 
-from . import (access, archives, changes, disks, dry, folders, guards, holds, hot, ingest, limits, links, order,
-               pauses, releases, stamps, topics)
+from . import (access, archives, changes, disks, folders, guards, holds, hot, ingest, limits, links, order, pauses,
+               releases, rolling, stamps, topics)
 from .findings import Findings
 from .site import Site
 
@@ -59,7 +59,8 @@ SCENES = {
     "take-over": Scene((releases.take_over,), earlier=True),
     "twins-old-leader": Scene((releases.twins_under_an_old_leader,), workers=6, brokers=1, earlier=True),
     "twins-new-leader": Scene((releases.twins_under_a_new_leader,), workers=6, brokers=1, earlier=True),
-    "rolling": Scene((releases.one_node_at_a_time,), earlier=True),
+    "rolling": Scene((rolling.one_node_at_a_time,), workers=4, earlier=True, own_brokers=True, object_store=True),
+    "going-back": Scene((rolling.going_back,), workers=4, earlier=True, own_brokers=True, object_store=True),
     "slip-at-upgrade": Scene((folders.empty_metastore_at_upgrade,), brokers=1, earlier=True),
 }
 

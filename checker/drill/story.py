@@ -1,8 +1,10 @@
 """The record of one job of AccountJob.java, its plain loop, and the judge of both. It needs no cluster."""
 
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Hashable, NamedTuple, Sequence
+
+from outside.record import Entry
 
 from .findings import Findings
 
@@ -41,6 +43,10 @@ class Row(NamedTuple):
     seen: int
 
 
+def row_of(cells: Entry) -> Row:
+    return Row._make((cells[name] or "") if name == "ref" else int(cells[name]) for name in Row._fields)
+
+
 class Closed(NamedTuple):
     account: int
     start_ms: int
@@ -66,12 +72,13 @@ class Setting(NamedTuple):
 
 
 class View(NamedTuple):
-    """What one reader got, in its order. It owes all rows `from_batch` on."""
+    """What one reader got, in its order. It owes all rows `from_batch` on. A copy has only the first `settings`."""
 
     reader: str
     rows: list[Row]
     promises: tuple[int, ...] = (1,)
     from_batch: int = 0
+    settings: int | None = None
 
 
 @dataclass
@@ -91,7 +98,8 @@ class Story:
 def judge(findings: Findings, story: Story, promises: tuple[int, ...]) -> list[Row]:
     """Returns the plain loop's rows. A wrong row also breaks the drill's own `promises`."""
     inputs = _in_batches(findings, story, _judge_log(findings, story, promises), promises)
-    due, rejects = _loop(story, inputs, _revisions_by_batch(findings, story))
+    revision_of = _revisions_by_batch(findings, story)
+    due, rejects = _loop(story, inputs, revision_of)
     findings.require((15,), sorted(story.rejects) == rejects, f"rejects: {difference(story.rejects, rejects)}")
     findings.require((1,), due, "no row was due, so nothing is tested")
     for view in story.views:
@@ -99,7 +107,8 @@ def judge(findings: Findings, story: Story, promises: tuple[int, ...]) -> list[R
         findings.require((3,), batches == sorted(batches), f"{view.reader} went back in its batches")
         if 17 in view.promises:
             findings.require((17,), view.rows == sorted(view.rows), f"{view.reader} is not in the order of origin")
-        owed = [row for row in due if row.batch >= view.from_batch]
+        own, _ = _loop(replace(story, settings=story.settings[:view.settings]), inputs, revision_of)
+        owed = [row for row in own if row.batch >= view.from_batch]
         findings.require((*view.promises, *promises), sorted(view.rows) == owed,
                          f"{view.reader}: {difference(view.rows, owed)}")
     return due

@@ -1,12 +1,13 @@
 """The judges of what a drill saw beside the rows pass an honest answer, and no doctored one."""
 
+import json
 import unittest
 from contextlib import suppress
 from typing import Callable
 
-from drill.answers import (Stamp, Submit, judge_claim, judge_damage, judge_flawed_mirror, judge_group, judge_hold,
-                           judge_kept_input, judge_keyless, judge_refusal, judge_secrecy, judge_sound_mirror,
-                           judge_stamp)
+from drill.answers import (Call, Stamp, Submit, judge_calls, judge_claim, judge_damage, judge_flawed_mirror,
+                           judge_group, judge_hold, judge_kept_input, judge_keyless, judge_refusal, judge_secrecy,
+                           judge_sound_mirror, judge_stamp)
 from drill.findings import Findings, Stuck
 from drill.story import Row
 
@@ -20,6 +21,26 @@ class DoctoredAnswers(unittest.TestCase):
         with suppress(Stuck):
             judge(findings, *seen)
         self.assertEqual(promises, findings.broken(), seen)
+
+    def test_a_key_with_two_answers_or_a_wrong_one(self) -> None:
+        row = Row(4, 0, 9, 2, 7, "", 1, 10, 1)
+
+        def decided(*rows: Row, rejects: tuple[int, ...] = ()) -> str:
+            return json.dumps({"totals": [each._asdict() for each in rows],
+                               "rejects": [{"batch": 4, "partition": 0, "offset": offset} for offset in rejects]})
+
+        def expect(promises: set[int], *answers: tuple[int, int, str]) -> None:
+            calls = [Call(id, "before", "c0", status, body) for id, status, body in answers]
+            self.expect(promises, judge_calls, calls, [row], [(4, 0, 10)])
+
+        right, receipt = (2, 200, decided(row)), (3, 200, '{"partition": 0, "first_offset": 11}')
+        expect(set(), right, receipt, (4, 200, decided(rejects=(10,))), right, receipt)
+        expect({23, 64}, right, (2, 200, decided(row._replace(offset=12))))
+        expect({23, 64}, receipt, (3, 200, '{"partition": 0, "first_offset": 12}'))
+        expect({23, 64}, right, (2, 410, "{}"))
+        for wrong in (decided(row._replace(total=11)), decided(), decided(row, row), decided(rejects=(10,))):
+            expect({63}, (2, 200, wrong))
+        expect({63}, (4, 200, decided(rejects=(11,))))
 
     def test_a_hold_that_names_another_record_or_none(self) -> None:
         self.expect(set(), judge_hold, "tax", HELD, (0, 50))

@@ -40,6 +40,13 @@ class DoctoredStories(unittest.TestCase):
     def test_the_honest_story_passes(self) -> None:
         self.expect()
 
+    def test_a_copy_with_a_value_that_was_set_after_it_was_taken(self) -> None:
+        self.story.views.append(View("copy", ROWS[1:], (37,), 1, settings=0))
+        self.expect(37)
+        totals = (30, 95, 4, 255)
+        self.story.views[-1].rows[:] = [row._replace(total=total) for row, total in zip(ROWS[1:], totals)]
+        self.expect()
+
     def test_a_story_without_rows_tests_nothing(self) -> None:
         self.story = Story(views=[View("store", [])])
         self.expect(1)
