@@ -25,7 +25,7 @@ final class LeaderLink {
   private static final long RETRY_MS = 100;
 
   /** Either a response, or why there is none. */
-  private record Outcome(int status, String text) {
+  record Outcome(int status, String text) {
     static final int UNKNOWN = 0;
   }
 
@@ -68,7 +68,8 @@ final class LeaderLink {
         return answer.get();
       }
       if (leader.isPresent()) {
-        Outcome outcome = tryOnce(leader.get(), method, path, body, headers);
+        Outcome outcome =
+            Waivers.send(path, asked -> tryOnce(leader.get(), method, asked, body, headers));
         if (outcome.status() / 100 == 2) {
           return outcome.text();
         }
