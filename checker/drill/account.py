@@ -105,12 +105,12 @@ class Account:
         result = self.change(verb, *args, **options)
         self.findings.insist((35,), not result.returncode, f"a sound {verb} was refused: {result.stderr[-400:]}")
 
-    def set(self, parameter: str, value: int, suffix: str = "") -> int:
+    def set(self, parameter: str, value: int, suffix: str = "", *flags: str) -> int:
         """The model is a file, whose text ends with the suffix."""
         file = self.site.folder / f"{self.name}-{value}.model"
         file.write_text(f"{value}{suffix}")
         given = ("--file", str(file)) if parameter == "model" else (str(value),)
-        from_batch = int(self.must("set", parameter, *given, promises=(32,)))
+        from_batch = int(self.must("set", parameter, *given, *flags, promises=(32,)))
         self.story.settings.append(Setting(parameter, value, from_batch))
         self.findings.tried.add(33)
         return from_batch

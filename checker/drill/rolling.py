@@ -135,9 +135,10 @@ class Estate:
 
     def copy(self, name: str, saved: Saved) -> None:
         job = saved.job
-        job.must("submit", "--from", saved.place, *job.source(), "--sink", "store", *job.option_words(), name=name,
-                 promises=(54,))
-        self.copies[name] = saved
+        said = job.call("submit", "--from", saved.place, *job.source(), "--sink", "store", *job.option_words(),
+                        name=name)
+        if self.findings.require((54,), not said.returncode, f"{saved.place} gives no job: {said.stderr[-500:]}"):
+            self.copies[name] = saved
 
     def restore_lost_job(self) -> None:
         job = self.lost
@@ -247,6 +248,7 @@ def _to_the_middle(estate: Estate, nodes: list[str]) -> None:
     status = site.call("status")
     estate.findings.insist((39, 55), not status.returncode and "tolerant" not in status.stdout,
                            f"this build's status of the last release: {status.stdout} {status.stderr}")
+    estate.main.set("model", 4, "", "--no-try")
     estate.await_twins()
     estate.began_ms = now_ms()
     estate.replace_nodes([FAR, *site.brokers], site.setup.takt)

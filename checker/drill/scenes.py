@@ -4,8 +4,8 @@ import signal
 import time
 from typing import Callable, NamedTuple
 
-from . import (access, archives, changes, disks, folders, guards, holds, hot, ingest, limits, links, order, pauses,
-               releases, rolling, stamps, topics)
+from . import (access, archives, changes, disks, dry, folders, guards, holds, hot, ingest, limits, links, order,
+               pauses, releases, rolling, shadows, stamps, topics)
 from .findings import Findings
 from .site import Site
 
@@ -35,6 +35,7 @@ SCENES = {
     "leaders": Scene((changes.two_upgrades, changes.file_set_once, changes.reused_name, ingest.repeat_without_a_key),
                      brokers=1),
     "neighbors": Scene((topics.start_at_a_group, stamps.brokers_clock, stamps.claim_before_rows), brokers=1),
+    "shadows": Scene((shadows.records_before_the_live_job,), brokers=1),
     "pauses": Scene((pauses.upgrade_without_a_pause, pauses.pairs_hide_a_failure), workers=6, brokers=1),
     "hot-keys": Scene((hot.split_key_loses_pairs, hot.split_key_changes_members, hot.split_key_before_a_stage),
                       workers=8, brokers=1),
