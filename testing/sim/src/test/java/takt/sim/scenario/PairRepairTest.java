@@ -134,7 +134,7 @@ class PairRepairTest {
 
   @Test
   void aCopyIsSlowWhileBatchesHaveLittleTimeToSpare() {
-    start(5, new Hoarding(60_000), 300);
+    start(5, new Hoarding(20_000), 300);
     run.until(100);
     sim.network().setLatency(80_000, 80_000);
     sim.runFor(1000);
@@ -142,8 +142,8 @@ class PairRepairTest {
     member(1, 0).kill();
     sim.runFor(1000);
     awaitPairs();
-    assertThat(bytes.values().stream().mapToLong(each -> each).sum()).isGreaterThan(24_000_000);
-    assertThat(bytes.values()).allMatch(each -> each < 25_000_000);
+    assertThat(bytes.values().stream().mapToLong(each -> each).sum()).isGreaterThan(8_000_000);
+    assertThat(bytes.values()).allMatch(each -> each < 6_500_000);
     isInItsFirstAttempt();
   }
 

@@ -701,7 +701,7 @@ public final class Attempt implements Committer.Host {
     } else {
       boolean isLone =
           context.layout.isPaired() && !context.members.latest().isLive(context.members.partner());
-      context.node.store().allowRepair(headroom.shareOfBlocks(isLone));
+      context.node.store().allowRepair(headroom.share(isLone));
     }
   }
 

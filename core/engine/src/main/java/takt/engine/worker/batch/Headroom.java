@@ -38,21 +38,13 @@ public final class Headroom {
   }
 
   /**
-   * The part of their full pace that copies of blocks may have: above 0, and up to 1.
+   * The part of its full pace that repair may have: above 0, and up to 1.
    *
-   * @param isLone whether this is a member with no partner in step
+   * @param isLone whether it is of blocks, on a member with no partner in step
    */
-  double shareOfBlocks(boolean isLone) {
+  public double share(boolean isLone) {
     double own = Math.max(byDelay(), impatience() * CommitTuning.ASSURED_REPAIR_SHARE);
     return Math.max(own * (isLone ? CommitTuning.LONE_REPAIR_SHARE : 1), impatience() * byCores());
-  }
-
-  /**
-   * Likewise a copy of the state for a partner. It has the assured share at once, since it ends the
-   * delays that a slow member causes while it is alone.
-   */
-  public double shareOfState() {
-    return Math.max(shareOfBlocks(false), CommitTuning.ASSURED_REPAIR_SHARE);
   }
 
   private double byDelay() {

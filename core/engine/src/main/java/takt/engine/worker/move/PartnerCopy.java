@@ -125,7 +125,7 @@ public final class PartnerCopy {
                 targets,
                 verified,
                 OpenCheckpoint.NONE,
-                new LaneCopier.Pace(headroom::shareOfState, true),
+                new LaneCopier.Pace(() -> headroom.share(false), true),
                 this::maybeEndRounds));
       }
     }
