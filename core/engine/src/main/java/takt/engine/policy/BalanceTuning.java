@@ -119,5 +119,8 @@ public final class BalanceTuning {
   /** An attempt runs this long before it is judged, since its start is no sample of its work. */
   public static final long CALM_MS = 1000;
 
+  /** Where batches are slow, a copy for a move has only this much of its pace. */
+  public static final double LEAST_MOVE_SHARE = 0.5;
+
   private BalanceTuning() {}
 }

@@ -133,7 +133,6 @@ public final class Attempt implements Committer.Host {
     checkpoints =
         new CheckpointOrders(
             context, () -> isBehind(CheckpointTuning.GIVE_WAY_BEHIND_MS), this::checkpointStored);
-    copies = new CopySender(context, this::done, checkpoints);
     tailBytes = start.plan().tailBytes();
     committer =
         routes.isRoot()
@@ -141,6 +140,7 @@ public final class Attempt implements Committer.Host {
             : null;
     schedule = new BatchSchedule(context, committer, verification, this::maybeVerify);
     headroom = new Headroom(context.job, () -> node.world().cpuUse().leftMillicores());
+    copies = new CopySender(context, this::done, checkpoints, headroom);
     lateBatches = new LateBatches(context.job);
     partnerCopy = new PartnerCopy(context, this::done, schedule::atRest, headroom);
     batchGroupEnd = start.plan().batchGroupEnd();

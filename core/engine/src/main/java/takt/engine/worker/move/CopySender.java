@@ -12,12 +12,14 @@ import takt.engine.policy.Intervals;
 import takt.engine.protocol.CopyAhead;
 import takt.engine.protocol.Heartbeat;
 import takt.engine.worker.batch.AttemptContext;
+import takt.engine.worker.batch.Headroom;
 
 /** Carries out a worker's latest {@link CopyAhead.Order}, on each lane that gives key groups. */
 public final class CopySender {
   private final AttemptContext context;
   private final LongSupplier committed;
   private final OpenCheckpoint checkpoint;
+  private final Headroom headroom;
   private final List<LaneCopier> copiers = new ArrayList<>();
   private Scope scope;
   private long number;
@@ -26,7 +28,12 @@ public final class CopySender {
   /**
    * @param committed gives the last batch that is known to be committed
    */
-  public CopySender(AttemptContext context, LongSupplier committed, OpenCheckpoint checkpoint) {
+  public CopySender(
+      AttemptContext context,
+      LongSupplier committed,
+      OpenCheckpoint checkpoint,
+      Headroom headroom) {
+    this.headroom = headroom;
     this.context = context;
     this.committed = committed;
     scope = context.scope.child();
@@ -59,7 +66,7 @@ public final class CopySender {
                         targets,
                         committed,
                         checkpoint,
-                        LaneCopier.Pace.FULL,
+                        new LaneCopier.Pace(this::share, false),
                         this::maybeReportReady)));
     proceed();
     maybeReportReady();
@@ -85,6 +92,10 @@ public final class CopySender {
     scope.close();
     copiers.forEach(LaneCopier::release);
     copiers.clear();
+  }
+
+  private double share() {
+    return Math.max(BalanceTuning.LEAST_MOVE_SHARE, headroom.share(false));
   }
 
   /** A key group is copied in one piece, which would hold its lane up too long for these. */

@@ -36,9 +36,7 @@ final class LaneCopier {
    * @param bundles whether a lane's task goes on to further key groups while it is short. On a full
    *     core each task waits far longer than one key group takes.
    */
-  record Pace(DoubleSupplier share, boolean bundles) {
-    static final Pace FULL = new Pace(() -> 1, false);
-  }
+  record Pace(DoubleSupplier share, boolean bundles) {}
 
   private final AttemptContext context;
   private final Scope scope;
