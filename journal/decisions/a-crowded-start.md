@@ -1,6 +1,6 @@
 # A job's start among many workers of one machine
 
-**The problem.** With 24 workers of `--cores 1` on 32 cores, at a million records a second, 22 of a job's first 300 batches were late, where 3 are allowed. **That is still missed.**
+**The problem.** With 24 workers of `--cores 1` on 32 cores, at a million records a second, 22 of a job's first 300 batches were late, where 3 are allowed. Nothing here mended that; [the dry run](dry-run.md#on-one-machine) did.
 
 ## What is cold
 

@@ -96,6 +96,8 @@ With the three together, one run had 12 late batches. They were committed 476, 5
 
 ## What is left
 
+[The dry run](dry-run.md) has since taken this up.
+
 On the rented machines C2 takes a quarter to a third of a full core through the first second, and hosts then keep back up to a fifth. A process without privileges cannot pause it, nor raise its priority again.
 
 The first batch takes about 250 ms of CPU time on these cores, half of it in C1, for some 120 methods of the job and its private loops. Nothing can compile those without calling them, and no record exists yet.

@@ -2,7 +2,7 @@
 
 **The problem.** On 256 one-core machines the main job was late for its first 38 s, although every node had [rehearsed](warm-up.md). The plan was a dry run of all stages before the clock.
 
-**There is nothing to run it on.** A job that starts at the end of a topic has no record yet. One that starts earlier has a backlog, is late by definition, and warms up on that. The synthetic log stands for an outside log, so it has nothing before its time either.
+**There is nothing to run it on.** ([We built it later](dry-run.md), for sources that offer records.) A job that starts at the end of a topic has no record yet. One that starts earlier has a backlog, is late by definition, and warms up on that. The synthetic log stands for an outside log, so it has nothing before its time either.
 0.5.0 did read its first 32 batches ahead, for stage 0. That flattered every benchmark's start, and is gone: the source now only tells its rate. Records that are made up may not reach a job's functions.
 A twin or a partner that comes later already warms all stages on true input and state, since nobody waits for it.
 
