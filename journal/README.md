@@ -70,11 +70,8 @@ how things stood when it was written, in the words and with the folders of that 
 - [Pairs: a review of what was built](decisions/pairs-review.md)
 - [A calm batch among hundreds of pairs: messages, lulls and clocks](decisions/calm-path.md)
 - [Pairs under faults: what repair may cost, and which machines hold a place](decisions/pairs-under-faults.md)
-<<<<<<< HEAD
 - [A lost pair in ten seconds](decisions/a-lost-pair.md)
-=======
 - [Slow members that are left alone, and a bound on repair](decisions/slow-lone-members.md)
->>>>>>> 71bf8fe89 (Journal slow lone members, and test members that change places)
 - [Pairs: layouts, members, commits and checkpoints](decisions/pairs-control.md)
 - [Passwords, ranges and new columns](decisions/logins.md)
 - [Planned changes without a late batch](decisions/planned-changes.md)

@@ -98,7 +98,8 @@ class Machine:
 
     def find_first_close(self) -> None:
         """A worker that computes has it from its trace, by the cluster's clock. The others ask, one by one."""
-        asks_from = time.monotonic() + (ASKS_AFTER_S + 10 * self.setting.index / self.setting.machines if self.workers else 5)
+        wait_s = ASKS_AFTER_S + 10 * self.setting.index / self.setting.machines if self.workers else 5
+        asks_from = time.monotonic() + wait_s
         while time.monotonic() < asks_from + FIRST_COMMIT_WAIT_S:
             for number in self.workers:
                 if standing := traces.standing(self.setting.work / f"w{number}" / "trace"):
