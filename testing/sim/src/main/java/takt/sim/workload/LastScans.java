@@ -59,13 +59,14 @@ public record LastScans() implements Workload, Job {
                   return new Folded(state.orElse(0L));
                 });
     folded
+        .filter(each -> !each.isRare())
         .keyBy(Folded::key)
         .scan(
-            StateSpec.of("all", Long.class).expiringAfter(Duration.ofMillis(EXPIRY_MS)),
+            StateSpec.of("usual", Long.class).expiringAfter(Duration.ofMillis(EXPIRY_MS)),
             new Tally<Folded, Long>(0L, (each, context) -> unlessPoison(each.hash()), Long::sum),
             Sum.class,
             (each, sum) -> new Sum(unlessPoison(sum)))
-        .outputWithOrigin("all");
+        .outputWithOrigin("usual");
     folded
         .filter(Folded::isRare)
         .keyBy(Folded::key)
@@ -103,7 +104,7 @@ public record LastScans() implements Workload, Job {
   private static final class Loop implements PlainLoop {
     private final long intervalMs;
     private final Map<Long, Long> folds = new HashMap<>();
-    private final Map<Long, Stamped> all = new HashMap<>();
+    private final Map<Long, Stamped> usual = new HashMap<>();
     private final Map<Long, Long> rare = new HashMap<>();
 
     Loop(long intervalMs) {
@@ -117,23 +118,24 @@ public record LastScans() implements Workload, Job {
         long partition = record.partition();
         Draw draw = new Draw(record.bits());
         Folded each = new Folded(folds.merge(draw.card(), draw.bits(), (a, b) -> a * 31 + b));
+        if (each.isRare()) {
+          long ofRare = rare.merge(each.key(), each.hash(), Long::sum);
+          rows.add(Row.of("rare", batch, partition, record.offset(), ofRare));
+          continue;
+        }
         long sum = isPoison(each.hash()) ? 0 : count(each, batch * intervalMs);
         rows.add(
             isPoison(sum)
                 ? Row.reject(batch, partition, record.offset())
-                : Row.of("all", batch, partition, record.offset(), sum));
-        if (each.isRare()) {
-          long ofRare = rare.merge(each.key(), each.hash(), Long::sum);
-          rows.add(Row.of("rare", batch, partition, record.offset(), ofRare));
-        }
+                : Row.of("usual", batch, partition, record.offset(), sum));
       }
       return rows;
     }
 
     private long count(Folded each, long clockMs) {
-      Stamped before = all.get(each.key());
+      Stamped before = usual.get(each.key());
       long start = before != null && clockMs - before.setAtMs() < EXPIRY_MS ? before.sum() : 0;
-      all.put(each.key(), new Stamped(start + each.hash(), clockMs));
+      usual.put(each.key(), new Stamped(start + each.hash(), clockMs));
       return start + each.hash();
     }
   }

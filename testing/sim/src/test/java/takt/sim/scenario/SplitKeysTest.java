@@ -21,11 +21,13 @@ import takt.api.Tally;
 import takt.engine.job.Settings;
 import takt.engine.job.Settings.Shuffling;
 import takt.engine.log.Manifest;
+import takt.engine.log.SplitKeys;
 import takt.runtime.Step;
 import takt.sim.cluster.SimNode;
 import takt.sim.input.Traffic;
 import takt.sim.scenario.Runs.Run;
 import takt.sim.workload.Fraud;
+import takt.sim.workload.LastScans;
 import takt.sim.workload.Tallies;
 import takt.sim.workload.Workload;
 import takt.simworld.SimDisk;
@@ -84,6 +86,16 @@ class SplitKeysTest {
     run.finish();
     assertThat(helped).containsOnly(Step.Purpose.LIVE);
     assertThat(replayed.cardinality()).isBetween(1, all.cardinality() / 8);
+  }
+
+  @Test
+  void aKeyThatWasSplitInOneScanIsReplayedWholeInAnother() {
+    Trial trial = eagerCluster(6);
+    Run run =
+        Runs.paced(trial, new LastScans(), Traffic.steady(6, 30, 3), Runs.ONE_ATTEMPT).until(25);
+    trial.cluster().workers().forEach(worker -> worker.machine().kill());
+    trial.cluster().workers().forEach(SimNode::start);
+    assertThat(run.finish().manifests()).anyMatch(each -> SplitKeys.areBySums(each.splitKeys()));
   }
 
   /** No helper's digest covers a split key's state in such a replay, so its owner's must. */
