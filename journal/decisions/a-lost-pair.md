@@ -35,6 +35,27 @@ Their owners merge the sums, which are in the senders' kept buffers anyway. Send
 - **Two scans may have the same key,** and a batch may split it in only one. Live senders go by the key's hash alone. Those of a replay must go by the scan too, or the owner would take the other for split.
 - A job with a scan before its last stage is as before. Its helpers make records that later state needs.
 
+| | key groups rebuilt | s to rebuild | s to catch up |
+| --- | --- | --- | --- |
+| a pair on 170 machines, before: 174 batches | 384 | 4.0 | 7.2 |
+| the same load on other machines at 4de5481b, 40 s after ten deaths: 124 batches | 54 | 0.8 | **1.6** |
+| a drill of 168 workers with pairs, before and with only this change | 109, 54 | 2.6, 0.7 | 5.4, 1.6 |
+| a drill of 75 without pairs, before and with all changes | 57, 29 | 2.8, 0.7 | 5.7, 1.6 |
+
+Each is one run. The second row also has the next section's changes, and the dry run. The drills are `--drill calm,kill_pair` or `calm,kill`, with `--slowness 3 --rate 1125000 --cards 56000000 --hot 0.2` and seed 2.
+
+**The owner itself** has not been lost on many machines. The first drill took 4.9 s then, but it charges each sum as 83. With `--drill calm,kill_busiest_pair --slowness 3 --workers 100 --rate 700000 --partitions 600 --cards 20000000 --hot 0.35 --scale 6`, its sums cost about what they do on 600.
+That replayed 83 batches in 0.6 s, and caught up in 1.1.
+
+`benchmarks/pair-faults` lost the owner on three shared cores. Six workers at 100,000 a second caught up in 2.0 s. Eight at 230,000 took 12.8 and 5.3 s, but were late in calm too. The earlier build had no pairs left by the time of that fault, so there is no comparison.
+
+### Places that are rebuilt although they are up
+
+A place without kept buffers is still rebuilt with any lost one: a member that has joined since the checkpoint and is alone, or an owner in a job with an earlier scan. On 600 such a place loaded for up to 5.8 s, on its one lane.
+Its key groups are now spread like the lost ones, if no more than a 16th of all are rebuilt. That leaves it nearly empty until the next move. In a smaller cluster the others' load would grow too much. Only a test has counted the key groups, and the time is not measured.
+
+**Not built:** a member that has joined since the checkpoint, and whose partner has the buffers, could sit the replay out. It copies its state again instead, which took 2 to 5 s on 170 machines.
+
 ## The owner of the top merchant
 
 It set the pace of the backlog: its merchant stage was busy throughout, at 30 ms a batch on a full core where the median place's took 3. It merged 19 sums from each of 256 senders, which is three times a place's records.
@@ -75,3 +96,5 @@ Our first version had each member with a partner keep its plan, also during repa
 The bound is that of the deadlines: each checkpoint is written flat out from 8 s after its planned end.
 
 The new timing showed a fault of the block client. Its asks chose their way by the oldest copy that each was about, so four in a row could take detours. With those dead, a sound holder was marked down. Unanswered asks now take all ways in turn.
+
+A first committer that woke from a stall ordered a checkpoint at a batch that its partner had let workers pass. That cost a whole checkpoint's time. It now waits for the next commit, if the log is beyond every limit that it knows of.
