@@ -1,6 +1,6 @@
 # Where the time goes on 600 machines
 
-Two leases: the one that chose the remedies, and [one after them](#the-second-part-after-the-remedies), which has the gates.
+Three leases: the one that chose the remedies, [one after them](#the-second-part-after-the-remedies), and [one with the dry run](#the-third-part-with-the-dry-run), which has the gates of 0.6.0.
 
 ## The questions
 
@@ -296,3 +296,25 @@ Warm, no worker but the committers is blamed for as much as 1 ms a batch. The la
 1. **Warm and calm, yes, and also through single faults, stalls and freezes.** The first minute, ten deaths and a whole pair miss their gates.
 2. **In nine hops and the commit,** at 1.35 times the limit.
 3. **Cold code at the start, and the replay after a pair's loss.** In both, the owners of split keys have the most to do.
+
+## The third part: with the dry run
+
+Since the second part, a heavy job has a [dry run](../../docs/warm-up.md#the-dry-run) before its clock, a lost pair rebuilds only its own key groups, `--spread all` keeps no spares, and lone members get partners first.
+These were measured on 170 machines only, and last time neither the start nor the deaths carried over from there.
+
+1. **Do the first minute, ten deaths and a whole pair now hold their gates** on 600?
+2. **What happens in the cases that have never run at this size:** all 600 computing, 1,000 workers, and the loss of a zone?
+3. **Where does the time go now, and what stands in the way?**
+
+### The runs
+
+The runs, loads, seeds and faults were fixed before the lease, in this order. The last ones are dropped if the time ends.
+
+| run | seed | load |
+| --- | --- | --- |
+| main | 90417, as before | all defaults: 600 calm seconds, and then 170 with `single@600+40,stall@643+24,freeze@670,kill@695`. At 735 s both members of the top merchant's place die. |
+| all | 90521, new | `--twin on --spread all`, for 180 s |
+| thousand | 90522, new | 1,000 workers on 500 machines, with heaps of 1,400 MB and otherwise all defaults, for 90 s |
+| zone | 90420, new | three zones for 100 s, with `zone@55` |
+| surge | 90419, as before | 12 million a second for 100 s, with 5% on one merchant from 17 s |
+| probe | | `PairProbe` with hedged pairs, on 300 places |
