@@ -6,6 +6,7 @@ import json
 import os
 import random
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
@@ -25,7 +26,7 @@ from .judge import judge
 from .network import APART
 from .record import TIMED_JOB, Ledger
 from .recorder import Recorder
-from .reread import reread
+from .reread import recompute, reread
 from .stock import StockBrokers
 
 SMALL_HEAP = "-Xmx400m"
@@ -90,7 +91,7 @@ def parse() -> argparse.Namespace:
 def report(record: Path, options: argparse.Namespace) -> bool:
     gc.disable()  # Millions of rows stay in memory, and none is in a cycle.
     verdict = judge(record, timing_binds=not (options.busy_machine or options.made_by))
-    print(verdict)
+    print(verdict, flush=True)
     return not verdict.breaches
 
 
@@ -109,9 +110,13 @@ def whole_run(options: argparse.Namespace) -> bool:
         stack.callback(faults.down)
         faults.up()
         record_under_faults(faults, store, folder / "record", options)
+    print(time.strftime("%T"), "judging", file=sys.stderr)
+    forger = options.together and subprocess.Popen(
+        [sys.executable, "-m", "outside", "falsify", "--record", folder / "record"], stdout=subprocess.PIPE, text=True)
     passed = report(folder / "record", options)
-    if options.together:
-        passed &= falsify(folder / "record")
+    if forger:
+        print(forger.communicate()[0], end="")
+        passed &= not forger.returncode
     if passed and not options.keep:
         shutil.rmtree(folder)
     return passed
@@ -162,6 +167,9 @@ def record_under_faults(faults: LocalFaults, store: Store | None, record: Path, 
             lose_the_cluster_twice(gate, faults, store)
         else:
             gate.finish()
+        gate.abandon()
+        print(time.strftime("%T"), "making batches again", file=sys.stderr)
+        recompute(recorder.cluster, record)
 
 
 def _recorder(cluster: Cluster, record: Path, options: argparse.Namespace) -> Recorder:
@@ -246,6 +254,7 @@ def main() -> bool:
         record_only(cluster, options)
     else:
         reread(cluster, options.record.resolve())
+        recompute(cluster, options.record.resolve())
     return True
 
 

@@ -1,6 +1,7 @@
 """Reads everything once more, with new clients, makes batches again, and fetches the input that the judges need."""
 
 import json
+import os
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,8 @@ from .side_jobs import PATIENCE_SECONDS, REFIT, source_of
 
 CALM_JOB = "check-calm"
 RESTORE_OF_EACH_JOB = 2
+# A replay takes as long as its job's history needs, which no promise bounds.
+READING_SECONDS = 900
 
 
 def reread(cluster: Cluster, folder: Path) -> None:
@@ -30,15 +33,24 @@ def reread(cluster: Cluster, folder: Path) -> None:
     commands[f"{KAFKA_JOB}.input"] = cluster.consumer(INPUT_TOPIC, "-e")
     commands[f"{FIT_JOB}.input"] = [cluster.takt, "log", "dump", log_of(folder, "fit")]
     commands["status.json"] = cluster.command("status", "--json")
-    (folder / "restoreds").unlink(missing_ok=True)
-    with ThreadPoolExecutor(4) as pool:
+    with _pool() as pool:
         list(pool.map(_save, commands.values(), [folder / name for name in commands]))
+
+
+def recompute(cluster: Cluster, folder: Path) -> None:
+    """It comes after `reread`, whose status has each job's last batch."""
+    (folder / "restoreds").unlink(missing_ok=True)
+    with _pool() as pool:
         for task in [pool.submit(_dump_logs, cluster, folder), pool.submit(_run_without_faults, cluster, folder),
                      pool.submit(_backfill, cluster, folder),
                      *(pool.submit(_replay, cluster, folder, job) for job in REPLAYED_JOBS),
                      *(pool.submit(_try_out, cluster, folder, export) for export in _some_exports(folder))]:
             task.result()
     _run_earlier_build_without_faults(cluster, folder)
+
+
+def _pool() -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(max(4, len(os.sched_getaffinity(0)) * 2 // 3))
 
 
 def _dump_logs(cluster: Cluster, folder: Path) -> None:
@@ -115,7 +127,7 @@ def _run_through(cluster: Cluster, name: str, last_batch: int, path: Path, *subm
 
 def _save(command: list[str], path: Path, check: bool = True) -> None:
     with path.open("wb") as out:
-        subprocess.run(command, stdout=out, check=check, timeout=PATIENCE_SECONDS)
+        subprocess.run(command, stdout=out, check=check, timeout=READING_SECONDS)
 
 
 def _save_through(last_batch: int, command: list[str], path: Path) -> None:
