@@ -147,6 +147,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [Independent tests of e28e0a83 and later: what held, and leads](measurements/R4-independent-tests-2.md)
 - [Independent tests of the fixes for wrong answers in 05f44354](measurements/R5-independent-tests-2.md)
 - [Independent tests of pairs as the default](measurements/R5-independent-tests-3.md)
+- [Independent tests of split keys, spares and the dry run](measurements/R5-independent-tests-4.md)
 - [Independent tests of shadows, promotion and Parquet](measurements/R5-independent-tests-of-promotion.md)
 - [Kafka to Kafka at 4 million a second](measurements/kafka-at-full-rate.md)
 - [Latency against durability, recovery and throughput](measurements/latency-trade-offs.md)

@@ -197,6 +197,7 @@ def strike_together(faults: HostedFaults, ledger: Ledger, options: argparse.Name
         return
     faults.strike_all_roles(ledger)
     faults.restart_all(ledger, "old-disk")
+    faults.forget_old_disks()
     faults.damage_files(ledger)
     faults.retire_a_worker(ledger)
     faults.restart_in_turn(ledger)

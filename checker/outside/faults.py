@@ -120,6 +120,11 @@ class LocalFaults:
             os.kill(node["pid"], signal.SIGCONT)
         self._round(ledger, [("kill", node) for node in second], 5)
 
+    def forget_old_disks(self) -> None:
+        """They take as much room as the cluster did."""
+        for copy in self.copies.glob("*/"):
+            shutil.rmtree(copy)
+
     def damage_files(self, ledger: Ledger) -> None:
         """On one node of each role: first while the others serve, and then with all of them killed."""
         for kind in DAMAGE:

@@ -1,6 +1,7 @@
 """The job loses its cluster twice while its clients go on. Only the brokers and the object store stay."""
 
 import os
+import shutil
 import signal
 import sys
 import time
@@ -58,6 +59,8 @@ def lose_the_cluster_twice(gate: Gate, first: LocalFaults, store: Store) -> None
         time.sleep(1)
         _signal(doomed, signal.SIGKILL)
         _note(gate, "cluster killed", second)
+        for blocks in second.cluster.folder.glob("worker-*/data"):  # They take gigabytes.
+            shutil.rmtree(blocks, ignore_errors=True)
         gate.clients.sites = [third]
         _restore(gate, third)
         time.sleep(8)
