@@ -34,7 +34,7 @@ It replaces the read-ahead of stage 0, and the wait of up to 10 s for one-core w
 The questions were whether the first minute is on time with the top merchant at its full rate, also at three times the rate and with two workers on a core, and how the new repairs fare.
 
 One-core virtual machines with Java 25 and TLS had a worker's load on 600: 1.125 million events a second, 600 partitions, and 260,000 a second on the top merchant. Each run had new processes. Hosts kept back about 1% of the mean worker's time, which is calmer than the 600 were.
-These are all runs of the lease, one of each, in about 90 core-hours. Times are ms from a record's arrival until the slowest reader has its row.
+These are all runs of the lease, one of each, in about 90 core-hours. Times are ms from a record's arrival until the slowest reader has its row. All 5,927 digests of their rows were the plain loop's.
 
 | | workers that computed | rounds | first output | first minute: p99, worst | late batches |
 | --- | --- | --- | --- | --- | --- |
