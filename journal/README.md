@@ -144,6 +144,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [The remedies, on 170 machines](measurements/pairs-on-170-machines.md)
 - [Twins and pairs on 248 one-core machines](measurements/pairs-on-248-machines.md)
 - [Kafka to Kafka on 57 machines](measurements/kafka-on-57-machines.md)
+- [Kafka to Kafka on two sizes of cluster](measurements/kafka-on-two-sizes.md)
 - [Independent tests of e28e0a83 and later: what held, and leads](measurements/R4-independent-tests-2.md)
 - [Independent tests of the fixes for wrong answers in 05f44354](measurements/R5-independent-tests-2.md)
 - [Independent tests of pairs as the default](measurements/R5-independent-tests-3.md)

@@ -9,6 +9,8 @@
 | A publisher touches packed rows some rows ahead, and asks once for a block whether all are shown. | Sorting by partition reads them out of order. | 725 to 631 ns, and 881 to 845 with a key |
 | `StampLag`: a reader allows for brokers whose stamps lag behind the cluster's clock. | With the clock 55 ms ahead, each batch polled and asked for proofs while the records that would close it were still to come. | not measured by itself |
 | Rows do not wait for the reading for gaps if the new leader has run since rows were last let in. | Takt's brokers get gaps only as they start. The reading still follows. | It was 1 to 2 s of each move of a lead. |
+| The reading for gaps goes at 2.5 MiB/s, and not 20, if the new leader has run all along or another publisher has read its copy. An old gap in such a copy is found eight times later. | After a move of leads, the readings doubled what one broker sent. | The busiest broker sent 1.6 times the median's bytes where it had sent 1.5 to 1.8, on other machines. So no gain is shown. |
+| The rehearsal of a job on Kafka has two pairs. | It had none, and real jobs do. | not measured by itself |
 | A broker keeps one connection for its questions about room. | It made four TLS handshakes a second with each peer. | not measured by itself |
 
 The times for a row are medians of two builds that took turns in one JVM, on a busy machine.
@@ -28,6 +30,23 @@ From Kafka to Kafka at 2 million a second, three runs in turn on an idle machine
 | bb9e50c1, with all | 6.1, 5.6, 5.5 | 218, 222, 208 | 106, 99, 98 |
 
 That is 18% less at the median, so **the goal of a fifth is missed.** The cheaper rows hardly show in this job's encoders. Why was not traced: its record batches may be too small for `AlikeRecords`, or its rows too unlike.
+
+### Where that CPU time goes
+
+One profile of the four workers at 4b399b7b, for 13 s of the first minute at 2 million a second. The engine took 6.8 cores with the profiler.
+
+| part | % |
+| --- | --: |
+| lanes, with the checkpoint's copying | 26 |
+| splitting and encoding rows | 17 |
+| the compilers, half a minute into the load | 15 |
+| fetching and cuts | 13 |
+| loops | 9 |
+| writing blocks to files, mostly in the kernel | 9 |
+| decoding | 5 |
+
+`AlikeRecords` does run here, and takes 2.2% beside lz4's 1.1. Spelling JSON takes 5%, and no method of the source or the sink more than about 3.
+The missing 2% is less than the spread between runs, and no change was found that would surely give it. Left untried: `AlikeRecords` for a frame's last block, one check of a row's size where there are two, and keeping the digits of a column that repeats. Each may be worth 0.5%.
 
 ## What did not help
 

@@ -56,10 +56,12 @@ One that is out comes back only for a member that trails twice as far, and 20 ms
 | Let only one broker sit out | The mildly slow one would keep the place that the starved one needs. |
 | Rank them by the number of verdicts | That counts a broker's neighbours, and not its delay. |
 
-`TwoSittersTest` starves two of five real brokers, one after the other.
+`TwoSittersTest` starves two of five real brokers, one after the other. [On 24 brokers](../measurements/kafka-on-two-sizes.md#the-faults), a third slow one then cost 3 s, but whether it shared a partition with another was not recorded.
+With this change the four faults of the script above held on 8 quiet cores, one run each: p99 was 170 to 172 ms with a slow or starved broker, and the sink on time 2.9 s after a stall.
 
 ## What is left
 
+- At 4 million a second, the move of a broker's leads makes 9 to 17 batches late, and [decides the p99](../measurements/kafka-on-two-sizes.md#where-the-time-goes).
 - A broker is timed only as one of two followers. One that leads the only busy partitions, and follows none, is not found.
 - A slow leader keeps a partition whose followers both sit out too.
 - Clients still ask a broker that sits out for metadata, and it may be the controller.
