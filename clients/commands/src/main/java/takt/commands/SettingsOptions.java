@@ -75,7 +75,7 @@ public final class SettingsOptions {
       names = "--twin",
       paramLabel = "auto|on|off",
       description =
-          "Runs the job twice, on two halves of the workers, so that a failure makes no batch late. Default: where there is room.")
+          "Runs the job twice, in pairs of workers, so that a failure makes no batch late. Default: where there is room.")
   Settings.Twin twin = Settings.DEFAULT.twin();
 
   @Spec(Spec.Target.MIXEE)
