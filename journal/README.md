@@ -178,6 +178,7 @@ how things stood when it was written, in the words and with the folders of that 
 - [What work costs in the simulator](measurements/simulator-costs.md)
 - [Where the time goes on 600 machines](measurements/where-the-time-goes.md)
 - [A review of the speed-ups](measurements/R5-review-of-the-speed-ups.md)
+- [A review of the last changes before 0.6.0](measurements/R6-review-of-the-last-changes.md)
 
 ## Bugs
 

@@ -52,6 +52,19 @@ class DryRunTest {
   }
 
   @Test
+  void itIsOverWellBeforeTheClockStarts() {
+    Run run = submit(Runs.ONE_ATTEMPT);
+    List<Long> calledAtMs = new ArrayList<>();
+    inLaterStages = () -> calledAtMs.add(trial.sim().unixMs());
+    long originMs = untilClock(run).originMs();
+    run.sim().runFor(originMs - run.sim().unixMs());
+
+    assertThat(calledAtMs).isNotEmpty().allMatch(ms -> ms < originMs - 500);
+    assertThat(events()).contains("begins a dry run on 8 workers");
+    assertThat(run.finish().manifests().get(0).blocks()).hasSize(8);
+  }
+
+  @Test
   void itGoesOnUntilARoundIsOnTime() {
     Run run = submit(Settings.DEFAULT);
     runCold(20);
