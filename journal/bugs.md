@@ -704,3 +704,4 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | repair stayed at 2 MB a second while commits were slow | [repair gives way for good](bugs/R6-repair-gives-way-for-good.md) | fixed |
 |  | the status could leave a sink's slow writes untold for 10 s more | [slow writes go untold](bugs/R6-slow-writes-go-untold.md) | fixed |
 |  | a leader of 0.5.0 refused the new `submit --from` | [new commands on an old leader](bugs/R6-new-commands-on-an-old-leader.md) | fixed |
+|  | a long gap in the input stalled the members of pairs | [a long gap stalls pairs](bugs/R6-a-long-gap-stalls-pairs.md) | fixed |

@@ -74,6 +74,17 @@ class SchedulingTest {
     run.trial().audit();
   }
 
+  /** A member that spent anything on each of them would take many minutes. */
+  @Test
+  void soAreFiftyYearsOfThemInPairs() {
+    Trial trial = Runs.cluster(1, 8);
+    Traffic sparse = Traffic.steady(4, 6, 1).withPauses(3, 17_000_000_000L);
+    SimLog log = new SimLog(trial.sim(), SimLog.Kind.PACED, sparse, 100, 7);
+    log.setBacklog(sparse.lastBatch() + 1);
+    Run run = Runs.submit(trial, new Fraud(500), log, Settings.DEFAULT);
+    assertThat(run.finish().manifests()).hasSizeLessThan(20);
+  }
+
   /** On these slow cores, a burst takes about 85 ms from its start to its commit. */
   @Test
   void aBacklogOfBurstsIsRunWithoutWaitingForEachOnesCommit() {

@@ -9,6 +9,9 @@ import takt.engine.policy.PairTuning;
  * it can say so, and only this tells it from its partner.
  */
 final class LateBatches {
+  /** Earlier batches leave no trace in the average, and a run of empty ones may span years. */
+  private static final int REMEMBERED_SPANS = 40;
+
   private final JobRecord job;
   private final long intervalMs;
   private double share;
@@ -22,7 +25,8 @@ final class LateBatches {
   void done(long after, long through, long nowMs) {
     double weight = (double) Math.min(intervalMs, 100) / PairTuning.LATE_BATCHES_MS;
     long allowedMs = CommitTuning.ALLOWED_DELAY_MS + Math.max(0, intervalMs - 100);
-    for (long batch = after + 1; batch <= through; batch++) {
+    long first = Math.max(after + 1, through - (long) (REMEMBERED_SPANS / weight));
+    for (long batch = first; batch <= through; batch++) {
       share += weight * ((nowMs - job.closesAtMs(batch) > allowedMs ? 1 : 0) - share);
     }
   }
