@@ -2,7 +2,7 @@
 """Has the plain loop work through the log of a run, before or while that runs. check.py then needs no time.
 
 Give it the run's options, with --work as the folder that keeps the digests. It takes about a minute of CPU time for
-each 65 million events, and 100 bytes of memory for each card.
+each 65 million events, and 140 bytes of memory for each card.
 """
 import hashlib
 import json
@@ -13,6 +13,8 @@ from pathlib import Path
 from results import BATCH_MS
 from setting import Setting, parse
 
+HEAP_BYTES_PER_CARD = 140
+
 
 def expected(setting: Setting, takt: Path, folder: Path) -> list[tuple[int, int]]:
     """The records and the digest of each batch."""
@@ -20,8 +22,9 @@ def expected(setting: Setting, takt: Path, folder: Path) -> list[tuple[int, int]
     file = folder / (hashlib.sha256(profile.encode()).hexdigest()[:16] + ".digests")
     if not file.exists():
         java = Path(os.environ["JAVA_HOME"], "bin", "java") if "JAVA_HOME" in os.environ else Path("java")
+        heap = f"-Xmx{2048 + setting.cards * HEAP_BYTES_PER_CARD // 2**20}m"
         lines = subprocess.run(
-            [java, "-XX:+UseParallelGC", "-XX:MaxRAMPercentage=50", "-cp", takt.resolve().parents[1] / "lib" / "*",
+            [java, "-XX:+UseParallelGC", heap, "-Xmn1g", "-cp", takt.resolve().parents[1] / "lib" / "*",
              Path(__file__).with_name("PlainDigests.java"), profile, str(BATCH_MS)],
             check=True, stdout=subprocess.PIPE).stdout
         folder.mkdir(parents=True, exist_ok=True)
