@@ -87,7 +87,7 @@ def judge_claim(findings: Findings, claims_ms: list[int], rows_ms: list[int]) ->
 
 
 def judge_refusal(findings: Findings, who: str, was_served: bool, said: str) -> None:
-    findings.require((55,), not was_served and "protocol" in said,
+    findings.require((55,), not was_served and re.search("protocol|format version", said),
                      f"{who} shares no protocol with the cluster, and is not refused for that: {said[-300:]}")
 
 

@@ -145,6 +145,18 @@ class Estate:
         job.must("submit", "--from", _archive(job), *job.source(), *job.sink(), *job.option_words(), name="restored",
                  promises=(54, 72))
 
+    def judge_refusals(self) -> None:
+        site, worker = self.site, "w9"
+        read = subprocess.run(replace(site.cluster, takt=self.earlier).reader("main", "totals"), capture_output=True,
+                              text=True, timeout=PATIENCE_S)
+        judge_refusal(self.findings, "the last release's reader", not read.returncode, read.stderr)
+        site.hosts[worker], site.takt = site.network.add(worker), self.earlier
+        site.start(worker)
+        site.takt = site.setup.takt
+        until(lambda: site.healthy(worker) or not site.runs(worker) or "protocol" in site.log(worker))
+        judge_refusal(self.findings, "the last release's worker", site.healthy(worker), site.log(worker))
+        site.kill(worker)
+
     def set_models(self, value: int) -> None:
         for job in self.twinned:
             job.set("model", value)
@@ -216,9 +228,7 @@ def one_node_at_a_time(site: Site, findings: Findings) -> None:
         for job in estate.twinned:
             findings.require((46, 55), until(job.has_pairs), f"{job.name} has no pairs: {job.status()}")
         estate.note("after")
-        read = subprocess.run(replace(site.cluster, takt=estate.earlier).reader("main", "totals"), capture_output=True,
-                              text=True, timeout=PATIENCE_S)
-        judge_refusal(findings, "the last release's reader", not read.returncode, read.stderr)
+        estate.judge_refusals()
         _to_the_end(estate)
     estate.judge()
 
