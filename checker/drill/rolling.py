@@ -58,7 +58,7 @@ class Estate:
         self.saved: dict[str, Saved] = {}
         self.copies: dict[str, Saved] = {}
         for job in (self.resting, self.lost, *self.twinned):
-            job.feeder.pause_s = BATCH_MS / 1000
+            job.feeder.pause_s = max(job.feeder.pause_s, job.batch_ms / 1000)
             job.submit(*job.source(), *job.sink(), "--archive", _archive(job), "--twin",
                        "on" if job in self.twinned else "off", seen="long")
             running.enter_context(job.feeder.feeding())
@@ -171,6 +171,8 @@ class Estate:
         job.must("resume", promises=(34, 54))
         self.findings.insist((34, 54), job.reaches("committed_batch", goal), f"no catch-up: {job.standing()}")
         self.findings.notes.append(f"{job.name} ran the {behind:,} batches of its rest in {now_ms() - resumed_ms} ms")
+        if self.site.takt != self.earlier:
+            self.findings.insist((54,), job.reaches("revision", 1, seconds=180), f"no own upgrade: {job.standing()}")
         job.set("model", 9)
         job.must_move((34, 54), "after its rest")
         self.judge_standstill(job, resumed_ms)
@@ -287,7 +289,8 @@ def _to_the_end(estate: Estate) -> None:
     estate.judge_standstill(estate.behind, healed_ms)
     estate.note("at the end")
     estate.calls.close()
-    estate.caller.repeat_all_from("before")
+    for stage in ("before", "meanwhile"):
+        estate.caller.repeat_all_from(stage)
 
 
 def _archive(job: Account) -> str:
