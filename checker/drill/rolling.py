@@ -153,8 +153,9 @@ class Estate:
         site.hosts[worker], site.takt = site.network.add(worker), self.earlier
         site.start(worker)
         site.takt = site.setup.takt
-        until(lambda: site.healthy(worker) or not site.runs(worker) or "protocol" in site.log(worker))
-        judge_refusal(self.findings, "the last release's worker", site.healthy(worker), site.log(worker))
+        named = until(lambda: f"{worker} cannot join: it runs an earlier release" in str(site.cluster.events()))
+        self.findings.require((55,), named and not site.healthy(worker),
+                              f"the last release's worker is not refused by name: {site.log(worker)[-300:]}")
         site.kill(worker)
 
     def set_models(self, value: int) -> None:
