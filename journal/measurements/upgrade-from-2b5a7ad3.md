@@ -18,7 +18,7 @@ The cores were full, and shared, so the times show only that nothing waits for l
 
 ## The runs that reached their judge
 
-| | `rolling`, 371adcd1b, seed 334881 | `rolling`, an hour earlier | `going-back`, the same build |
+| | `rolling`, 371adcd1b, seed 334881 | `rolling`, an earlier build with the fix | `going-back`, that earlier build |
 | --- | --- | --- | --- |
 | brokers, beside the far one | 3 | 1 | 1 |
 | twins in step, before the first node and after the brokers | yes | yes | yes |
