@@ -48,6 +48,7 @@ It could put its upgrade off until it has caught up. But then a backlog of hours
 
 ## Other checks
 
-- `checker/forms -k FifthRelease`, which is new, passed on a7a42d6d6. The four earlier releases, `take-over` and `slip-at-upgrade` were not run.
+- `checker/forms -k FifthRelease`, which is new, passed on a7a42d6d6. The four earlier releases and `slip-at-upgrade` were not run.
+- `take-over` was ended before its verdict, for lack of time. Both drills of twins passed on 371adcd1b, with 35,962 and 53,424 rows. A first try of theirs starved the run above, and was ended.
 - The new drill `shadows` passed on 371adcd1b: a shadow was refused for 3,000 early records, and both ways on gave the loop's 8,025 rows, through two kills and a promotion.
 - No new fault was aimed at the brokers.
