@@ -69,6 +69,53 @@ The gate appends rows early and hides them, so the brokers' timestamps no longer
 No consumer may have had a row or marker before the append of any row that it should follow. That is less sharp by the time that replication and a fetch take, so other brokers keep the old judge.
 Rows that were appended early show that the gate was used.
 
+### A second reader's view of those changes
+
+| change | has it weakened the check? |
+| --- | --- |
+| The judge of order | **A little, and it had a hole.** Nothing held the live consumers of the sharded sink to any rows, so one that got nothing would have passed. Each must now have just what a later consumer gets. In one record, 1,536 batches were written ahead, and 1,081 of them by more than a consumer's usual delay of 33 to 42 ms. So a gate that held nothing would be convicted, and a rare leak of a few milliseconds would not. |
+| A fifth of the rates | Not the judges of answers. Heading 5 now speaks of 800 records a second for each job, and so says nothing of load. The plain check keeps its rates. |
+| Producers gather for 30 ms | Slightly, in every form: a fault meets fewer requests in flight. Latency counts those 30 ms. |
+| All roles at once | No, but a role alone is struck only by the plain check, or with minutes. |
+| The promotion first | Yes: it meets no other job, and a short history. |
+| The judge of pairs | It is new. One pair of two is enough for it. |
+
+### What fills the cores
+
+On nine cores, on which a plain loop took 2.5 times its quiet CPU time, the gateway's job alone left nothing idle. These are cores from 50 to 75 s after its start, one run each.
+
+| build | compilers | brokers | workers | coordinators | metastore | packets a second | median from close to commit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 108c51138 | 2.9 | 2.2 | 2.2 | 0.5 | 0.5 | 13,900 | 248 ms |
+| 2b5a7ad3 | 2.7 | 2.6 | 1.9 | 0.5 | 0.4 | 14,100 | 207 ms |
+
+So it is no new waste. Thirteen cold JVMs compile, and batches of 50 ms cost rounds of TLS on every topic. A broker's profile is flat. A third run, which began beside a drill, is left out.
+
+| change | what it spares |
+| --- | --- |
+| The launcher's archive of classes is made again. The check and the drills asked for it with `--help`, which no longer makes it. | Part of each start of a node or command. Not timed. |
+| With `--together`, each HTTP client keeps its connections. | 180 handshakes a second. The coordinators fell from 1.3 cores to about 0.7. |
+| Consumers' fetches wait 200 ms for rows, where they waited 20. A row still ends the wait. | By reading, most of 400 requests a second. |
+| Topics are made, and jobs submitted and stopped, side by side. | The side jobs' start fell from 49 s to about 30. |
+| The shadow has `--spread 2`, and the callers start once it is level. | Before, it was never promoted on nine cores. Since, it was in both runs, at the second try. Its first minutes have only the producers' input. |
+| Replays wait until the gateway's job has ended, and may take 15 minutes where they had 3. | They took 27 s, against 85 on 15 cores, though with a seventh of the refit's iterations. |
+| The forgeries are judged beside the record. | They end 5 s after the verdict. |
+| Old disks and a killed cluster's blocks are removed once they are not needed. | The short form had taken 33 GB. |
+
+Only the quick compiler was tried once more. It filled the cores just as well, so the nodes keep their own flags.
+
+### The runs
+
+| run | build | cores | seed | result |
+| --- | --- | --- | --- | --- |
+| `--together`, three times | a7a42d6d6 | 9 | 919203, 391810, 908235 | No verdict. Each was ended after 4 to 10 minutes, to change the above. In each the promotion had been refused for 2 minutes. |
+| `--together` | 4b399b7b7 | 9 | 346006 | Ended after its promotion, for the next changes. |
+| `--together --short` | 4b399b7b7 | 9 | 979405 | **Heading 5 broken,** after 18 minutes. All else was kept, and all nine forgeries were caught. |
+
+In that short run no core was idle. From Kafka to Kafka, p99 was 2.9 s before any fault, and the catch-ups were 14, 14 and 11 s. **Those are no recoveries:** the worst latency in the 12 s before each fault was 2.1, 1.1 and 1.7 s, and in the 14 s after it 1.9, 1.1 and 0.9 s.
+Where rows are late anyway, the judge finds a late one near the outage's end, and reports the outage's length. The earlier 13.5 s also came with a p99 over 400 ms, but its record is gone.
+One fault did cost time. The store's job was 5.7 s late after a kill, since the starved partner was taken for dead 1.5 s later. The gateway's job had pairs in only 1 round of 8.
+
 ## Archives and mirrors
 
 | drill | seed | result |
