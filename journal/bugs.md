@@ -700,6 +700,7 @@ X is lost data or a wrong answer, and Y a stop. The other ids are those above, w
 |  | with pairs, a member could join with state of later batches | [a second copy passes for a snapshot](bugs/R6-a-second-copy-passes-for-a-snapshot.md) | fixed |
 |  | a job that had a few more workers than places got no pairs for minutes | [one worker too many for pairs](bugs/R6-one-worker-too-many-for-pairs.md) | fixed |
 |  | one sample of load had a worker left out in a backlog | [one sample convicts](bugs/R6-one-sample-convicts-in-a-backlog.md) | fixed |
+|  | lineage and a jar lost all five copies, since repair never reached them | [repair never reached a jar](bugs/R6-repair-never-reached-a-jar.md) | fixed |
 | R6-V1 | with pairs, no spare replaces a member that stutters | [a member that stutters stays](bugs/R6-V1-a-member-that-stutters-stays.md) | fixed |
 |  | repair stayed at 2 MB a second while commits were slow | [repair gives way for good](bugs/R6-repair-gives-way-for-good.md) | fixed |
 |  | the status could leave a sink's slow writes untold for 10 s more | [slow writes go untold](bugs/R6-slow-writes-go-untold.md) | fixed |

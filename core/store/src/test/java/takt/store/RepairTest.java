@@ -60,6 +60,33 @@ class RepairTest {
     assertThat(victim.machine.disk().usedBytes()).isBetween(60_000_000L, 90_000_000L);
   }
 
+  @Test
+  void aJarIsCopiedAgainBeforeWhatCanBeRecomputed() {
+    for (int i = 0; i < 240; i++) {
+      cluster.put(victim, Kind.CHECKPOINT, cluster.shelfOf(victim), 500_000);
+    }
+    cluster.awaitCopied(5000);
+    List<BlockRef> jar = List.of(cluster.put(victim, Kind.CODE, Shelves.wide(2), 5000).ref);
+    cluster.awaitCopied(5000);
+    cluster.sim.runFor(10_000);
+    // The one holder that is left has much else to send.
+    for (StoreNode away : List.of(cluster.worker(0), cluster.worker(3), cluster.worker(4))) {
+      away.machine.kill();
+      cluster.set(away, Standing.DOWN);
+    }
+    victim.machine.kill();
+    victim.machine.disk().wipe();
+    cluster.restart(victim);
+
+    for (int second = 0; second < 3; second++) {
+      cluster.worker(1).server.giveWay();
+      victim.server.giveWay();
+      cluster.sim.runFor(1000);
+    }
+    assertThat(victim.machine.disk().usedBytes()).isLessThan(15_000_000);
+    cluster.awaitOnHolders(jar, 500);
+  }
+
   private void stayBehindFor(int seconds) {
     for (int second = 0; second < seconds; second++) {
       for (int i = 0; i < 5; i++) {

@@ -66,7 +66,7 @@ public final class Shelves {
     return kind(shelf) == 0 || kind(shelf) == SECOND_SIDE;
   }
 
-  static boolean isWide(int shelf) {
+  public static boolean isWide(int shelf) {
     return kind(shelf) == WIDE;
   }
 

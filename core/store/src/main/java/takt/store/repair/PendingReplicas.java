@@ -15,6 +15,7 @@ import takt.base.Roster.Standing;
 import takt.store.disk.IndexRun;
 import takt.store.disk.LocalBlocks;
 import takt.store.placement.BlockPlacement;
+import takt.store.placement.Shelves;
 
 /**
  * Tracks which of this worker's blocks their other holders have yet to confirm. Blocks that all
@@ -28,8 +29,13 @@ public final class PendingReplicas implements LocalBlocks.Listener {
   /** One shelf of which this worker has blocks. */
   private static final class Shelf {
     final Set<IndexRun> runs = new LinkedHashSet<>();
+    final boolean isWide;
     List<Debt> debts = List.of();
     int[] holders = {};
+
+    Shelf(int number) {
+      isWide = Shelves.isWide(number);
+    }
   }
 
   /** What one peer has yet to confirm of one shelf. */
@@ -46,6 +52,11 @@ public final class PendingReplicas implements LocalBlocks.Listener {
       this.peer = peer;
       this.shelf = shelf;
       this.notBeforeMs = notBeforeMs;
+    }
+
+    /** Whether its blocks could be computed again. Lineage and jars could not. */
+    boolean isReplaceable() {
+      return !shelf.isWide;
     }
 
     private boolean owesAnyOf(Map.Entry<IndexRun, Integer> firstRows) {
@@ -100,7 +111,7 @@ public final class PendingReplicas implements LocalBlocks.Listener {
   public void gained(IndexRun run, int fromRow) {
     Shelf shelf = shelves.get(run.key.shelf());
     if (shelf == null) {
-      shelf = new Shelf();
+      shelf = new Shelf(run.key.shelf());
       shelves.put(run.key.shelf(), shelf);
       place(run.key.shelf(), shelf, false);
     }

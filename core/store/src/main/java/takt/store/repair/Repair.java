@@ -144,7 +144,9 @@ public final class Repair {
     List<Span> spans = new ArrayList<>();
     List<BlockRef> refs = new ArrayList<>();
     int most = MOST_OFFERED / thinning();
-    for (Debt debt : peer.debts) {
+    // What cannot be replaced is small, and must not wait behind gigabytes that can.
+    for (Debt debt :
+        peer.debts.stream().sorted(Comparator.comparing(Debt::isReplaceable)).toList()) {
       if (nowMs < debt.notBeforeMs) {
         continue;
       }
