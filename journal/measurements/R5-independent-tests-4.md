@@ -25,6 +25,8 @@ Two clusters mostly shared 9 cores of a crowded machine, so **the times say litt
 | 7493a1e38, 6cbea18e1 | 167121, 849321, 435025 | the first forms of `hot-keys` | No verdict, five times. `--spread` counts members, a job may go on with fewer places, and the key was not split in a first attempt. |
 | 2396b03a1 and the fix | 452392 | `split_key_loses_pairs` and `split_key_before_a_stage` | Kept: 25 and 27 million records. Commits were late for 0.4 to 26 s. |
 | 2396b03a1 and the fix | 71046 | `split_key_changes_members` | Kept: 21 million records. The death of one member of each pair made no batch late, nor did that of both members 5 s apart. The other rounds took 6 to 23 s. |
+| d86d66e8a | 358852 | `split_key_loses_pairs` | Kept: 33 million records. Commits were late for 5 to 37 s. |
+| d86d66e8a | 360980 | `dry-run` | The throws and the faults were kept. The commands had no verdict, since the whole machine stood still for lack of memory. |
 
 A job's first attempt with pairs split keys only from the full rates, where the manual said half. Its workers report the halved rate when an attempt stops, but not in their heartbeats. That costs only time.
 

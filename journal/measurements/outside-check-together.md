@@ -2,7 +2,7 @@
 
 ## The problem
 
-`checker/check --together` had never run in full, and it cut no links. Nothing judged P76 and P77. **Only its short form has reached a verdict,** in [the tests of pairs](R5-independent-tests-3.md).
+`checker/check --together` had never run in full, and it cut no links. Nothing judged P76 and P77. **Only its short form has reached a verdict.** [The whole run](#the-whole-run) got through all its faults in 22 minutes, and then found a loss that kept it from ending.
 
 ## Cutting links
 
@@ -115,6 +115,35 @@ Only the quick compiler was tried once more. It filled the cores just as well, s
 In that short run no core was idle. From Kafka to Kafka, p99 was 2.9 s before any fault, and the catch-ups were 14, 14 and 11 s. **Those are no recoveries:** the worst latency in the 12 s before each fault was 2.1, 1.1 and 1.7 s, and in the 14 s after it 1.9, 1.1 and 0.9 s.
 Where rows are late anyway, the judge finds a late one near the outage's end, and reports the outage's length. The earlier 13.5 s also came with a p99 over 400 ms, but its record is gone.
 One fault did cost time. The store's job was 5.7 s late after a kill, since the starved partner was taken for dead 1.5 s later. The gateway's job had pairs in only 1 round of 8.
+
+### The whole run
+
+`checker/check --together` ran once on 371adcd1b, with seed 244003 and 15 cores of a crowded machine. **It has no verdict, since [it lost data](../bugs/R6-repair-never-reached-a-jar.md).** The fix came afterwards, and no run has had it.
+
+| minute | what happened |
+| --- | --- |
+| 2 | The shadow was promoted, at the first try. |
+| 22 | The last of the storm's faults ended. The job with two sources had stood still since minute 20, for lack of its jar, so its `stop` never returned. It was cancelled, upgraded with the same jar and resumed by hand, which did not help. |
+| 29 | All nodes were restarted, with an empty disk in each role. Readers of four jobs then waited for lineage that no worker had, and much output was being computed again. |
+| 32 | The run was ended by hand, at 35 GB. |
+
+The judges were then run by hand on what there was: the live readers, the topics and the status. That leaves out a new reader of the store, the replays, the backfill, the side jobs but the refit, all of the gateway's job, the restores and the forgeries.
+
+| heading | result of that part |
+| --- | --- |
+| 1 and 2 | Kept through 32 rounds: 924,536 records from Kafka to Kafka, 1,377,038 to the store and 50,461 models. The gate held 4,943 batches. |
+| 3 and 4 | Kept, through 19 epochs. |
+| Pairs | The three main jobs had them at the start of 16, 21 and 15 of 23 rounds. |
+| 5 | **Broken,** as follows. |
+
+| breach | cause |
+| --- | --- |
+| p99 was 1,435 ms from Kafka to Kafka, and 705 ms to the store. | One core of 15 was idle, beside the gateway's job and its cold code. It was not traced further. |
+| Four catch-ups took 12 to 14 s. | The same. For all six, the worst latency after the fault was lower than in the 12 s before it. |
+| A worker ended on SIGTERM without handing one job over. | Another worker had been taken for dead a second earlier, so that job stood still, and a worker does not wait for such a job. |
+| The gateway's job failed with `ran out of memory`, in a heap of 400 MB. | It was minutes behind, so this is like [N900](../bugs/N900-failed-before-state-gave-way.md). It was not traced further. |
+
+No judge saw that the gateway's job committed nothing for almost 11 minutes. A rebuild of its state took 80 s, and a fault came every 40. Each recovery put it into pairs again, on two places of five workers, though its state does not fit there.
 
 ## Archives and mirrors
 
