@@ -308,13 +308,149 @@ These were measured on 170 machines only, and last time neither the start nor th
 
 ### The runs
 
-The runs, loads, seeds and faults were fixed before the lease, in this order. The last ones are dropped if the time ends.
+371adcd1, in the first part's setting but on other machines. The runs, loads, seeds and faults were fixed before the lease. **Every figure is of one run,** and these are all the runs of a lease of 41 minutes, or 427 core-hours.
 
-| run | seed | load |
-| --- | --- | --- |
-| main | 90417, as before | all defaults: 600 calm seconds, and then 170 with `single@600+40,stall@643+24,freeze@670,kill@695`. At 735 s both members of the top merchant's place die. |
-| all | 90521, new | `--twin on --spread all`, for 180 s |
-| thousand | 90522, new | 1,000 workers on 500 machines, with heaps of 1,400 MB and otherwise all defaults, for 90 s |
-| zone | 90420, new | three zones for 100 s, with `zone@55` |
-| surge | 90419, as before | 12 million a second for 100 s, with 5% on one merchant from 17 s |
-| probe | | `PairProbe` with hedged pairs, on 300 places |
+| run | seed | load | computed | kept back from the median and the worst worker | first output |
+| --- | --- | --- | --- | --- | --- |
+| main | 90417, as before | all defaults: 600 calm seconds, and then 170 with `single@600+40,stall@643+24,freeze@670,kill@695`. At 735 s both members of the top merchant's place die. | 512 | 0.2%, 11% | 19.4 s |
+| all | 90521, new | `--twin on --spread all`, for 180 s | 576 | 0.3%, 25% | 25.5 s |
+| thousand | 90522, new | 1,000 workers on 500 machines, with heaps of 1,400 MB and otherwise all defaults, for 90 s | 480 | 0.7%, 44% | 23.3 s |
+| zone | 90420, new | three zones for 100 s, with `zone@55` | 512, then 341 | 0.4%, 17% before the loss | 19.6 s |
+| surge | 90419, as before | 12 million a second for 100 s, with 5% on one merchant from 17 s | 512 | 0.6%, 30% | 27.4 s |
+| probe | | `PairProbe` with hedged pairs, on 300 places | | | |
+
+The main run and the surge kept their seeds because the plain loop's digests existed, so they are not untried inputs. Hosts also kept back 27 to 42% of a core from one reader in the main run, in *all* and in *zone*.
+The script's `pair@` draws by lot. So we found the top merchant's key group in the overview, and set a timer on each of its two machines. Between 150 and 185 s that took a short command on five workers' machines.
+Each run's files were copied while the next one's workers rehearsed.
+
+**All 12,407 digests of the readers' rows were the plain loop's,** and so were all manifests that were listed. The zone's list was taken while the job was behind, and lacks the last 42.
+
+### The gates
+
+Times are ms from a record's arrival until the slowest reader has its row.
+
+| | figure | gate | goal | second part |
+| --- | --- | --- | --- | --- |
+| ten calm minutes | p50 149, p99 228, p99.9 422, worst 673; 11 of 6,000 batches late | p99 under 400: **held** | p99 200, p99.9 400: **missed** | p99 275 |
+| their first minute | p99 422, with 10 late. The other runs had 433, 399 and, over 55 s, 562. | p99 under 400: **missed** | 200: **missed** | 1,372 and 802 |
+| the other nine | p50 146, p99 209, p99.9 236, worst 405; one late | | | p99 205 |
+| the first output | 19.4 s after the submit, of which the dry run took 12.5 | 30 s: **held** | | 7.8 s |
+| all 600 computing | **Not measured:** 576 computed. They had p50 161 and p99 300 over 3 minutes, with 14 of 1,800 late. | p99 under 400: **held on 576** | 200: **missed** | 619 on 512 |
+| three times the rate, with 5% on one merchant | Up to 2.9 s behind, and caught up after 35 s but for a few batches. From 60 s: p50 201, p99 398, and 7 of 400 late. | no growing backlog: **held** | p99 under 400: **missed,** with 2,658 over all. Protected: **missed;** it kept its pairs, but some member was out of step from 17 to 48 s and from 77 s. | 6.8 s behind |
+| 1,000 workers, of which 480 computed | p50 179, p99 393, worst 703; 14 of 900 late | right, and no growing backlog: **held** | p99 under 400: **held,** by 7 ms | |
+| a worker dies, freezes or stutters every 10 s, four times | none of 430 late, worst 344 | none late: **held** | at 8 million: not run | none late |
+| ten stall for 350 ms, twelve times in 24 s | none of 270 late, worst 228 | under 2%: **held** | none over 400: **held** | none late |
+| ten freeze for 8 s | none of 250 late, worst 335 | none late: **held** | | none late |
+| ten die | none of 400 late, worst 323; all in step after 5 s | none late: **held** | | 26 late |
+| the top merchant's pair dies, 40 s after those ten | 38 of 350 late, worst 2,798; caught up after 4.0 s | 10 s: **held,** at a good moment | 3 s: **missed** | 31 s, for another pair |
+| one of three zones, with both leaders | 448 of 450 late, worst 6,973; **not caught up** when the log ended, 45 s later | 10 s: **missed** | 5 s: **missed** | |
+| a job without pairs | not run | **open** | | |
+
+**The zone's loss breaks the promise of catching up in 10 s.**
+The pair died just as a checkpoint counted, so its 64 key groups replayed only 54 batches, in 1.5 s. Checkpoints counted every 6 s or so in calm, but during the two repairs up to 29 s of batches were uncovered. A loss then was not timed.
+
+### How long it took, beside the limit
+
+The limit is counted as before: the probe on these machines, and for the rows also the wait for the close and 20 ms.
+
+| ms, p50 and p99 | close to commit | arrival to rows | late batches |
+| --- | --- | --- | --- |
+| **the limit** | **53, 77** | **123, 196** | 0 of 114 |
+| **main, from 60 to 600 s** | **72, 104** | **146, 209** | 1 of 5,400 |
+| all, from 60 to 180 s | 75, 126 | 157, 241 | 3 of 1,200 |
+| main, the first minute | 79, 289 | 174, 422 | 10 of 600 |
+| the second part, warm | 70, 97 | 144, 205 | 0 of 5,400 |
+| the second part, the first minute | 84, 1,281 | 172, 1,372 | 44 of 600 |
+
+**A warm batch takes 1.35 times the limit to its commit, at p50 and at p99.** The first minute's p99 is 3.8 times, and was 17.
+
+### The phases
+
+The main run from 60 to 600 s, in ms after the close. The slowest 1% are the mean of 54 batches.
+
+| | typical: half | 90% | last place | last machine | slowest 1%: half | 90% | last place | last machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a lane gets the batch | 0 | 0 | 0 | 9 | 0 | 0 | 3 | 41 |
+| stage 0: read and decode | 1 | 2 | 3 | 21 | 1 | 3 | 11 | 70 |
+| to the cards, hop 1 | 4 | 8 | 9 | 27 | 5 | 10 | 19 | 80 |
+| hop 2 | 8 | 14 | 14 | 31 | 11 | 17 | 25 | 84 |
+| hop 3 | 14 | 19 | 19 | 35 | 17 | 24 | 35 | 89 |
+| hop 4 | 20 | 24 | 25 | 40 | 26 | 33 | 43 | 92 |
+| stage 1: cards | 22 | 27 | 29 | 56 | 28 | 37 | 47 | 116 |
+| to the merchants, hop 1 | 28 | 32 | 33 | 58 | 37 | 45 | 53 | 123 |
+| hop 2 | 32 | 37 | 37 | 60 | 45 | 52 | 58 | 127 |
+| hop 3 | 37 | 42 | 42 | 62 | 52 | 59 | 63 | 133 |
+| hop 4 | 42 | 47 | 47 | 66 | 59 | 66 | 70 | 136 |
+| stage 2: merchants | 44 | 49 | 50 | 76 | 61 | 68 | 76 | 154 |
+| split keys' second round, on their helpers | 50 | 57 | 55 | 66 | 69 | 77 | 78 | 106 |
+| rows stored | 50 | 58 | 65 | 83 | 69 | 79 | 101 | 171 |
+| receipts passed on | 53 | 61 | 72 | 78 | 72 | 84 | 114 | 156 |
+| the commit's news heard | 90 | 94 | 95 | 112 | 138 | 146 | 148 | 216 |
+| the last reader has the rows | | | 91 | | | | 145 | |
+
+The typical batch is within 2 ms of the second part's at the last place. From 90% to the last place, storing takes 7 ms.
+
+### What the machines did
+
+Percent of a core, on the 512 that computed.
+
+| | warm: mean until 90% had stored, at 58 ms | the whole interval: median | 90% | most | the first 4 s: median | the same in the second part |
+| --- | --- | --- | --- | --- | --- | --- |
+| **computing:** the lane | 5.0 | 3.7 | 4.7 | 6.4 | 3.8 | 9.9 |
+| **sending:** the loop | 14.7 | 11.6 | 14.5 | 18.5 | 11.9 | 16.8 |
+| **sending:** the tunnel and the rest of the kernel | 21.8 | 19.6 | 23.7 | 28.8 | 15.5 | 19.6 |
+| **disk:** its threads, and waits for it | 2.4 | 2.1 | 2.5 | 3.9 | 1.1 | 0.6 |
+| the compilers | 0.8 | 0.7 | 1.0 | 1.6 | 7.0 | 34.0 |
+| the collector | 0.1 | 0.1 | 0.2 | 0.5 | 0.0 | 0.1 |
+| kept back by the host | 0.8 | 0.2 | 2.2 | 11.2 | 0.2 | 11.2 |
+| **waiting,** for other places' frames and the next close | 53.1 | 60.3 | 67.6 | 75.2 | 57.8 | 1.8 |
+
+**The workers are now warm at batch 0,** which was committed after 86 to 134 ms in the four runs at 4 million, where it took 528 and 618.
+The median worker sent 4.7 MB and 6,200 TCP segments a second, and wrote 1.9 MB. That is a fifth and a quarter more than before, probably since checkpoints are more frequent.
+
+### Why the last ones were last
+
+The critical path, in ms:
+
+| | warm: typical | slowest 10% | slowest 1% | the first 4 s: slowest 10% |
+| --- | --- | --- | --- | --- |
+| until the lane has the batch, and stage 0 | 4 | 7 | 9 | 6 |
+| nine hops | 40 | 45 | 56 | 46 |
+| stages 1 and 2, with the second round | 11 | 14 | 18 | 13 |
+| the store | 10 | 15 | 19 | 21 |
+| receipts | 8 | 9 | 12 | 10 |
+| the commit, its news and the readers' fetch | 19 | 27 | 31 | 205 |
+| **by cause:** short steps, receipts and readers | 67 | 65 | 66 | 131 |
+| a long step on a machine with time to spare, mostly the commit | 22 | 39 | 41 | 158 |
+| its host took the core | 2 | 7 | 20 | 0 |
+| a machine's core was full | 1 | 4 | 14 | 12 |
+| the collector | 0 | 2 | 4 | 0 |
+
+Warm, no worker but the committers is blamed for more than 1.3 ms a batch. The top merchant's owner no longer stands out.
+
+### What stands in the way
+
+1. **A zone's loss leaves the job unhedged, on machines that are too uneven for that.** No pair was lost, and the next coordinator took the attempt over after 2 s. But 171 of 256 places had one member, so every hop waited for the slowest of them.
+   - For 28 s the job was 1 to 4 s behind. The median core was 40% idle, yet full cores were blamed for 1 s of the typical batch. The eight most blamed workers lost up to 20% to their hosts, and no single one decided it.
+   - The lost members were dropped only after 5 to 8 s, and until then the status said `protected`.
+   - No member joins from a lag of 1 s. So of 59 spares that were left, four had begun to join by 25 s after the loss.
+   - The job was briefly near its schedule at 28 s, and about 40 joins began at once. As they stepped in, it fell 6 to 7 s behind, while the median core was 62% idle. Most blamed were a lone member whose host kept back 22%, and a joiner whose code was still being compiled. Why its partner did not hide that one is not traced.
+2. **The first batches' way from the commit to the readers.** In each run at 4 million the first two to nine batches were late, though committed within 140 ms. The last reader learnt of batch 0 only 0.2 to 0.4 s after that.
+   The dry run commits and stores nothing, so it does not warm that way. We have not divided the delay between the committer, the metastore, the coordinator and the readers.
+3. **Partners pause for the collector together.** They allocate alike, so a pair does not hide it. Eight of the main run's ten early late batches followed batch 276, in which both members of one place paused for 160 and 190 ms. The same happened in *all* at batch 234.
+   While the log touches every card, up to 48 workers in 5 s have pauses of 60 ms or more. Making partners' young generations differ in size might part them, and is untried.
+4. **`--spread all` rounds down.** Places must be a product of small numbers, so 300 become 294 and then 288 if any workers are left out. The dry run had 588 workers and the job 576. Probably some were left out as starved; no event says so.
+5. **Warm, the hops,** as before: nine take 40 of the 72 ms to the commit.
+6. **At three times the rate, full cores.** The dry run's last round still had batches of 345 ms. In the first 20 s, 58 to 86 workers were under 15% idle, and from 60 s four or five. The first batches were committed after 0.1 s, and read after 2.6.
+
+### Wrong guesses
+
+- **That warm workers would make the first minute hold,** as they did in four runs on 170 machines. It came within 22 ms, and what is left is in the readers' way and the collector.
+- **That a zone's loss would be like that on 170 machines,** where the worst batch took 1.1 s.
+- **That the plain loop needs 100 bytes a card.** With half of the memory allowed, one took 55 GB, and two at once stalled the machine. `digests.py` now sizes its heap.
+
+### The answers
+
+1. **Ten deaths and a whole pair hold. The first minute misses,** at 422 ms.
+2. **1,000 workers hold, and so do 576 that compute. A zone's loss is not caught up in 45 s.**
+3. **Warm, in nine hops and the commit.** In the way are lone members after a zone's loss, the first batches' way to the readers, and partners that collect together.
