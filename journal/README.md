@@ -134,6 +134,7 @@ how things stood when it was written, in the words and with the folders of that 
 
 - [A newcomer's reading of a batch with pairs, and of a restore](measurements/R5-a-newcomers-reading.md)
 - [The upgrade from 2b5a7ad3, one node at a time](measurements/upgrade-from-2b5a7ad3.md)
+- [A soak of two hours](measurements/soak.md)
 - [A hundred one-core machines](measurements/hundred-machines.md)
 - [Calls, messages, counters, state and tokens, tested from outside](measurements/decide-tested-from-outside.md)
 - [Crowds and large jars at the HTTP API](measurements/http-load.md)
