@@ -78,3 +78,19 @@ Takt had 4 workers of 4 lanes on 16 cores, and took 2 million JSON records a sec
 | 371adcd1 | 139, 138, 130 | 217, 202, 193 | 275, 218, 211 | 5.6, 5.6, 5.3 |
 
 The engine takes 18% less CPU time by the medians, and 19% by the means. **The gate of a fifth is missed,** and that of p99 holds.
+
+## Faults with pairs, at 371adcd1
+
+Both drivers are from outside this repository, and only the new commit ran. The host kept back under 23 s in each run.
+
+**A crowd** of 24 one-lane workers took a million synthetic records a second for 180 s. Three stalled for 550 ms every 2 s, then one died every 7 s, and then three froze for 3 s every 8 s, never a whole pair.
+In the one run, none of 1,800 batches was late and every digest was right. To the rows, p50, p99, p99.9 and the worst were 87, 145, 197 and 285 ms.
+
+**From Kafka to Kafka,** 8 workers with `--twin on` and three of Takt's brokers took 500,000 records a second for 180 s. All 85.5 million were answered rightly in runs 1 and 2, and none was late in the calm minute.
+
+| Run | A worker is killed | One freezes for 15 s | A broker is killed | p50, p99, p99.9 and worst, ms |
+| --- | --- | --- | --- | --- |
+| 1 | nothing late | nothing late | caught up in 2.3 s | 135, 715, 1,814, 2,208 |
+| 2 | nothing late | a row of 404 ms as it woke | 2.5 s | 131, 795, 1,887, 2,261 |
+
+A third run has no verdict. Our time on the machine ended after 245 s of it, and the others had taken 301 and 283. So the gate of three runs in three is not shown.
