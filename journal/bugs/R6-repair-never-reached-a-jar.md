@@ -8,7 +8,7 @@ So small blocks that nothing can replace waited behind large ones that can be re
 
 **Fix.** Each offer names the blocks of wide shelves first. Those are lineage, checkpoint indexes and jars.
 
-**Test.** `RepairTest.aJarIsCopiedAgainBeforeWhatCanBeRecomputed`. **The check has not run again since.**
+**Test.** `RepairTest.aJarIsCopiedAgainBeforeWhatCanBeRecomputed`. [The same seed then lost no jar or lineage](../measurements/outside-check-together.md#the-whole-run-again), as far as that run came.
 
 **What is left.** Old output and checkpoints still wait at the slow pace, and many blocks of output had lost all three copies in that run. They can be computed again only while the input is there.
 `retire` waits for the leaver's own sound copies, and not for those that it lacks or that are damaged.

@@ -118,7 +118,7 @@ One fault did cost time. The store's job was 5.7 s late after a kill, since the 
 
 ### The whole run
 
-`checker/check --together` ran once on 371adcd1b, with seed 244003 and 15 cores of a crowded machine. **It has no verdict, since [it lost data](../bugs/R6-repair-never-reached-a-jar.md).** The fix came afterwards, and no run has had it.
+`checker/check --together` ran once on 371adcd1b, with seed 244003 and 15 cores of a crowded machine. **It has no verdict, since [it lost data](../bugs/R6-repair-never-reached-a-jar.md).** The fix came afterwards, and [had one run](#the-whole-run-again).
 
 | minute | what happened |
 | --- | --- |
@@ -167,3 +167,18 @@ Someone else read the change and agreed, but noted that no drill now has a runni
 | `LagTest` | "Loses ground" is a backlog together with an allowed eviction, which is the old condition. |
 | `PatchesTest` | A second failed sync is back. |
 | the storm's `Trial` | Unchanged. The old rule demanded that a refit go on in heaps which its records do not fit, and the manual promises no disk for those. With the excuse turned off, `TracedJobTest` and `RepairStormTest` pass at their usual seeds. It still takes the leader's word for the lack. |
+
+### The whole run again
+
+The same seed ran on f2d0a7097, which repairs jars and lineage first, on 15 cores beside a build. **It has no verdict either.** All 31 rounds of faults ended by minute 22, and no job or reader waited for a jar or for lineage.
+Readers waited 58 times for output that had lost every copy and was made again. So [the slow repair](../bugs/R6-repair-never-reached-a-jar.md) still costs copies.
+
+In minute 27 the check broke off. The first cluster's gateway job had rightly failed, since its heir had taken over, and no coordinator gave its stored output in six tries. Whether that output was lost, or only slow to be made again, was not traced.
+
+The judges were then run by hand, without the gateway's job, the backfill, the replays, three side jobs and the forgeries.
+
+| heading | result of that part |
+| --- | --- |
+| 1 and 3 | Kept, by live readers and by new ones: 879,640 records from Kafka to Kafka, 981,919 to the store, 1,216,078 rows from two sources and 56,754 models. |
+| 2 and 4 | Kept, through 20 epochs. The three main jobs had pairs at the start of 21, 21 and 18 of 23 rounds. |
+| 5 | **Broken:** p99 was 1,156 ms from Kafka to Kafka and 632 ms to the store, and one of six catch-ups took 12.3 s. |
